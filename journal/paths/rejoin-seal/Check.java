@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.*;
 import java.util.stream.IntStream;
 
 /**
- * Usage: Check exhaust|walk|script [file=F voters=ABC,ABCD reads=1 seals=1 floors=1 resumes=0 hides=0 movers=0 m=1 terms=3 perTerm=2 log=3 flaw=NONE expect=holds|loss
+ * Usage: Check exhaust|walk|script [file=F voters=ABC,ABCD reads=1 seals=1 floors=1 resumes=0 hides=0 mixes=0 proofs=0 freezes=0 movers=0 m=1 terms=3 perTerm=2 log=3 flaw=NONE expect=holds|loss
  *     walks=100000 threads=8 bits=28]. Exits 0 if the outcome is the expected one.
  * In traces, ? marks an unconfirmed node, $ a sealed one, ^ one that has heard of its barrier, ! a rolled-back or wiped one
  * and # a marked one. >3@2 is a floor at entry 3 of term 2, and c a change of membership.
@@ -32,6 +32,9 @@ public final class Check {
         model.floors = option("floors", 1) == 1;
         model.resumes = option("resumes", 0) == 1;
         model.hides = option("hides", 0) == 1;
+        model.mixes = option("mixes", 0) == 1;
+        model.proofs = option("proofs", 0) == 1;
+        model.freezes = option("freezes", 0) == 1;
         model.movers = option("movers", 0);
         model.m = option("m", 1);
         model.maxTerm = option("terms", 3);
@@ -113,9 +116,9 @@ public final class Check {
 
     /** One random run, with its own step weights. Nodes drift between two sides that rarely hear each other. */
     static Path walk(Model model, SplittableRandom random) {
-        double[] base = {0.5, 6, 6, 1.5, 6, 8, 0.15, 0.5, 0.1, 0.15, 4, 4, 2, 0.4, 0.3, 0.6, 3, 3, 2, 2}, kind = new double[base.length];
+        double[] base = {0.5, 6, 6, 1.5, 6, 8, 0.15, 0.5, 0.1, 0.15, 4, 4, 2, 0.4, 0.3, 0.6, 3, 3, 2, 2, 0.4, 0.4, 0.6}, kind = new double[base.length];
         // Walks without these steps draw no weights for them, and so stay as they were recorded.
-        int kinds = model.resumes ? kind.length : Model.Kind.RESUME.ordinal();
+        int kinds = model.proofs || model.freezes ? kind.length : (model.resumes ? Model.Kind.RELAPSE : Model.Kind.RESUME).ordinal();
         for (int k = 0; k < kinds; k++) kind[k] = base[k] * Math.pow(3, random.nextDouble(-1, 1));
         double across = Math.pow(0.002, random.nextDouble(0.3, 1)), drift = random.nextDouble(0.02, 0.3);
         int sides = random.nextInt();
@@ -153,7 +156,7 @@ public final class Check {
             int j = 0;
             while (sum[j] < pick) j++;
             p = p.then(model, steps.get(j));
-            if (EnumSet.of(Model.Kind.ROLLBACK, Model.Kind.WIPE, Model.Kind.RETURN).contains(steps.get(j).kind()) && random.nextBoolean()) sides ^= 1 << steps.get(j).node();
+            if (EnumSet.of(Model.Kind.ROLLBACK, Model.Kind.WIPE, Model.Kind.RETURN, Model.Kind.WAKE).contains(steps.get(j).kind()) && random.nextBoolean()) sides ^= 1 << steps.get(j).node();
             if (random.nextDouble() < drift) sides ^= 1 << random.nextInt(model.voters);
         }
         return p;

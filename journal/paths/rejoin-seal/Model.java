@@ -27,7 +27,13 @@ final class Model {
         RESUMES_PAST_FLOOR,  // it resumes although its log had passed its floor
         RESUMES_WITHOUT_VOTE, // it resumes although its disk has forgotten its vote
         RESUMES_WITHOUT_FLOOR, // it resumes although its disk has forgotten its floor
-        RESUMES_WITH_SEAL    // it resumes although it keeps a seal
+        RESUMES_WITH_SEAL,   // it resumes although it keeps a seal
+        LOSS_IS_NOT_ADDED,   // the discount is M or the number of marked nodes, and never their sum
+        PROOF_IS_DROPPED,    // a seal that proves its disk old is removed, and no more
+        PROOF_IS_A_MARK,     // it marks its node as having lost data, in place of a floor
+        NEVER_SUPERSEDED,    // a running process counts although the log shows that its node has started elsewhere
+        SUPERSEDED_GOES_ON,  // it stores the entry that shows so, and keeps its standing and its seal
+        STANDS_ALONE_UNASKED // a node whose log names it alone stands without asking the others
     }
 
     int voters, m = 1, maxTerm = 3, maxPerTerm = 2, maxLog = 3;
@@ -38,6 +44,8 @@ final class Model {
     boolean resumes, hides;
     /** How many nodes may have a second machine. */
     int movers;
+    /** Whether empty disks may come on top of M old ones, whether seals may prove disks old, and whether processes may freeze. */
+    boolean mixes, proofs, freezes;
     Flaw flaw = Flaw.NONE;
     /** Report only a lost entry or a stale read, and roll back only to a prefix of the node's own log. */
     boolean lossOnly;
@@ -52,6 +60,9 @@ final class Model {
         long log;
         Standing standing = Standing.UNCONFIRMED;
         boolean lost, bad;
+        /** It froze, and its node may have run elsewhere since the point {@code since}. */
+        boolean frozen;
+        int since;
         /** Its disk and seal on the machine that it left. */
         Node away;
         int votesAs() { return Math.max(floor, Logs.lastId(log)); }
@@ -60,6 +71,7 @@ final class Model {
         }
         long hash() {
             long h = Logs.mix(log) + ((long) sealedAt + 1 << 32 | floor << 20 | term << 12 | votedIn << 4 | standing.ordinal() << 2 | (lost ? 2 : 0) | (bad ? 1 : 0));
+            if (frozen) h = Logs.mix(h) + since;
             return Logs.mix(Logs.mix(h) + (away == null ? 0 : away.hash()));
         }
     }
@@ -115,8 +127,10 @@ final class Model {
     /**
      * REBOOT loses the seal and RESTART keeps it. LEAVE goes on with a copy of the disk on another machine, and RETURN goes back.
      * RESUME restarts within the process. HIDE does so while the seal can be neither seen nor removed, until a RETURN.
+     * RELAPSE is a rollback that the machine's seal proves. FREEZE replaces a running process with one on an empty disk, and WAKE
+     * lets the first run again.
      */
-    enum Kind { STAND, VOTE, WIN, PROPOSE, APPEND, COMMIT, REBOOT, ROLLBACK, WIPE, INHERIT, CHANGE, READ, ECHO, RESTART, LEAVE, RETURN, FLOOR, HEAR, RESUME, HIDE }
+    enum Kind { STAND, VOTE, WIN, PROPOSE, APPEND, COMMIT, REBOOT, ROLLBACK, WIPE, INHERIT, CHANGE, READ, ECHO, RESTART, LEAVE, RETURN, FLOOR, HEAR, RESUME, HIDE, RELAPSE, FREEZE, WAKE }
 
     /** arg is a term (STAND, INHERIT), an index (APPEND, FLOOR, HEAR, RESUME) or a log (ROLLBACK). */
     record Step(Kind kind, int node, int campaign, long arg) {}
@@ -177,7 +191,7 @@ final class Model {
         Node x = s.nodes[n];
         int changes = Logs.changes(x.log);
         if (in(current(changes) | outgoing(changes), n) && !(x.lost && x.log == 0)
-                && (Logs.lastId(x.log) >= x.floor || flaw == Flaw.STANDS_BELOW_FLOOR)) {
+                && (Logs.lastId(x.log) >= x.floor || flaw == Flaw.STANDS_BELOW_FLOOR) && !mustNotStandAlone(s, n)) {
             for (int t = x.term + 1; t <= maxTerm; t++) out.accept(new Step(Kind.STAND, n, -1, t));
             // A handover's message may come from any leader of the node's term, however late.
             if (x.term < maxTerm && Arrays.stream(s.campaigns).anyMatch(c -> c.won() && c.term() == x.term))
@@ -190,17 +204,26 @@ final class Model {
             if (x.away != null ? movers > 0 : Arrays.stream(s.nodes).filter(p -> p.away != null).count() < movers)
                 out.accept(new Step(Kind.LEAVE, n, -1, 0));
         }
+        // While a node votes alone, no other need hold what its disk forgets.
+        if (Integer.bitCount(groups[0]) == 1 && Arrays.stream(s.campaigns).noneMatch(c -> Logs.changes(Logs.prefix(c.log, c.commit)) >= 2)) return;
+        // Any number of disks may go back while their seals prove it, and know the log's end to be committed.
+        if (proofs && !x.bad && sealOf(x) != NO_SEAL && Arrays.stream(s.campaigns).anyMatch(c -> c.commit >= Logs.len(x.log) && Logs.prefix(c.log, Logs.len(x.log)) == x.log))
+            for (int k = 0; k < Logs.len(x.log); k++) out.accept(new Step(Kind.RELAPSE, n, -1, Logs.prefix(x.log, k)));
         // The promise: at most M disks are bad at once, or every bad one is known to be.
-        int othersBad = 0;
+        int othersBad = 0, othersOld = 0;
         boolean allKnown = true;
         for (int p = 0; p < voters; p++) {
             if (p == n || !s.nodes[p].bad) continue;
             othersBad++;
+            if (!s.nodes[p].lost) othersOld++;
             allKnown &= s.nodes[p].lost;
         }
-        if (othersBad < m || allKnown) out.accept(new Step(Kind.WIPE, n, -1, 0));
-        if (othersBad >= m) return;
-        if (x.away != null) out.accept(new Step(Kind.RETURN, n, -1, 0));
+        // Or at most M are old, and the old and the empty ones together are a minority.
+        boolean minority = mixes && othersBad < (voters - 1) / 2;
+        if (othersBad < m || allKnown || minority) out.accept(new Step(Kind.WIPE, n, -1, 0));
+        if (othersBad >= m && !(minority && othersOld < m)) return;
+        if (freezes && !doubtful(x)) out.accept(new Step(Kind.FREEZE, n, -1, 0));
+        if (x.away != null) out.accept(new Step(x.away.frozen ? Kind.WAKE : Kind.RETURN, n, -1, 0));
         out.accept(new Step(Kind.ROLLBACK, n, -1, 0));
         if (lossOnly) {
             for (int k = 1; k <= Logs.len(x.log); k++) out.accept(new Step(Kind.ROLLBACK, n, -1, Logs.prefix(x.log, k)));
@@ -209,6 +232,14 @@ final class Model {
                 for (int k = Logs.len(c.log); c.won() && Logs.writer(c.log, k) == c.id; k--)
                     out.accept(new Step(Kind.ROLLBACK, n, -1, Logs.prefix(c.log, k)));
         }
+    }
+
+    /** Its command line names every node, and each must answer with no later log. A process that has led since need not ask. */
+    private boolean mustNotStandAlone(State s, int n) {
+        Node x = s.nodes[n];
+        int changes = Logs.changes(x.log);
+        return (current(changes) | outgoing(changes)) == 1 << n && doubtful(x) && flaw != Flaw.STANDS_ALONE_UNASKED
+            && Arrays.stream(s.nodes).anyMatch(p -> p.votesAs() > Logs.lastId(x.log));
     }
 
     private boolean mayResume(Node x) {
@@ -239,11 +270,15 @@ final class Model {
     /** As one who holds this log judges node n. */
     boolean trusted(State s, long log, int n) {
         Node x = s.nodes[n];
+        if (x.frozen) return flaw == Flaw.NEVER_SUPERSEDED || !startedAfter(s, log, n, x.since);
         if (x.standing != Standing.SEALED) return x.standing != Standing.UNCONFIRMED;
-        if (flaw == Flaw.SEALS_NEVER_EXPIRE) return true;
+        return flaw == Flaw.SEALS_NEVER_EXPIRE || !startedAfter(s, log, n, x.sealedAt);
+    }
+
+    static boolean startedAfter(State s, long log, int n, int since) {
         for (int k = 1; k <= Logs.len(log); k++)
-            if (point(log, k) > x.sealedAt && (writerOf(s, log, k).starts >> 10 * n + k & 1) == 1) return false;
-        return true;
+            if (point(log, k) > since && (writerOf(s, log, k).starts >> 10 * n + k & 1) == 1) return true;
+        return false;
     }
 
     static int point(long log, int k) { return Logs.lastId(Logs.prefix(log, k)); }
@@ -267,7 +302,8 @@ final class Model {
             if (Logs.get(tally.sure, n) >= index) sure++;
             else if (Logs.get(tally.unsure, n) >= index) { unsure++; lost += Logs.get(tally.lost, n); }
         }
-        return sure + Math.max(0, unsure - Math.max(Math.min(m, (size - 1) / 2), lost)) > size / 2;
+        int old = flaw == Flaw.LOSS_IS_NOT_ADDED ? m : lost + m;
+        return sure + Math.max(0, unsure - Math.max(Math.min(old, (size - 1) / 2), lost)) > size / 2;
     }
 
     int committable(Campaign c) {
@@ -326,7 +362,11 @@ final class Model {
                 x.term = c.term();
                 int known = Math.min(k, c.commit);
                 if (Logs.prefix(x.log, known) != Logs.prefix(c.log, known)) s.violation = "LOSS: a node applies a different entry";
-                if (isBarrier(s, c.log, known, n)) {
+                if (x.frozen) {
+                    if (trusted(s, x.log, n)) break;
+                    if (flaw == Flaw.SUPERSEDED_GOES_ON) x.since = Logs.lastId(x.log);
+                    else boot(s, n, NO_SEAL);
+                } else if (isBarrier(s, c.log, known, n)) {
                     x.standing = Standing.CONFIRMED;
                     x.lost = x.bad = false;
                     x.sealedAt = NO_SEAL;
@@ -374,6 +414,29 @@ final class Model {
                 back.bad = true;
                 boot(s, n, back.sealedAt);
             }
+            case RELAPSE -> {
+                boolean kept = flaw != Flaw.PROOF_IS_DROPPED && flaw != Flaw.PROOF_IS_A_MARK;
+                x.floor = kept ? x.votesAs() : 0;
+                x.votedIn = kept ? x.votedIn : 0;
+                x.lost = flaw == Flaw.PROOF_IS_A_MARK;
+                x.log = step.arg;
+                boot(s, n, NO_SEAL);
+            }
+            case FREEZE -> {
+                Node away = x.copy();
+                away.frozen = true;
+                away.since = x.votesAs();
+                away.away = null;
+                x = s.nodes[n] = new Node();
+                x.away = away;
+                x.lost = x.bad = true;
+                boot(s, n, NO_SEAL);
+            }
+            case WAKE -> {
+                boot(s, n, NO_SEAL);
+                x = s.nodes[n] = x.away.copy();
+                x.bad = true;
+            }
             // The lowest term that fits the log, no vote and no floor, permits whatever any other copy would.
             case ROLLBACK, WIPE -> {
                 int seal = flaw == Flaw.SEAL_NOT_COMPARED && step.kind == Kind.ROLLBACK ? sealOf(x) : NO_SEAL;
@@ -394,6 +457,7 @@ final class Model {
         away.sealedAt = sealOf(x);
         away.standing = Standing.SEALED;
         away.term = 0;
+        away.frozen = false;
         away.bad = false;
         away.away = null;
         return away;
@@ -423,10 +487,11 @@ final class Model {
         x.term = x.votedIn = term;
     }
 
-    static boolean doubtful(Node x) { return x.standing.compareTo(Standing.CATCHING_UP) < 0; }
+    static boolean doubtful(Node x) { return x.frozen || x.standing.compareTo(Standing.CATCHING_UP) < 0; }
 
     private void boot(State s, int n, int seal) {
         Node x = s.nodes[n];
+        x.frozen = false;
         if (flaw == Flaw.FLOOR_NOT_STORED) x.floor = 0;
         x.term = Math.max(Math.max(x.votedIn, Logs.lastTerm(x.log)), flaw == Flaw.FLOOR_WITHOUT_TERM ? 0 : x.floor / 16);
         x.sealedAt = seal == NO_SEAL || movers > 0 ? seal : 0;

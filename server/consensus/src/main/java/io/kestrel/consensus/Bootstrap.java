@@ -139,6 +139,7 @@ final class Bootstrap {
         // A full disk can stop this between the two files, and then it runs again.
         if (folder.history() == null) saveHistory(history, founders);
         folder.saveVote(folder.bootVote());
+        folder.claimLog();
         closeRestore();
         takenUp = true;
         onHistory.run();
@@ -188,9 +189,17 @@ final class Bootstrap {
             context.self().raiseTo(pledgedSinceBoot ? Standing.VOUCHED : Standing.UNCONFIRMED);
         } else {
             LOG.info("{} has no history of its own, and joins {}", context.id(), history);
+            setAsideUnclaimedLog();
             folder.saveIdentity(
                     new Identity(context.network().cluster(), context.id(), Stage.JOINED, history, founders, true));
         }
+    }
+
+    /** Raft would take its entries for this history's own, wherever index and term happen to match. */
+    private void setAsideUnclaimedLog() {
+        if (log.lastIndex() == 0) return;
+        LOG.warn("Nothing says whose entries the log of {} holds. They are set aside in log/damaged.", context.id());
+        log.setAsideAfter(0);
     }
 
     private void ask(String voter, Step step) {

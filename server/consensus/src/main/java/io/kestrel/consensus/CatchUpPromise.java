@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.folder.Vote;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import org.jspecify.annotations.Nullable;
@@ -12,15 +13,24 @@ import org.jspecify.annotations.Nullable;
 public final class CatchUpPromise {
     private final Vote vote;
 
-    private CatchUpPromise(Vote vote) {
+    private final LogPoint trustedSince;
+
+    private CatchUpPromise(Vote vote, LogPoint trustedSince) {
         this.vote = vote;
+        this.trustedSince = trustedSince;
+    }
+
+    LogPoint trustedSince() {
+        return trustedSince;
     }
 
     /** Null unless the floor covers every entry that the voter may have acknowledged. Then nothing rests on its log. */
-    static @Nullable CatchUpPromise of(Standing standing, Vote lastStored, LogPoint lastEntry) {
+    static @Nullable CatchUpPromise of(Incarnation process, Vote lastStored, LogPoint lastEntry) {
         LogPoint floor = lastStored.floor();
         boolean covered = floor.index() > 0 && lastEntry.index() <= floor.index() && !lastEntry.isAfter(floor);
-        return standing == Standing.CATCHING_UP && covered ? new CatchUpPromise(lastStored) : null;
+        return process.standing() == Standing.CATCHING_UP && covered
+                ? new CatchUpPromise(lastStored, process.trustedSince())
+                : null;
     }
 
     /** Whether a disk with this vote has forgotten none of it. */

@@ -47,9 +47,12 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
 
         if (adviceToVouch(address) instanceof String advice) return missing + " " + advice;
         List<String> old = onOldDisks();
-        List<String> causes = Stream.concat(
+        List<String> causes = Stream.of(
                         lost.stream().map(voter -> voter + " lost data"),
-                        old.stream().map(voter -> voter + " runs on an old disk"))
+                        old.stream().map(voter -> voter + " runs on an old disk"),
+                        those(this::answersForMoreThanAnyHolds).stream()
+                                .map(voter -> voter + " knows of an entry that none of them holds"))
+                .flatMap(Function.identity())
                 .toList();
         return "%s The voters that run may lack acknowledged events%s. No safe command ends this wait. %s"
                 .formatted(missing, causes.isEmpty() ? "" : ", since " + String.join(" and ", causes), LAST_RESORT);
@@ -97,6 +100,7 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
     }
 
     private boolean couldElect(Function<PeerStatus, Standing> worth) {
+        if (!those(this::answersForMoreThanAnyHolds).isEmpty()) return false;
         return voters.all().stream()
                 .filter(voter -> standingOf(voter) != null)
                 .map(statuses::get)
@@ -121,13 +125,20 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
     /** The node itself cannot know: that is in entries which its old disk lacks. */
     private boolean hasExpiredSeal(PeerStatus status) {
         return statuses.values().stream()
-                .anyMatch(peer -> peer.profile().seals().showsExpired(status.id(), status.incarnation()));
+                .anyMatch(peer ->
+                        peer.profile().seals().showsExpired(status.id(), status.incarnation(), status.lastEntry()));
     }
 
     private boolean runsOnOldDisk(PeerStatus status) {
         return hasExpiredSeal(status)
                 || (status.standing() == Standing.UNCONFIRMED
                         && status.profile().seals().ownDiskIsOld());
+    }
+
+    private boolean answersForMoreThanAnyHolds(String voter) {
+        return statuses.get(voter) instanceof PeerStatus status
+                && statuses.values().stream()
+                        .allMatch(peer -> status.incarnation().floor().isAfter(peer.lastEntry()));
     }
 
     private List<String> those(Predicate<String> test) {

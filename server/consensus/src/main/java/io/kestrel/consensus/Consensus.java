@@ -53,7 +53,7 @@ public interface Consensus extends AutoCloseable {
     /**
      * For a voter that is closed. Blocks, and may be repeated.
      *
-     * @return whether the caller is to {@link #vouch} for the voter once it has opened it again
+     * @return whether the caller is to call {@link #countFromBase} once it has opened the voter again
      */
     static boolean changeHistory(HistoryChange change, ConsensusOptions options, SegmentLog log, PeerNetwork network) {
         DataFolder folder = DataFolder.inspect(
@@ -126,6 +126,9 @@ public interface Consensus extends AutoCloseable {
      * no leader can confirm it. So a majority of such voters has no leader, and can accept the loss.
      */
     default void withdraw() {}
+
+    /** Before {@link #start}, in a process that agreed to the history which it has just entered. */
+    default void countFromBase() {}
 
     NodeStatus.Role role();
 

@@ -11,6 +11,7 @@ import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.raft.RaftHost;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.read.DamagedLogException;
@@ -55,6 +56,7 @@ final class ConsensusTicker implements RaftHost {
     private volatile long leaderSeenTerm;
     private volatile @Nullable LogPoint stuckEntry;
     private volatile boolean historySaved;
+    private volatile boolean startingAfresh;
     private volatile boolean toleratesNoRollback = true;
     private long nextConnectNanos;
     private long loggedTerm;
@@ -196,7 +198,21 @@ final class ConsensusTicker implements RaftHost {
             driver.transport().keepConnected(running.recentVoters().all());
         }
         running.reviewHeldReplies();
-        checkpointer.tick(running);
+        if (context.self().rejoin().hasForfeited()) files.start(this::startAfresh);
+        else checkpointer.tick(running);
+    }
+
+    /** It must not exit: it may be the only process that its node has. */
+    private void startAfresh() {
+        if (startingAfresh) return;
+        if (context.self().standing() == Standing.LOST_DATA) folder.setLostData(true);
+        context.sealer().discard();
+        startingAfresh = true;
+        LOG.warn(
+                "The cluster has gone on with another disk or process of {}. This one starts again, and counts once it has caught up. "
+                        + "If that node runs on two machines, stop one.",
+                context.id());
+        Objects.requireNonNull(listener).onForfeited();
     }
 
     /** Blocks. */

@@ -4,6 +4,7 @@ import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.UnsealedStart;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.log.SegmentLog;
@@ -33,7 +34,7 @@ public record CopiedLog(long afterIndex, Fingerprint last, List<LogEntry> contro
         if (from.index() >= last.index()) return;
         Voters voters = from.voters();
         Map<String, String> addresses = new TreeMap<>(from.addresses());
-        Map<String, LogPoint> unsealedStarts = new TreeMap<>(from.unsealedStarts());
+        Map<String, UnsealedStart> unsealedStarts = new TreeMap<>(from.unsealedStarts());
         List<LogEntry> since = Stream.concat(
                         LongStream.rangeClosed(from.index() + 1, afterIndex).mapToObj(log::entry),
                         controlEntries.stream().filter(entry -> entry.index() > from.index()))
@@ -44,8 +45,8 @@ public record CopiedLog(long afterIndex, Fingerprint last, List<LogEntry> contro
             if (entry.kind() != LogEntry.Kind.BARRIER) continue;
             Barrier barrier = Barrier.parse(entry.payload());
             addresses.putAll(barrier.addresses());
-            for (String node : barrier.unsealed())
-                unsealedStarts.merge(node, new LogPoint(entry.index(), entry.term()), LogPoint::later);
+            var start = new UnsealedStart(new LogPoint(entry.index(), entry.term()), barrier.boots());
+            for (String node : barrier.unsealed()) unsealedStarts.merge(node, start, UnsealedStart::later);
         }
         folder.saveCheckpoint(new Checkpoint(last.index(), last.term(), voters, addresses, unsealedStarts));
     }

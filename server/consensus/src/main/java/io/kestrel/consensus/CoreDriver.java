@@ -12,11 +12,14 @@ import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.SealEvidence;
+import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.MalformedException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +49,7 @@ final class CoreDriver {
     private volatile @Nullable String heir;
     private volatile long resignedTerm;
     private volatile boolean removed;
+    private volatile @Nullable Voters laterVoters;
 
     CoreDriver(VoterContext context, DataFolder folder, Consumer<Throwable> onFatal) {
         this.context = context;
@@ -180,10 +184,27 @@ final class CoreDriver {
         return removed;
     }
 
+    /** Who votes by the word of other nodes, if this one's log names it alone and is behind theirs. */
+    @Nullable
+    Voters laterVoters() {
+        return laterVoters;
+    }
+
+    boolean isKnownToBeOutgrown() {
+        return steps.ask(() -> core != null && core.soleVoter().isOutgrown());
+    }
+
+    /** The nodes on the command line that must answer before this one stands alone. */
+    List<String> awaitedBySoleVoter() {
+        return steps.ask(
+                () -> core == null ? List.<String>of() : core.soleVoter().awaited());
+    }
+
     private PeerStatus.Profile profile() {
         Identity identity = folder.identity();
-        var seals = new SealEvidence(
-                context.sealer().forgotten() != null, context.self().rejoin().unsealedStarts());
+        Map<String, LogPoint> starts = new TreeMap<>();
+        context.self().rejoin().unsealedStarts().forEach((node, start) -> starts.put(node, start.at()));
+        var seals = new SealEvidence(context.sealer().forgotten() != null, starts);
         return new PeerStatus.Profile(
                 folder.history(),
                 identity == null ? Map.of() : identity.founders(),
@@ -198,5 +219,6 @@ final class CoreDriver {
         heir = core.heir();
         resignedTerm = core.resignedTerm();
         removed = core.isRemoved();
+        laterVoters = core.soleVoter().laterVoters();
     }
 }

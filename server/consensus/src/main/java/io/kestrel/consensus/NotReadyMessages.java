@@ -18,6 +18,13 @@ final class NotReadyMessages {
                 .formatted(self.id(), self.id(), self.peerAddress());
     }
 
+    static String mayNotBeAlone(Member self, List<String> awaited) {
+        return ("its log names it as the only voter, but this could be an old copy of its disk, since %s may hold a later log. "
+                        + "Start those nodes, or take them out of --voters if they were removed. If this is the very disk that it "
+                        + "last ran on, run `kestrel member vouch --connect %s`.")
+                .formatted(String.join(", ", awaited), self.grpcAddress());
+    }
+
     static String unfounded(Collection<String> voters, String self, Map<String, PeerStatus> peers) {
         return "this node's folder is empty, and it has met no node that has a history. "
                 + unreachable(voters, self, peers)

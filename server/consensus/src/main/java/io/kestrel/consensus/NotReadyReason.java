@@ -40,6 +40,9 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
         if (ticker.driver().isRemoved() || (caughtUp && !voter.isVoter()))
             return NotReadyMessages.notAVoter(context.network().self());
         Member leader = voter.leader();
+        List<String> awaited = ticker.driver().awaitedBySoleVoter();
+        if (leader == null && !awaited.isEmpty())
+            return NotReadyMessages.mayNotBeAlone(context.network().self(), awaited);
         String address = context.network().self().grpcAddress();
         if (leader == null) return clusterWait(voters).forLeader(address);
         if (ticker.stuckEntry() instanceof LogPoint stuck

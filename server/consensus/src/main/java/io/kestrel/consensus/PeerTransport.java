@@ -20,6 +20,7 @@ record PeerTransport(VoterContext context, StepRunner steps, Supplier<PeerStatus
     @Override
     public Collection<String> peers() {
         Set<String> ids = context.addresses().ids();
+        ids.addAll(context.callingVoters().keySet());
         ids.remove(context.id());
         return ids;
     }
@@ -34,7 +35,7 @@ record PeerTransport(VoterContext context, StepRunner steps, Supplier<PeerStatus
 
     @Override
     public void askStatus(String peer, Consumer<@Nullable PeerStatus> onStatus) {
-        steps.afterwards(() -> askStatusAt(context.addresses().of(peer))
+        steps.afterwards(() -> askStatusAt(context.addressOf(peer))
                 .whenComplete((status, _) -> steps.run(() -> onStatus.accept(status))));
     }
 

@@ -5,6 +5,7 @@ import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.raft.CommitListener;
+import java.util.Collection;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,21 @@ record RunningNode(
     @Override
     public long sequencingProgress() {
         return listener.sequencingProgress();
+    }
+
+    @Override
+    public Collection<String> namedVoters() {
+        return context.options().voters().keySet();
+    }
+
+    @Override
+    public boolean isInHistory(String node) {
+        return context.addresses().isInHistory(node);
+    }
+
+    @Override
+    public boolean isLogDisputed() {
+        return listener.isLogDisputed();
     }
 
     @Override

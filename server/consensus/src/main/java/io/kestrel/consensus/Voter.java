@@ -6,6 +6,7 @@ import io.kestrel.consensus.core.MembershipChange.Kind;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.history.HistoryMonitor;
 import io.kestrel.consensus.history.HistoryStatus;
@@ -186,14 +187,20 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         Sealer sealer = context.sealer();
         // It counts by its seal instead, which no barrier would expire if the next voter resumed without finding it.
         if (sealer.hasSealed()) return null;
-        return CatchUpPromise.of(context.self().standing(), sealer.lastVote(), sealer.lastEntry());
+        return CatchUpPromise.of(context.self().incarnation(), sealer.lastVote(), sealer.lastEntry());
     }
 
     @Override
     public void resume(CatchUpPromise promise) {
         if (!promise.isKeptBy(folder.bootVote())) return;
         context.self().rejoin().raiseFloor(folder.bootVote().floor());
-        context.self().raiseTo(Standing.CATCHING_UP);
+        context.self().rejoin().raiseTo(Standing.CATCHING_UP, promise.trustedSince());
+    }
+
+    @Override
+    public void countFromBase() {
+        if (folder.lineage() instanceof Lineage origin && context.self().standing() != Standing.LOST_DATA)
+            context.self().rejoin().raiseTo(Standing.VOUCHED, origin.base());
     }
 
     @Override
@@ -216,13 +223,18 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
 
     @Override
     public @Nullable Member leader() {
-        if (ticker.leadingTerm() != 0) return member(context.id());
-        String leader = ticker.driver().knownLeader();
+        String leader = leaderId();
         return leader == null
-                        || leader.equals(context.id())
-                        || context.addresses().of(leader) == null
+                        || (!leader.equals(context.id()) && context.addresses().of(leader) == null)
                 ? null
                 : member(leader);
+    }
+
+    /** A log that is being refilled may not have that node's address yet. */
+    private @Nullable String leaderId() {
+        if (ticker.leadingTerm() != 0) return context.id();
+        String leader = ticker.driver().knownLeader();
+        return context.id().equals(leader) ? null : leader;
     }
 
     @Override
@@ -240,9 +252,10 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         return voters().all().stream().map(this::member).toList();
     }
 
-    /** Until the log says who votes, the command line does. */
+    /** Until the log says who votes, the command line does. Other nodes do if the log is from when this one voted alone. */
     @Override
     public Voters voters() {
+        if (ticker.driver().laterVoters() instanceof Voters later) return later;
         Raft raft = ticker.raft();
         Voters logged = raft == null ? folder.bootCheckpoint().voters() : raft.recentVoters();
         return logged.current().isEmpty() ? Voters.of(context.options().voters().keySet()) : logged;
@@ -251,7 +264,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     private Member member(String id) {
         Member self = context.network().self();
         String address =
-                Objects.requireNonNullElse(context.addresses().of(id), id.equals(self.id()) ? self.peerAddress() : "");
+                Objects.requireNonNullElse(context.addressOf(id), id.equals(self.id()) ? self.peerAddress() : "");
         Member heard = id.equals(self.id()) ? self : context.network().memberAt(address);
         boolean known = heard != null && heard.id().equals(id);
         return heard != null && known
@@ -267,21 +280,25 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     @Override
     public @Nullable HistoryStatus historyStatus(boolean acceptsLoss) {
         if (!(history() instanceof UUID history)) return null;
-        long lastIndex = log.lastIndex();
         return new HistoryStatus(
                 context.id(),
                 history,
                 folder.lineage(),
                 context.self().incarnation(),
-                new LogPoint(lastIndex, log.termAt(lastIndex)),
+                lastEntry(),
                 acceptsLoss,
                 hasLeader(),
                 isVoter());
     }
 
+    private LogPoint lastEntry() {
+        long lastIndex = log.lastIndex();
+        return new LogPoint(lastIndex, log.termAt(lastIndex));
+    }
+
     @Override
     public boolean hasLeader() {
-        return leader() != null;
+        return leaderId() != null;
     }
 
     @Override
@@ -386,21 +403,27 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                                     + "As a last resort, follow docs/membership.md and repeat this with --accept-loss.")
                             .formatted(context.id(), forgotten)));
         }
+        if (ticker.driver().isKnownToBeOutgrown()) {
+            return CompletableFuture.failedFuture(InvalidRequestException.malformed(
+                    "acceptLoss",
+                    "%s runs on a disk from when it voted alone, and the cluster has grown since. Nothing was changed. Start the other voters, and it will catch up."
+                            .formatted(context.id())));
+        }
         LOG.warn(
                 "An operator vouches for the disk of {}, whose standing was {}",
                 context.id(),
                 context.self().standing());
-        context.self().raiseTo(Standing.VOUCHED);
+        context.self().rejoin().vouch(lastEntry());
         return CompletableFuture.completedFuture(null);
     }
 
     /** Its standing stays as it is: in this history, its word must never count for more than its disk holds. */
     private CompletableFuture<Void> acceptLoss() {
-        if (leader() instanceof Member leader) {
+        if (leaderId() instanceof String leader) {
             return CompletableFuture.failedFuture(InvalidRequestException.malformed(
                     "acceptLoss",
                     "%s leads the cluster, so there is no loss to accept: %s catches up by itself. Nothing was changed."
-                            .formatted(leader.id(), context.id())));
+                            .formatted(leader, context.id())));
         }
         LOG.warn(
                 "An operator accepts the loss of whatever {} and the voters that it reaches do not hold", context.id());

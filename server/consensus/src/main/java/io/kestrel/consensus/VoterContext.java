@@ -6,10 +6,12 @@ import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.seal.Sealer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the parts of a voter share. {@code pool} runs whatever may wait for a disk or for Raft's lock. */
 record VoterContext(
@@ -23,6 +25,18 @@ record VoterContext(
         LocalVoterState self,
         PauseAwareClock clock,
         Executor pool) {
+    /** By id. An old log may not name them. */
+    Map<String, String> callingVoters() {
+        return network.votersCallingWith(network.history());
+    }
+
+    @Nullable
+    String addressOf(String node) {
+        return addresses.of(node) instanceof String known
+                ? known
+                : callingVoters().get(node);
+    }
+
     /** For the pool's threads only. */
     boolean await(Duration limit, BooleanSupplier condition) {
         long start = System.nanoTime();

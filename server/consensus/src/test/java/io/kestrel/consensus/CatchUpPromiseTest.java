@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.folder.Vote;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import java.util.Objects;
@@ -13,26 +14,26 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class CatchUpPromiseTest {
     private static final LogPoint FLOOR = new LogPoint(10, 3);
+    private static final Incarnation CATCHING_UP = new Incarnation(1, Standing.CATCHING_UP);
     private static final Vote VOTE = new Vote(4, "n1", FLOOR);
 
     @ParameterizedTest
     @EnumSource
     void onlyAVoterThatIsCatchingUpHasOne(Standing standing) {
-        assertThat(CatchUpPromise.of(standing, VOTE, LogPoint.START) != null)
+        assertThat(CatchUpPromise.of(new Incarnation(1, standing), VOTE, LogPoint.START) != null)
                 .isEqualTo(standing == Standing.CATCHING_UP);
     }
 
     /** If Raft never started, no vote is known, and any disk would keep such a promise. */
     @Test
     void thereIsNoneWithoutAFloor() {
-        assertThat(CatchUpPromise.of(Standing.CATCHING_UP, Vote.NONE, LogPoint.START))
-                .isNull();
+        assertThat(CatchUpPromise.of(CATCHING_UP, Vote.NONE, LogPoint.START)).isNull();
     }
 
     @ParameterizedTest(name = "a log that ends at entry {0} of term {1}: {2}")
     @CsvSource({"0, 0, true", "9, 2, true", "10, 3, true", "11, 3, false", "9, 4, false", "11, 2, false"})
     void theFloorMustCoverTheLog(long index, long term, boolean covered) {
-        assertThat(CatchUpPromise.of(Standing.CATCHING_UP, VOTE, new LogPoint(index, term)) != null)
+        assertThat(CatchUpPromise.of(CATCHING_UP, VOTE, new LogPoint(index, term)) != null)
                 .isEqualTo(covered);
     }
 
@@ -48,7 +49,7 @@ class CatchUpPromiseTest {
     })
     void theDiskMustHaveForgottenNothing(
             String disk, long term, String candidate, long floorIndex, long floorTerm, boolean kept) {
-        var promise = Objects.requireNonNull(CatchUpPromise.of(Standing.CATCHING_UP, VOTE, LogPoint.START));
+        var promise = Objects.requireNonNull(CatchUpPromise.of(CATCHING_UP, VOTE, LogPoint.START));
 
         assertThat(promise.isKeptBy(new Vote(term, candidate, new LogPoint(floorIndex, floorTerm))))
                 .as(disk)

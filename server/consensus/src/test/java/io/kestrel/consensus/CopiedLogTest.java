@@ -8,6 +8,7 @@ import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.UnsealedStart;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
@@ -50,7 +51,11 @@ class CopiedLogTest {
                         1,
                         last,
                         Map.of("n4", "host:4"),
-                        Map.of("n1", new LogPoint(5, 1), "n2", new LogPoint(2, 1))));
+                        Map.of(
+                                "n1",
+                                new UnsealedStart(new LogPoint(5, 1), Set.of(5L)),
+                                "n2",
+                                new UnsealedStart(new LogPoint(2, 1), Set.of(2L)))));
         assertThat(Objects.requireNonNull(after.identity()).lostData()).isTrue();
         assertThat(after.bootVote()).isEqualTo(vote);
     }

@@ -218,9 +218,24 @@ class HistoryTest {
     }
 
     /** Repeats it, as the command line does. */
-    private static void change(TestCluster cluster, Supplier<CompletableFuture<Void>> order) {
+    static void change(TestCluster cluster, Supplier<CompletableFuture<Void>> order) {
         cluster.await(
                 "a change of voters",
                 () -> order.get().handle((_, failure) -> failure == null).join());
+    }
+
+    @Test
+    void aVoterWhoseLogIsDisputedDoesNotStandEvenWhenItIsToldTo() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode disputed = cluster.others(cluster.leader()).getFirst();
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            disputed.disputed = true;
+
+            disputed.raft().stand(disputed.consensus().term());
+
+            Eventually.throughout(
+                    TestCluster.A_WHILE, () -> assertThat(disputed.leads()).isFalse());
+        }
     }
 }

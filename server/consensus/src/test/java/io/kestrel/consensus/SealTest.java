@@ -204,7 +204,7 @@ class SealTest {
     }
 
     /** As a snapshot of the volume would: the folders stay the same. */
-    private static void rollBackInPlace(TestNode node, Path copy) throws IOException {
+    static void rollBackInPlace(TestNode node, Path copy) throws IOException {
         try (Stream<Path> files = Files.walk(node.directory)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) Files.delete(file);
         }

@@ -117,6 +117,19 @@ final class TestCluster implements AutoCloseable {
                                 node.consensus().confirmed() && node.consensus().leader() != null));
     }
 
+    /** Restarts each running node into the new history as it asks for that, in whatever order they do. */
+    void followIntoNewHistory() {
+        List<TestNode> left = new ArrayList<>(running());
+        await("every node to change its history", () -> {
+            left.removeIf(node -> {
+                if (!node.applied().historyChange.isDone()) return false;
+                node.changeHistory();
+                return true;
+            });
+            return left.isEmpty();
+        });
+    }
+
     void assertAllHold(String... names) {
         for (TestNode node : running()) {
             await(node.id + " to catch up", () -> node.applied().head.position() >= names.length);

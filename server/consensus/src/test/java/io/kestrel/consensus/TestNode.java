@@ -21,10 +21,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class TestNode {
         volatile ChainHead head;
         volatile long leaderTerm;
         final CompletableFuture<HistoryChange> historyChange = new CompletableFuture<>();
+        volatile boolean forfeited;
 
         Applied(ChainHead head) {
             this.head = head;
@@ -80,6 +83,16 @@ final class TestNode {
         public void onHistoryChange(HistoryChange change) {
             historyChange.complete(change);
         }
+
+        @Override
+        public void onForfeited() {
+            forfeited = true;
+        }
+
+        @Override
+        public boolean isLogDisputed() {
+            return disputed;
+        }
     }
 
     final String id;
@@ -92,6 +105,7 @@ final class TestNode {
     UnaryOperator<ConsensusOptions> tuning = UnaryOperator.identity();
     volatile boolean serves = true;
     volatile boolean sequencerIsStuck;
+    volatile boolean disputed;
     Versions versions = Versions.CURRENT;
     private final TestCluster cluster;
     private volatile @Nullable Running process;
@@ -135,7 +149,7 @@ final class TestNode {
             log = SegmentLog.open(folder.resolve("log"), logOptions);
             boolean trusted = change != null && Consensus.changeHistory(change, cluster.options(folder), log, network);
             Consensus consensus = Consensus.open(tuning.apply(cluster.options(folder)), log, network, fatal::add);
-            if (trusted) consensus.vouch(false);
+            if (trusted) consensus.countFromBase();
             if (promise != null) consensus.resume(promise);
             Applied applied = new Applied(log.chainAt(consensus.bootIndex()));
             process = new Running(log, network, consensus, applied);
@@ -241,5 +255,19 @@ final class TestNode {
                         consensus().details(),
                         consensus().waitingFor(),
                         fatal);
+    }
+
+    /** Its next start has these on its command line. */
+    void nameVoters(List<TestNode> voters) {
+        Map<String, String> addresses =
+                voters.stream().collect(Collectors.toMap(node -> node.id, node -> node.address));
+        tuning = usual -> new ConsensusOptions(
+                usual.directory(),
+                addresses,
+                usual.rollbackTolerance(),
+                usual.electionTimeout(),
+                usual.diskStallLimit(),
+                usual.checkpointInterval(),
+                usual.seals());
     }
 }

@@ -4,6 +4,7 @@ import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.node.commit.Appends;
+import io.kestrel.node.heal.Healing;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.ClockSkewMonitor;
@@ -12,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes each committed batch into the applied log, and tells those who wait for it. The same on every node. */
 record Applier(
-        LocalState state, Appends appends, ReplicaTree tree, ClockSkewMonitor clockSkew, Consumer<Restart> restart)
+        LocalState state,
+        Appends appends,
+        ReplicaTree tree,
+        Healing healing,
+        ClockSkewMonitor clockSkew,
+        Consumer<Restart> restart)
         implements CommitListener {
     @Override
     public void onApply(long index, long term, byte @Nullable [] batch) {
@@ -55,5 +61,15 @@ record Applier(
     @Override
     public void onHistoryChange(HistoryChange change) {
         restart.accept(new Restart.NewHistory(change));
+    }
+
+    @Override
+    public void onForfeited() {
+        restart.accept(new Restart.Forfeited());
+    }
+
+    @Override
+    public boolean isLogDisputed() {
+        return healing.isDisputed();
     }
 }

@@ -91,7 +91,7 @@ final class NodeRuntime implements AutoCloseable {
         boolean follows = config.tree().isReadReplica();
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
         log.backgroundFailure().thenAccept(config.onFatal());
-        if (cause instanceof Restart.SetAside suffix) setAside(log, suffix);
+        if (cause instanceof Restart.SetAside suffix) setAside(config, log, suffix);
         boolean trusted = cause instanceof Restart.NewHistory(HistoryChange change)
                 && Consensus.changeHistory(change, config.consensus(), log, network);
         Resync resync = resyncBy(restart);
@@ -104,7 +104,7 @@ final class NodeRuntime implements AutoCloseable {
                 : ordering.open(config.consensus(), log, network, config.onFatal())));
         var verdict = new ArchiveVerdict(config, consensus.history());
         if (verdict.provesALoss()) consensus.withdraw();
-        if (trusted) consensus.vouch(false);
+        if (trusted) consensus.countFromBase();
         if (cause instanceof Restart.SegmentsCopied copied && copied.promise() instanceof CatchUpPromise promise)
             consensus.resume(promise);
         ChainHead bootHead = healing.onceReadable(() -> log.chainAt(consensus.bootIndex()));
@@ -189,7 +189,7 @@ final class NodeRuntime implements AutoCloseable {
         survey = new StatusCollector(network, store::status);
 
         indexer.start();
-        consensus.start(new Applier(state, appends, tree, clockSkew, restart));
+        consensus.start(new Applier(state, appends, tree, healing, clockSkew, restart));
         if (!follows) clock.start();
         healing.watch(consensus, indexer);
         fileCatchUp.start();
@@ -226,7 +226,9 @@ final class NodeRuntime implements AutoCloseable {
         closeAll(parts);
     }
 
-    private static void setAside(SegmentLog log, Restart.SetAside suffix) {
+    private static void setAside(NodeConfig config, SegmentLog log, Restart.SetAside suffix) {
+        // Or it would prove the disk old, and bind the node to the very entries that are given up.
+        config.consensus().seals().removeSealsOf(config.folder());
         boolean lostBefore = log.recovery().mayHaveLostAcknowledgedData();
         log.setAsideAfter(suffix.afterIndex());
         if (!suffix.mayLoseCommits() && !lostBefore) log.forgetLoss();

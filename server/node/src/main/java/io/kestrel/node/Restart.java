@@ -28,4 +28,7 @@ sealed interface Restart {
     record NewVerdict() implements Restart {}
 
     record NewHistory(HistoryChange change) implements Restart {}
+
+    /** The voter needs a new boot id, and nothing else. */
+    record Forfeited() implements Restart {}
 }

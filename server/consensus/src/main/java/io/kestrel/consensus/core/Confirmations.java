@@ -4,6 +4,7 @@ import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Standing;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,15 +23,15 @@ final class Confirmations {
     /** @param processes the one last heard from at each node, this one's included */
     void proposeFor(Map<String, Incarnation> processes) {
         Map<String, Incarnation> due = new TreeMap<>(processes);
-        due.values()
-                .removeIf(process ->
-                        process.standing() == Standing.CONFIRMED || bootsWithBarrier.contains(process.boot()));
+        due.entrySet()
+                .removeIf(node -> env.rejoin().judge(node.getKey(), node.getValue()) == Standing.CONFIRMED
+                        || bootsWithBarrier.contains(node.getValue().boot()));
         if (due.isEmpty()) return;
         Barrier barrier = env.rejoin().barrierFor(due);
-        Set<Long> boots = barrier.boots();
+        List<Long> boots = due.values().stream().map(Incarnation::boot).toList();
         bootsWithBarrier.addAll(boots);
         env.raft().propose(term, barrier, result -> {
-            if (!(result instanceof Completion.Succeeded)) bootsWithBarrier.removeAll(boots);
+            if (!(result instanceof Completion.Succeeded)) boots.forEach(bootsWithBarrier::remove);
         });
     }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.consensus.core;
 
+import java.util.Collection;
+
 /** What the core knows of the node that it runs in. No method blocks. */
 public interface CoreHost {
     /** Time for which this process has been running. It stands still during a pause, so a pause is not blamed on peers. */
@@ -18,6 +20,15 @@ public interface CoreHost {
 
     /** Changes whenever some have been. */
     long sequencingProgress();
+
+    /** The voters on its command line. */
+    Collection<String> namedVoters();
+
+    /** Whether that node founded the cluster, or the log has begun to add it. */
+    boolean isInHistory(String node);
+
+    /** Whether another voter's log contradicts this one's, and no majority has said which is right. */
+    boolean isLogDisputed();
 
     /** The part of this node's status that consensus does not decide. */
     PeerStatus.Profile profile();

@@ -86,10 +86,18 @@ final class PreVote {
 
     private boolean wouldWin(PeerStatus candidate, Map<String, PeerStatus> all) {
         return claim(candidate, all) != Claim.NONE
+                && !isKnownToLackAnEntry(candidate, all)
                 && quorum.reached(candidate.voters(), id -> {
                     PeerStatus voter = all.get(id);
                     return voter != null && supports(voter, candidate) ? rejoin.judge(id, voter.incarnation()) : null;
                 });
+    }
+
+    /** A majority has held every floor. If one would still elect a log without it, more disks are old than is tolerated. */
+    private static boolean isKnownToLackAnEntry(PeerStatus candidate, Map<String, PeerStatus> all) {
+        return all.values().stream()
+                .filter(voter -> candidate.voters().contains(voter.id()))
+                .anyMatch(voter -> voter.incarnation().floor().isAfter(candidate.lastEntry()));
     }
 
     private static boolean supports(PeerStatus voter, PeerStatus candidate) {

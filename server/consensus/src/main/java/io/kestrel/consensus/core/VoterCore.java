@@ -22,6 +22,7 @@ public final class VoterCore {
     private final ElectionTimer timer;
     private final Fitness fitness;
     private final LeaderSearch search;
+    private final SoleVoter soleVoter;
     private final StallTimer applying = new StallTimer();
 
     /** Of the last term that this node has led. */
@@ -40,6 +41,7 @@ public final class VoterCore {
         timer = new ElectionTimer(env);
         fitness = new Fitness(env);
         search = new LeaderSearch(env, poller, this::status);
+        soleVoter = new SoleVoter(env, poller);
     }
 
     /** Call it every few milliseconds. */
@@ -51,6 +53,7 @@ public final class VoterCore {
         if (leader() == null) timer.onGone(env.id());
         reviewHandOver();
         if (change != null) change.tick();
+        soleVoter.tick();
         if (wantsLeader()) search.search();
         else search.rest(timer.leader());
         pauseNanos = applying.stalledNanos(true, env.raft().appliedIndex(), env.now());
@@ -62,6 +65,7 @@ public final class VoterCore {
         // Rejoin rule 1: the standing from before anything that this request could change.
         Incarnation before = env.rejoin().incarnation();
         long term = env.raft().term();
+        soleVoter.onHeartbeat(heartbeat);
         if (heartbeat.resigning()) {
             timer.onResigned(heartbeat.leader(), heartbeat.term());
         } else if (heartbeat.term() >= term) {
@@ -135,6 +139,10 @@ public final class VoterCore {
                 // A vote would queue behind that write, and an election that counted on it would fail.
                 wantsLeader() && !fitness.isWritingSlowly(),
                 fitness.health());
+    }
+
+    public SoleVoter soleVoter() {
+        return soleVoter;
     }
 
     /** Whom this node believes to lead. */

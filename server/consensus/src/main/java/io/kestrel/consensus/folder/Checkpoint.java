@@ -1,10 +1,13 @@
 package io.kestrel.consensus.folder;
 
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.UnsealedStart;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -14,22 +17,50 @@ import java.util.TreeMap;
  * @param unsealedStarts for each node, the last barrier which said that it started with no valid seal
  */
 public record Checkpoint(
-        long index, long term, Voters voters, Map<String, String> addresses, Map<String, LogPoint> unsealedStarts) {
+        long index,
+        long term,
+        Voters voters,
+        Map<String, String> addresses,
+        Map<String, UnsealedStart> unsealedStarts) {
     public static final Checkpoint START = new Checkpoint(0, 0, Voters.NONE, Map.of(), Map.of());
+
+    private static final long BOOTS_VERSION = 1;
 
     Encoder writeTo(Encoder out) {
         voters.writeTo(out.number(index).number(term)).textMap(addresses).number(unsealedStarts.size());
-        unsealedStarts.forEach((node, barrier) -> barrier.writeTo(out.text(node)));
+        unsealedStarts.forEach((node, start) -> start.at().writeTo(out.text(node)));
+        // Last, where an earlier release does not look, so that a node can go back to it.
+        out.number(BOOTS_VERSION);
+        unsealedStarts.forEach((node, start) -> {
+            if (!(start.boots() instanceof Set<Long> boots)) return;
+            out.text(node).number(boots.size());
+            boots.stream().sorted().forEach(out::number);
+        });
         return out;
+    }
+
+    /** Without the starts whose entries were cut from the log, and would come after the first of a history begun there. */
+    Checkpoint withoutStartsAfter(LogPoint base) {
+        Map<String, UnsealedStart> kept = new TreeMap<>(unsealedStarts);
+        kept.values().removeIf(start -> start.at().isAfter(base));
+        return new Checkpoint(index, term, voters, addresses, kept);
     }
 
     static Checkpoint readFrom(Decoder in) {
         return new Checkpoint(in.number(), in.number(), Voters.readFrom(in), in.textMap(), readStarts(in));
     }
 
-    private static Map<String, LogPoint> readStarts(Decoder in) {
-        Map<String, LogPoint> starts = new TreeMap<>();
-        for (long left = in.hasMore() ? in.number() : 0; left > 0; left--) starts.put(in.text(), LogPoint.readFrom(in));
+    private static Map<String, UnsealedStart> readStarts(Decoder in) {
+        Map<String, UnsealedStart> starts = new TreeMap<>();
+        for (long left = in.hasMore() ? in.number() : 0; left > 0; left--)
+            starts.put(in.text(), new UnsealedStart(LogPoint.readFrom(in), null));
+        if (!in.hasMore() || in.number() != BOOTS_VERSION) return starts;
+        while (in.hasMore()) {
+            String node = in.text();
+            Set<Long> boots = new HashSet<>();
+            for (long left = in.number(); left > 0; left--) boots.add(in.number());
+            starts.computeIfPresent(node, (_, start) -> new UnsealedStart(start.at(), boots));
+        }
         return starts;
     }
 }

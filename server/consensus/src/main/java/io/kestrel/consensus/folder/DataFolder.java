@@ -41,9 +41,13 @@ public final class DataFolder {
     /** Missing unless the history began with an accepted loss. */
     private final StoredFile<Lineage> lineageFile;
 
+    /** In the log's own folder, which may be another volume. Missing if only earlier releases have run on that log. */
+    private final StoredFile<Boolean> logOwnerFile;
+
     private final List<String> setAside = new ArrayList<>();
     private volatile @Nullable Identity identity;
     private volatile Checkpoint bootCheckpoint = Checkpoint.START;
+    private volatile Vote recalledVote = Vote.NONE;
     private int nextCheckpointFile;
 
     private DataFolder(Path directory) {
@@ -55,6 +59,7 @@ public final class DataFolder {
                 StoredFile.read(directory.resolve("checkpoint-a"), Checkpoint::readFrom),
                 StoredFile.read(directory.resolve("checkpoint-b"), Checkpoint::readFrom));
         lineageFile = StoredFile.read(directory.resolve("lineage"), Lineage::readFrom);
+        logOwnerFile = StoredFile.read(logOwnerIn(directory), _ -> true);
         identity = files().map(StoredFile::owner)
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -64,10 +69,11 @@ public final class DataFolder {
     /**
      * Only reads.
      *
-     * @throws StartupException if any file names another cluster or node
+     * @throws StartupException if any file names another cluster or node, or the log is another history's
      */
     public static DataFolder inspect(Path directory, String cluster, String node) {
         DataFolder folder = new DataFolder(directory);
+        folder.requireOwnLog(directory);
         for (Identity owner :
                 folder.files().map(StoredFile::owner).filter(Objects::nonNull).toList()) {
             if (owner.cluster().equals(cluster) && owner.node().equals(node)) continue;
@@ -76,6 +82,33 @@ public final class DataFolder {
                     .formatted(directory, owner.node(), owner.cluster(), node, cluster));
         }
         return folder;
+    }
+
+    private static Path logOwnerIn(Path directory) {
+        return directory.resolve("log").resolve("owner");
+    }
+
+    /** Raft would take a foreign log for its own, and the longest log wins an election. */
+    private void requireOwnLog(Path directory) {
+        if (!(logOwnerFile.owner() instanceof Identity owner) || !(identity instanceof Identity own)) return;
+        boolean sameNode = owner.cluster().equals(own.cluster()) && owner.node().equals(own.node());
+        // A crash can interrupt the step into a new history, which the log takes first.
+        boolean entering = lineageFile.content() instanceof Lineage next
+                && next.parent().equals(own.history())
+                && next.history().equals(owner.history());
+        if (sameNode && (owner.history().equals(own.history()) || entering)) return;
+        throw new StartupException(
+                ("%s belongs to node %s of cluster %s in history %s, but the rest of %s to node %s of cluster %s in history %s. "
+                                + "Nothing was changed. Mount this node's own log, or move that one elsewhere, and the node will catch up.")
+                        .formatted(
+                                directory.resolve("log"),
+                                owner.node(),
+                                owner.cluster(),
+                                owner.history(),
+                                directory,
+                                own.node(),
+                                own.cluster(),
+                                own.history()));
     }
 
     /** Only reads. A damaged file might have said so too. */
@@ -134,6 +167,14 @@ public final class DataFolder {
             if (history() != null && stored.content() == null)
                 stored.file().write(bootVote().writeTo(owner()).toBytes());
         }
+        boolean claimed = logOwnerFile.owner() instanceof Identity owner
+                && owner.history().equals(history());
+        if (history() != null && !claimed) claimLog();
+    }
+
+    /** Names this node and its history in the log's folder. */
+    public void claimLog() {
+        logOwnerFile.file().write(owner().toBytes());
     }
 
     /** A node that has always voted alone has promised nothing to anyone but in its log. */
@@ -179,7 +220,8 @@ public final class DataFolder {
                 checkpointFiles.get(1),
                 voteFiles.get(0),
                 voteFiles.get(1),
-                lineageFile);
+                lineageFile,
+                logOwnerFile);
     }
 
     /** Null in a folder that has never been asked to found or join a cluster. */
@@ -214,18 +256,31 @@ public final class DataFolder {
     public synchronized void enter(Lineage next, boolean whole) {
         Identity known = Objects.requireNonNull(identity);
         lineageFile.file().write(next.writeTo(known.encode()).toBytes());
-        saveIdentity(known.withHistory(next.history()).withLostData(known.lostData() && !whole));
+        Identity entered = known.withHistory(next.history()).withLostData(known.lostData() && !whole);
+        logOwnerFile.file().write(entered.encode().toBytes());
+        saveIdentity(entered);
         // Any of these may one day stand in for the identity, and must not then lead back to the old history.
         lineageFile.file().write(next.writeTo(owner()).toBytes());
-        saveVote(bootVote());
-        checkpointFiles.forEach(_ -> saveCheckpoint(bootCheckpoint));
+        saveVote(bootVote().withFloor(next.base()));
+        checkpointFiles.forEach(_ -> saveCheckpoint(bootCheckpoint.withoutStartsAfter(next.base())));
     }
 
+    /** After an accepted loss its floor is at least the log that was kept, which no leader may lack. */
     public Vote bootVote() {
-        return voteFiles.stream()
-                .flatMap(stored -> Stream.ofNullable(voteIn(stored)))
-                .max(Comparator.comparingLong(Vote::term).thenComparing(Vote::floor))
-                .orElse(Vote.NONE);
+        Vote vote = Stream.concat(
+                        voteFiles.stream().flatMap(stored -> Stream.ofNullable(voteIn(stored))),
+                        Stream.of(recalledVote))
+                .max(Comparator.comparingLong(Vote::term)
+                        .thenComparing(Vote::floor)
+                        .thenComparing(Vote::forgotten))
+                .orElseThrow();
+        return lineage() instanceof Lineage origin ? vote.withFloor(origin.base()) : vote;
+    }
+
+    /** Puts back on an old disk what a seal remembers of its promises. Raft has not started. */
+    public void recall(Vote promised) {
+        saveVote(promised);
+        recalledVote = promised;
     }
 
     /** A floor from before an accepted loss may name an entry that was given up, and that no candidate will ever hold. */

@@ -11,11 +11,12 @@ import java.util.UUID;
  * Where a history came from, if it began when an operator accepted a loss.
  *
  * @param base the last entry that it took over from its parent
- * @param acceptingBoots the processes that accepted the loss. They are older than the history, so have forgotten none of it.
+ * @param willingBoots the processes that agreed to it. They are older than the history, so have forgotten none of it.
+ *     Any other may be on a machine that its node has left since, whatever its seal says.
  */
-public record Lineage(UUID history, UUID parent, LogPoint base, Set<Long> acceptingBoots) {
+public record Lineage(UUID history, UUID parent, LogPoint base, Set<Long> willingBoots) {
     public Lineage {
-        acceptingBoots = Set.copyOf(acceptingBoots);
+        willingBoots = Set.copyOf(willingBoots);
     }
 
     /** Whether the base's log holds all that was committed in a log that ends at {@code last}. */
@@ -29,8 +30,8 @@ public record Lineage(UUID history, UUID parent, LogPoint base, Set<Long> accept
     }
 
     public Encoder writeTo(Encoder out) {
-        out.uuid(history).uuid(parent).number(base.index()).number(base.term()).number(acceptingBoots.size());
-        acceptingBoots.stream().sorted().forEach(out::number);
+        out.uuid(history).uuid(parent).number(base.index()).number(base.term()).number(willingBoots.size());
+        willingBoots.stream().sorted().forEach(out::number);
         return out;
     }
 

@@ -8,20 +8,44 @@ import io.kestrel.consensus.wire.Encoder;
  * The last vote that this node cast.
  *
  * @param floor it has promised to vote for no candidate whose log ends before this
+ * @param forgotten a seal has proved that it once stored this entry, and so that a log which ends before is an old one
  */
-public record Vote(long term, String candidate, LogPoint floor) {
+public record Vote(long term, String candidate, LogPoint floor, LogPoint forgotten) {
     public static final Vote NONE = new Vote(0, "");
 
     public Vote(long term, String candidate) {
         this(term, candidate, LogPoint.START);
     }
 
+    public Vote(long term, String candidate, LogPoint floor) {
+        this(term, candidate, floor, LogPoint.START);
+    }
+
+    public Vote castFor(String next, long nextTerm) {
+        return new Vote(nextTerm, next, floor, forgotten);
+    }
+
+    /** A floor never falls. */
+    public Vote withFloor(LogPoint least) {
+        return new Vote(term, candidate, LogPoint.later(floor, least), forgotten);
+    }
+
+    public Vote havingForgotten(LogPoint entry) {
+        return new Vote(term, candidate, floor, LogPoint.later(forgotten, entry));
+    }
+
     Encoder writeTo(Encoder out) {
         // Padded, so that the file keeps its size and can be overwritten in place.
-        return floor.writeTo(out.number(term).text(candidate + " ".repeat(Math.max(0, 64 - candidate.length()))));
+        floor.writeTo(out.number(term).text(candidate + " ".repeat(Math.max(0, 64 - candidate.length()))));
+        // Last, where an earlier release does not look, so that a node can go back to it.
+        return forgotten.equals(LogPoint.START) ? out : forgotten.writeTo(out);
     }
 
     static Vote readFrom(Decoder in) {
-        return new Vote(in.number(), in.text().strip(), in.hasMore() ? LogPoint.readFrom(in) : LogPoint.START);
+        return new Vote(in.number(), in.text().strip(), optionalPoint(in), optionalPoint(in));
+    }
+
+    private static LogPoint optionalPoint(Decoder in) {
+        return in.hasMore() ? LogPoint.readFrom(in) : LogPoint.START;
     }
 }

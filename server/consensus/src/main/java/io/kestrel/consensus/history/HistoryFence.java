@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -94,11 +95,12 @@ public final class HistoryFence {
             HistoryStatus own, Collection<String> voters, Duration limit, Predicate<HistoryStatus> enough) {
         List<HistoryStatus> answers = new CopyOnWriteArrayList<>();
         CompletableFuture<Void> done = new CompletableFuture<>();
+        Map<String, String> reachable = reachable(own);
         CompletableFuture<?>[] calls = Stream.concat(voters.stream(), unknownVoters().stream())
                 .distinct()
-                .filter(peer -> !peer.equals(own.id()) && addresses.of(peer) != null)
+                .filter(peer -> !peer.equals(own.id()) && reachable.containsKey(peer))
                 .map(peer -> network.callAcrossHistories(
-                                Objects.requireNonNull(addresses.of(peer)),
+                                Objects.requireNonNull(reachable.get(peer)),
                                 ConsensusServices.HISTORY,
                                 own.toBytes(),
                                 limit)
@@ -111,6 +113,25 @@ public final class HistoryFence {
         CompletableFuture.allOf(calls).whenComplete((_, _) -> done.complete(null));
         done.join();
         return List.copyOf(answers);
+    }
+
+    /** The address of every node that this one knows of, or that calls it. A log that is being refilled names only some. */
+    Map<String, String> reachable(HistoryStatus own) {
+        Map<String, String> all = new TreeMap<>(network.votersCallingWith(own.history()));
+        addresses.ids().forEach(id -> all.put(id, Objects.requireNonNull(addresses.of(id))));
+        return all;
+    }
+
+    /**
+     * Those of whom a new history needs a majority. A node that lost data may have been refilled only as far as an earlier,
+     * smaller membership, so if its command line names more, it needs a majority of those too.
+     */
+    Voters votersToAgree(HistoryStatus own, Voters logged) {
+        boolean namesMore = configured.keySet().containsAll(logged.all())
+                && configured.size() > logged.all().size();
+        return own.incarnation().standing() == Standing.LOST_DATA && namesMore
+                ? new Voters(logged.current(), List.copyOf(configured.keySet()))
+                : logged;
     }
 
     /**
@@ -132,7 +153,7 @@ public final class HistoryFence {
 
     Optional<StartupException> foreign(HistoryView view) {
         Voters voters = view.voters();
-        if (!network.votersCallingWith(view.own().history()).stream().allMatch(voters::contains))
+        if (!network.votersCallingWith(view.own().history()).keySet().stream().allMatch(voters::contains))
             return Optional.empty();
         Optional<UUID> amongVoters = view.own().hasLeader()
                 ? Optional.empty()

@@ -25,6 +25,9 @@ public final class HistoryMonitor {
     private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
     private static final int MOST_CALLERS = 64;
 
+    /** Time for the nodes that this one has forgotten to call it. */
+    private static final Duration LISTENS_BEFORE_ACCEPTING = Duration.ofSeconds(1);
+
     /** The voter that is monitored. */
     public interface Subject {
         /** Null while it has no history. It may wait for the disk. */
@@ -41,8 +44,10 @@ public final class HistoryMonitor {
     private final PeerNetwork network;
     private final Executor pool;
     private final BlockingQueue<HistoryStatus> callers = new ArrayBlockingQueue<>(MOST_CALLERS);
+    private final long startedNanos = System.nanoTime();
     private volatile boolean acceptsLoss;
     private volatile boolean lacksBase;
+    private volatile List<String> moreComplete = List.of();
     private volatile boolean stopped;
     private boolean hadLeader = true;
     private long lastAtHomeNanos = System.nanoTime();
@@ -78,7 +83,11 @@ public final class HistoryMonitor {
     public @Nullable String waitingFor() {
         if (acceptsLoss) {
             return "it has been told to accept a loss, and a new history begins once a majority of the voters is vouched for. "
-                    + "Run `kestrel member vouch --connect NODE` on each voter that kept its disk, and see docs/membership.md.";
+                    + "Run `kestrel member vouch --connect NODE` on each voter that kept its disk, and see docs/membership.md."
+                    + (moreComplete.isEmpty()
+                            ? " If this node lost data, it also needs a majority of its --voters."
+                            : " It will begin from the longer log of %s. If that log does not name its node as a voter, stop that node."
+                                    .formatted(String.join(" or ", moreComplete)));
         }
         return lacksBase
                 ? "it cannot reach the voter whose log this history was begun from. Start that one. If its disk is gone too, "
@@ -91,8 +100,13 @@ public final class HistoryMonitor {
         network.stopServing(ConsensusServices.HISTORY);
     }
 
+    private @Nullable HistoryStatus ownStatus() {
+        return subject.historyStatus(
+                acceptsLoss && System.nanoTime() - startedNanos > LISTENS_BEFORE_ACCEPTING.toNanos());
+    }
+
     private byte[] answer() {
-        if (subject.historyStatus(acceptsLoss) instanceof HistoryStatus own) return own.toBytes();
+        if (ownStatus() instanceof HistoryStatus own) return own.toBytes();
         throw new IllegalStateException("this node has no history");
     }
 
@@ -121,14 +135,15 @@ public final class HistoryMonitor {
             acceptsLoss = false;
             lacksBase = false;
         }
-        HistoryStatus before = subject.historyStatus(acceptsLoss);
+        HistoryStatus before = ownStatus();
         if (before == null || (led && fence.unknownVoters().isEmpty())) {
             lastAtHomeNanos = System.nanoTime();
             return Optional.empty();
         }
         Voters voters = subject.voters();
-        List<HistoryStatus> answers = fence.ask(before, led ? List.of() : voters.all(), ASK_LIMIT, _ -> false);
-        if (!(subject.historyStatus(acceptsLoss) instanceof HistoryStatus own)) return Optional.empty();
+        List<HistoryStatus> answers =
+                fence.ask(before, led ? List.of() : fence.reachable(before).keySet(), ASK_LIMIT, _ -> false);
+        if (!(ownStatus() instanceof HistoryStatus own)) return Optional.empty();
 
         lacksBase = own.lacksBase()
                 && answers.stream().noneMatch(peer -> peer.history().equals(own.history()) && !peer.lacksBase());
@@ -137,6 +152,8 @@ public final class HistoryMonitor {
         Optional<StartupException> foreign = fence.foreign(view);
         if (foreign.isEmpty()) lastAtHomeNanos = System.nanoTime();
         else if (System.nanoTime() - lastAtHomeNanos > HistoryFence.GRACE.toNanos()) throw foreign.get();
-        return led ? Optional.empty() : view.change(UUID::randomUUID);
+        if (led) return Optional.empty();
+        moreComplete = view.moreComplete();
+        return new HistoryView(own, fence.votersToAgree(own, voters), answers, called).change(UUID::randomUUID);
     }
 }

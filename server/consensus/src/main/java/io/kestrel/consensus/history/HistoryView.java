@@ -29,17 +29,23 @@ record HistoryView(HistoryStatus own, Voters voters, List<HistoryStatus> answers
     Optional<HistoryChange> change(Supplier<UUID> newId) {
         if (own.hasLeader()) return Optional.empty();
         // A history that was begun just as the old one found a leader never commits, and nobody should follow it.
-        boolean oldOneGoesOn = fellows().anyMatch(HistoryStatus::hasLeader);
+        boolean oldOneGoesOn = ofThisHistory().anyMatch(HistoryStatus::hasLeader);
         return Stream.concat(answers.stream(), callers.stream())
                 .filter(peer -> peer.descendsFrom(own.history()) && (hasCommitted(peer) || !oldOneGoesOn))
                 .max(Comparator.comparing(HistoryView::hasCommitted))
                 .map(peer -> Optional.ofNullable(peer.lineage()).filter(next -> next.covers(own.lastEntry())))
                 .orElseGet(() -> oldOneGoesOn ? Optional.empty() : begin(newId))
                 .map(next -> new HistoryChange(
-                        next,
-                        own.incarnation().standing().trusted()
-                                || next.acceptingBoots()
-                                        .contains(own.incarnation().boot())));
+                        next, next.willingBoots().contains(own.incarnation().boot())));
+    }
+
+    /** The nodes that hold more than this one. Its own log may be too short to know that they vote. */
+    List<String> moreComplete() {
+        return ofThisHistory()
+                .filter(peer -> peer.lastEntry().isAfter(own.lastEntry()))
+                .map(HistoryStatus::id)
+                .sorted()
+                .toList();
     }
 
     /** The history in which the cluster has gone on without entries that this node holds. */
@@ -72,27 +78,29 @@ record HistoryView(HistoryStatus own, Voters voters, List<HistoryStatus> answers
     }
 
     private Optional<Lineage> begin(Supplier<UUID> newId) {
-        if (!own.canLead() || fellows().anyMatch(peer -> peer.canLead() && MOST_COMPLETE_FIRST.compare(peer, own) < 0))
+        if (!own.canLead() || !moreComplete().isEmpty()) return Optional.empty();
+        if (fellows().anyMatch(peer -> peer.canLead() && MOST_COMPLETE_FIRST.compare(peer, own) < 0))
             return Optional.empty();
         List<HistoryStatus> willing = Stream.concat(Stream.of(own), fellows())
                 .filter(voter ->
                         voter.acceptsLoss() || voter.incarnation().standing().trusted())
                 .filter(voter -> voter.lastEntry().compareTo(own.lastEntry()) <= 0)
                 .toList();
-        Set<Long> accepting = willing.stream()
-                .filter(HistoryStatus::acceptsLoss)
-                .map(voter -> voter.incarnation().boot())
-                .collect(Collectors.toSet());
+        Set<Long> boots =
+                willing.stream().map(voter -> voter.incarnation().boot()).collect(Collectors.toSet());
         boolean majority = isMajority(willing, voters.current())
                 && (!voters.isChanging() || isMajority(willing, voters.outgoing()));
-        return majority && !accepting.isEmpty()
-                ? Optional.of(new Lineage(newId.get(), own.history(), own.lastEntry(), accepting))
+        return majority && willing.stream().anyMatch(HistoryStatus::acceptsLoss)
+                ? Optional.of(new Lineage(newId.get(), own.history(), own.lastEntry(), boots))
                 : Optional.empty();
     }
 
     private Stream<HistoryStatus> fellows() {
-        return answers.stream()
-                .filter(peer -> voters.contains(peer.id()) && peer.history().equals(own.history()));
+        return ofThisHistory().filter(peer -> voters.contains(peer.id()));
+    }
+
+    private Stream<HistoryStatus> ofThisHistory() {
+        return answers.stream().filter(peer -> peer.history().equals(own.history()));
     }
 
     private static boolean isMajority(List<HistoryStatus> some, List<String> group) {

@@ -15,7 +15,6 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -149,6 +149,10 @@ public final class PeerNetwork implements AutoCloseable {
         return sentBytes.sum();
     }
 
+    public @Nullable UUID history() {
+        return history;
+    }
+
     /** Replaces any earlier handler of this service. */
     public void serve(int service, Handler handler) {
         services.put(requireService(service), new InboundConnection.Service(handler, false));
@@ -236,14 +240,14 @@ public final class PeerNetwork implements AutoCloseable {
         return hello == null ? null : hello.history();
     }
 
-    /** The ids of the other voters that have a connection open to this node, and have shown this history on it. */
-    public List<String> votersCallingWith(UUID shown) {
+    /** By id, the addresses of the other voters that have a connection open to this node, and have shown this history on it. */
+    public Map<String, String> votersCallingWith(@Nullable UUID shown) {
         return incoming.stream()
                 .flatMap(connection -> Stream.ofNullable(connection.peer()))
-                .filter(peer -> peer.member().voter() && shown.equals(peer.history()))
-                .map(peer -> peer.member().id())
-                .filter(id -> !id.equals(self().id()))
-                .toList();
+                .filter(peer -> peer.member().voter() && shown != null && shown.equals(peer.history()))
+                .map(Hello::member)
+                .filter(member -> !member.id().equals(self().id()))
+                .collect(Collectors.toMap(Member::id, Member::peerAddress, (first, _) -> first));
     }
 
     /** What the node at this address could speak and read when this one last connected to it. */

@@ -32,6 +32,11 @@ public final class AddressBook {
         return ids;
     }
 
+    /** Whether the history, as far as this log has it, knows of that node. */
+    public boolean isInHistory(String id) {
+        return founders.containsKey(id) || added.containsKey(id);
+    }
+
     public void setFounders(Map<String, String> addresses) {
         founders = addresses;
     }

@@ -32,6 +32,17 @@ public interface CommitListener {
     void onHistoryChange(HistoryChange change);
 
     /**
+     * This voter has found that its node ran elsewhere, or on a later disk, and no longer counts. The owner is to close it
+     * and open it again. Comes at most once, and must not block.
+     */
+    default void onForfeited() {}
+
+    /** Whether another voter's log contradicts this one's, and no majority has said which is right. Then it does not stand. */
+    default boolean isLogDisputed() {
+        return false;
+    }
+
+    /**
      * Whether this node would take appends if it led, or, while it is not confirmed, as soon as it is. One that would not
      * leaves the lead to others. Like the two below, it is asked often, from any thread, and must not block.
      */

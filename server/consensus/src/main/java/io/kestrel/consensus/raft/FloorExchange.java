@@ -98,8 +98,9 @@ final class FloorExchange {
                 new Call(peer, ConsensusServices.COMMITTED_BARRIER),
                 new Encoder().number(rejoin.incarnation().boot()),
                 reply -> {
-                    if (reply.hasMore() && rejoin.awaitsOwnBarrier())
-                        take(LogPoint.readFrom(reply), true).thenRun(() -> rejoin.raiseTo(Standing.CATCHING_UP));
+                    if (!reply.hasMore() || !rejoin.awaitsOwnBarrier()) return;
+                    LogPoint barrier = LogPoint.readFrom(reply);
+                    take(barrier, true).thenRun(() -> rejoin.raiseTo(Standing.CATCHING_UP, barrier));
                 });
     }
 

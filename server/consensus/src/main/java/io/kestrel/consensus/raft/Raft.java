@@ -17,7 +17,6 @@ import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
-import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -33,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /** A running JRaft node, in our terms. Methods take no lock that a disk could hold, unless they say that they block. */
 public final class Raft {
@@ -49,8 +47,8 @@ public final class Raft {
 
     final Rejoin<RaftReply> rejoin;
     private final String id;
-    private final @Nullable Lineage lineage;
     private final RaftHost raftHost;
+    private final CommitListener listener;
     private final PeerNetwork network;
     private final AddressBook addresses;
     private final Duration electionTimeout;
@@ -83,6 +81,7 @@ public final class Raft {
             RaftHost raftHost,
             Executor pool) {
         this.raftHost = raftHost;
+        this.listener = listener;
         this.network = network;
         this.addresses = addresses;
         this.rejoin = rejoin;
@@ -90,7 +89,6 @@ public final class Raft {
         Identity identity = Objects.requireNonNull(folder.identity());
         Checkpoint checkpoint = folder.bootCheckpoint();
         id = identity.node();
-        lineage = folder.lineage();
         // Any other empty node learns who votes from the log, and cannot stand until then.
         Voters firstVoters = identity.stage() == Identity.Stage.FOUNDER
                 ? Voters.of(identity.founders().keySet())
@@ -103,9 +101,10 @@ public final class Raft {
                 log, raftHost.sealer(), this::onBarrierStored, durability, damage, this::onFlushed, this::onFatal);
         checkpoint.unsealedStarts().forEach(rejoin::onUnsealedStart);
         storage.readAfter(checkpoint);
-        rejoin.raiseFloor(folder.bootVote().floor());
-        if (raftHost.sealer().start(identity, folder.bootVote(), log) instanceof LogPoint sealedAt)
+        if (raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall) instanceof LogPoint sealedAt)
             rejoin.onSealMatched(sealedAt);
+        rejoin.raiseFloor(folder.bootVote().floor());
+        if (raftHost.sealer().forgotten() != null) rejoin.onDiskProvedOld();
         votes = new VoteAdapter(
                 folder,
                 raftHost.sealer(),
@@ -178,6 +177,12 @@ public final class Raft {
 
     public long lastIndex() {
         return node.logManager().getLastLogIndex();
+    }
+
+    /** Blocks. False if that entry cannot be read. */
+    public boolean lacks(LogPoint entry) {
+        long held = node.logManager().getTerm(entry.index());
+        return held != entry.term() && held != DamagePolicy.UNREADABLE_TERM;
     }
 
     public long commitIndex() {
@@ -258,7 +263,6 @@ public final class Raft {
 
     /** Blocks. Stands for the term after {@code highestTerm}, unless this node has meanwhile heard of a later one. */
     public void stand(long highestTerm) {
-        if (lineage != null && !lineage.allowsToLead(lastEntry())) return;
         boolean follower = node.lockedIf(() -> term() <= highestTerm && leadingTerm() == 0, () -> {
             node.becomeFollower(highestTerm, "standing for election");
             node.allowStanding();
@@ -380,6 +384,8 @@ public final class Raft {
         raftHost.format().requireReadable(barrier.format());
         addresses.learn(barrier);
         rejoin.onStored(barrier, at);
+        // A seal that named this entry would pass for one that was made after it.
+        if (rejoin.hasForfeited()) raftHost.sealer().discard();
     }
 
     private boolean leads(long term) {
@@ -387,7 +393,7 @@ public final class Raft {
     }
 
     private boolean beginCampaign(long term) {
-        if (!rejoin.beginCampaign(term, lastEntry(), voters())) return false;
+        if (listener.isLogDisputed() || !rejoin.beginCampaign(term, lastEntry(), voters())) return false;
         raftHost.onElection();
         return true;
     }

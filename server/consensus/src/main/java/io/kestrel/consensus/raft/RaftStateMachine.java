@@ -103,6 +103,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     private boolean apply(long index, long term, int format, byte @Nullable [] batch) {
         boolean told = tell(() -> {
             raftHost.format().raiseTo(format);
+            raftHost.sealer().onCommitted(new LogPoint(index, term));
             listener.onApply(index, term, batch);
         });
         if (!told) return false;

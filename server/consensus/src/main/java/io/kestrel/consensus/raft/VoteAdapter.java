@@ -74,12 +74,12 @@ final class VoteAdapter implements RaftMetaStorage {
         votedFor = candidate;
         if (candidate.isEmpty()) return true;
         if (candidate.equals(self) && !mayStand.test(newTerm)) return false;
-        return store(last -> new Vote(newTerm, candidate.getIp(), last.floor()));
+        return store(last -> last.castFor(candidate.getIp(), newTerm));
     }
 
     /** Blocks, and says whether the disk now has it. */
     boolean storeFloor(LogPoint floor) {
-        return store(last -> new Vote(last.term(), last.candidate(), LogPoint.later(floor, last.floor())));
+        return store(last -> last.withFloor(floor));
     }
 
     private synchronized boolean store(UnaryOperator<Vote> change) {

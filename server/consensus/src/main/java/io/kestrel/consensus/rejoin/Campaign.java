@@ -88,9 +88,8 @@ public final class Campaign<R> {
      */
     public @Nullable Standing worth(String peer, Incarnation incarnation) {
         Long known = roster.get(peer);
-        boolean counts =
-                incarnation.standing().isAtLeast(Standing.VOUCHED) || (known != null && known == incarnation.boot());
-        return counts ? starts.judge(peer, incarnation) : null;
+        Standing standing = starts.judge(peer, incarnation);
+        return standing.isAtLeast(Standing.VOUCHED) || (known != null && known == incarnation.boot()) ? standing : null;
     }
 
     public synchronized List<R> onVote(String peer, Incarnation incarnation, R reply, Voters voters, long nowNanos) {

@@ -6,10 +6,11 @@ import io.kestrel.consensus.wire.Encoder;
 /**
  * Which process is speaking, and what its word is worth.
  *
- * @param sealedAt if it is {@link Standing#SEALED}: where its log ended when a process on that machine was last confirmed
+ * @param trustedSince if it is trusted: it answers for all that its node had promised up to this entry. That is its own
+ *     barrier, or where the log ended when it was vouched for or its machine's seal was made.
  * @param floor it votes for no candidate whose log ends before this
  */
-public record Incarnation(long boot, Standing standing, LogPoint sealedAt, LogPoint floor) {
+public record Incarnation(long boot, Standing standing, LogPoint trustedSince, LogPoint floor) {
     public static final int BYTES = Long.BYTES + 1 + 2 * LogPoint.BYTES;
 
     private static final Standing[] STANDINGS = Standing.values();
@@ -19,11 +20,11 @@ public record Incarnation(long boot, Standing standing, LogPoint sealedAt, LogPo
     }
 
     Incarnation withStanding(Standing next) {
-        return new Incarnation(boot, next, sealedAt, floor);
+        return new Incarnation(boot, next, trustedSince, floor);
     }
 
     public Encoder writeTo(Encoder out) {
-        return floor.writeTo(sealedAt.writeTo(out.number(boot).choice(standing)));
+        return floor.writeTo(trustedSince.writeTo(out.number(boot).choice(standing)));
     }
 
     public static Incarnation readFrom(Decoder in) {

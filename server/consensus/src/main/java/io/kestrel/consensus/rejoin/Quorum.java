@@ -23,7 +23,7 @@ public record Quorum(int rollbackTolerance) {
     }
 
     public int toleranceAmong(int voters) {
-        return Math.min(rollbackTolerance, Math.max(0, voters - 1) / 2);
+        return Math.min(rollbackTolerance, minorityOf(voters));
     }
 
     public boolean toleratesARollbackAmong(Voters voters) {
@@ -42,8 +42,14 @@ public record Quorum(int rollbackTolerance) {
             else doubtful++;
             if (standing == Standing.LOST_DATA) lost++;
         }
+        // Old disks come on top of those that are known to be bad, until the two together are a minority.
+        int couldBeBad = Math.min(lost + toleranceAmong(group.size()), minorityOf(group.size()));
         // Without the second term, two wiped nodes of three would elect a stale third.
-        int discount = Math.max(toleranceAmong(group.size()), lost);
+        int discount = Math.max(couldBeBad, lost);
         return trusted + Math.max(0, doubtful - discount) > group.size() / 2;
+    }
+
+    private static int minorityOf(int voters) {
+        return Math.max(0, voters - 1) / 2;
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.consensus.rejoin;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param <R> a peer's reply to Raft
  */
 public final class Rejoin<R> {
-    private static final long NO_BARRIER = Long.MAX_VALUE;
+    /** Before every entry, and yet not {@link LogPoint#START}, which is how an earlier release says nothing. */
+    private static final LogPoint FOUNDING = new LogPoint(0, 1);
 
     /** Enough for every process that may still be catching up. */
     private static final int BARRIERS_REMEMBERED = 64;
@@ -37,7 +39,12 @@ public final class Rejoin<R> {
     private volatile Incarnation incarnation;
     private volatile VoteGrants grants = new VoteGrants(Long.MAX_VALUE);
     private volatile @Nullable Campaign<R> campaign;
-    private volatile long ownBarrierIndex = NO_BARRIER;
+    private volatile @Nullable LogPoint ownBarrier;
+    private volatile boolean forfeited;
+    private volatile boolean mayStandAlone;
+    private final Set<String> peersThatTold = new HashSet<>();
+    private LogPoint ownStartAsTold = LogPoint.START;
+    private boolean vouchedByOperator;
 
     private volatile boolean withdrawn;
 
@@ -48,6 +55,10 @@ public final class Rejoin<R> {
         this.quorum = quorum;
     }
 
+    public String id() {
+        return id;
+    }
+
     public Incarnation incarnation() {
         return incarnation;
     }
@@ -56,46 +67,101 @@ public final class Rejoin<R> {
         return incarnation.standing();
     }
 
-    /** A process's standing only ever rises, unless it finds that its seal had expired. */
-    public synchronized void raiseTo(Standing standing) {
-        if (!withdrawn && standing.compareTo(standing()) > 0) incarnation = incarnation.withStanding(standing);
-    }
-
     /** Before anyone has heard of this process. It has lost data, and stays so. */
     public synchronized void withdraw() {
         withdrawn = true;
         incarnation = incarnation.withStanding(Standing.LOST_DATA);
     }
 
+    /** For a founder that is older than its history, or a process that {@linkplain #isDueConfirmation is due}. */
+    public void raiseTo(Standing standing) {
+        raiseTo(standing, standing == Standing.CONFIRMED && ownBarrier instanceof LogPoint at ? at : FOUNDING);
+    }
+
+    /** A process's standing only ever rises, unless it finds that its node has run elsewhere. */
+    public synchronized void raiseTo(Standing standing, LogPoint since) {
+        if (withdrawn || forfeited || !standing.isAtLeast(standing())) return;
+        LogPoint trustedSince = LogPoint.later(FOUNDING, LogPoint.later(since, incarnation.trustedSince()));
+        incarnation = new Incarnation(incarnation.boot(), standing, trustedSince, incarnation.floor());
+        forfeitIfSuperseded();
+    }
+
+    /** An operator's word covers the node's earlier starts, also those that only its peers have in their logs. */
+    public synchronized void vouch(LogPoint lastEntry) {
+        vouchedByOperator = true;
+        raiseTo(Standing.VOUCHED, LogPoint.later(lastEntry, LogPoint.later(starts.lastOf(id), ownStartAsTold)));
+    }
+
+    /** A peer that was away when the operator vouched gets to tell once. Any later news is of another process. */
+    public synchronized void onToldOfOwnStart(String peer, LogPoint barrier) {
+        if (!peersThatTold.add(peer) && vouchedByOperator) return;
+        ownStartAsTold = LogPoint.later(ownStartAsTold, barrier);
+        if (vouchedByOperator) raiseTo(Standing.VOUCHED, ownStartAsTold);
+    }
+
+    /**
+     * This process has found that its standing rests on an old disk, and never counts again. Its node is to drop the seal
+     * and start with a new boot id, since barriers that name this one are from before.
+     *
+     * @param standing {@link Standing#LOST_DATA} if the node is also to be marked so
+     */
+    public synchronized void forfeit(Standing standing) {
+        if (withdrawn || forfeited) return;
+        incarnation = incarnation.withStanding(standing);
+        forfeited = true;
+    }
+
+    public boolean hasForfeited() {
+        return forfeited;
+    }
+
+    private void forfeitIfSuperseded() {
+        boolean lateBarrier = ownBarrier instanceof LogPoint at
+                && starts.supersede(id, incarnation.boot(), LogPoint.later(at, incarnation.trustedSince()));
+        if (lateBarrier || starts.supersede(id, incarnation))
+            forfeit(standing().trusted() ? Standing.UNCONFIRMED : standing());
+    }
+
     /** Rule 6: the disk is no older than the seal that this machine kept. */
     public synchronized void onSealMatched(LogPoint sealedAt) {
-        if (standing() != Standing.UNCONFIRMED) return;
+        if (forfeited || standing() != Standing.UNCONFIRMED) return;
         var sealed = new Incarnation(incarnation.boot(), Standing.SEALED, sealedAt, incarnation.floor());
         incarnation = sealed.withStanding(starts.judge(id, sealed));
     }
 
+    /** An operator may have vouched for the disk before its seal was read. */
+    public synchronized void onDiskProvedOld() {
+        if (!vouchedByOperator) return;
+        vouchedByOperator = false;
+        incarnation = incarnation.withStanding(Standing.UNCONFIRMED);
+    }
+
     /** Rule 7: the log, or a checkpoint of it, says that this node started with no valid seal. */
-    public synchronized void onUnsealedStart(String node, LogPoint barrier) {
-        starts.learn(node, barrier);
+    public synchronized void onUnsealedStart(String node, UnsealedStart start) {
+        starts.learn(node, start);
+        forfeitIfSuperseded();
         incarnation = incarnation.withStanding(starts.judge(id, incarnation));
     }
 
     /** For a checkpoint. */
-    public Map<String, LogPoint> unsealedStarts() {
+    public Map<String, UnsealedStart> unsealedStarts() {
         return starts.toMap();
     }
 
-    /** The standing that a process claims, unless this node's log shows that its seal has expired. */
+    /** The standing that a process claims, unless this node's log shows that its node has run elsewhere since. */
     public Standing judge(String node, Incarnation process) {
         return starts.judge(node, process);
     }
 
-    /** Rule 5, for a leader: the entry that confirms these processes, by node id. */
+    /**
+     * Rule 5, for a leader: the entry that confirms these processes, by node id. To one that is superseded it only says so,
+     * for the entry that showed that may have been cut from the log.
+     */
     public Barrier barrierFor(Map<String, Incarnation> processes) {
         Set<Long> boots = new TreeSet<>();
         List<String> unsealed = new ArrayList<>();
         new TreeMap<>(processes).forEach((node, process) -> {
-            boots.add(process.boot());
+            if (!starts.supersede(node, process)) boots.add(process.boot());
             Standing standing = judge(node, process);
             if (standing != Standing.SEALED && !standing.isAtLeast(Standing.CATCHING_UP)) unsealed.add(node);
         });
@@ -105,7 +171,7 @@ public final class Rejoin<R> {
     /** Rules 8 and 9. It binds at once, but counts for others only when it is on disk and Raft's term has reached its term. */
     public synchronized void raiseFloor(LogPoint floor) {
         incarnation = new Incarnation(
-                incarnation.boot(), standing(), incarnation.sealedAt(), LogPoint.later(floor, incarnation.floor()));
+                incarnation.boot(), standing(), incarnation.trustedSince(), LogPoint.later(floor, incarnation.floor()));
     }
 
     /** The disk has been read, and knows of this term. No vote leaves before. */
@@ -127,9 +193,18 @@ public final class Rejoin<R> {
         if (incarnation.floor().isAfter(ownLast)) return false;
         Standing own = standing();
         // A sole voter wins with no reply that could be held, so it is judged here.
-        if (voters.all().equals(List.of(id)) && !quorum.reached(voters, _ -> own)) return false;
+        if (voters.all().equals(List.of(id)) && !(quorum.reached(voters, _ -> own) && mayStandAlone())) return false;
         campaign = new Campaign<>(id, own, term, knownBoots, starts, quorum);
         return true;
+    }
+
+    /** Rule 10: whether the other nodes give no reason to think that a log which names this one alone is an old one. */
+    public void allowStandingAlone(boolean allowed) {
+        mayStandAlone = allowed;
+    }
+
+    public boolean mayStandAlone() {
+        return !forfeited && (mayStandAlone || standing().isAtLeast(Standing.VOUCHED));
     }
 
     /** Null unless that is the last term for which this process stood. */
@@ -185,13 +260,14 @@ public final class Rejoin<R> {
 
     /** Comes before the barrier is written to this node's log, and for each one that is found there at the start. */
     public void onStored(Barrier barrier, LogPoint at) {
-        barrier.unsealed().forEach(node -> onUnsealedStart(node, at));
+        barrier.unsealed().forEach(node -> onUnsealedStart(node, new UnsealedStart(at, barrier.boots())));
     }
 
     /** For the thread that applies. A leader may get here before its own disk has the entry. */
     public synchronized void onApplied(Barrier barrier, LogPoint at) {
         onStored(barrier, at);
-        if (ownBarrierIndex == NO_BARRIER && barrier.boots().contains(incarnation.boot())) ownBarrierIndex = at.index();
+        if (ownBarrier == null && barrier.boots().contains(incarnation.boot())) ownBarrier = at;
+        forfeitIfSuperseded();
         barrier.boots().forEach(boot -> committedBarriers.putIfAbsent(boot, at));
         while (committedBarriers.size() > BARRIERS_REMEMBERED) committedBarriers.pollFirstEntry();
     }
@@ -203,11 +279,14 @@ public final class Rejoin<R> {
 
     /** Rule 9: whether this process would gain by hearing that its barrier has committed. */
     public boolean awaitsOwnBarrier() {
-        return !standing().isAtLeast(Standing.CATCHING_UP) && ownBarrierIndex == NO_BARRIER;
+        return !forfeited && !standing().isAtLeast(Standing.CATCHING_UP) && ownBarrier == null;
     }
 
     /** Rule 5. The barrier must be on disk too, or a restart now would leave an old disk that passed for a whole one. */
     public boolean isDueConfirmation(long durableIndex) {
-        return !withdrawn && standing() != Standing.CONFIRMED && durableIndex >= ownBarrierIndex;
+        return standing() != Standing.CONFIRMED
+                && ownBarrier instanceof LogPoint at
+                && durableIndex >= at.index()
+                && !withdrawn && !forfeited;
     }
 }

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * What one node knows about old disks. Peers share it so that each tells an operator the same. No rule relies on it.
+ * What one node knows about old disks. Peers share it so that each tells an operator the same. No count of votes relies on it.
  *
  * @param ownDiskIsOld this process found a seal that names something which its disk lacks
  * @param unsealedStarts for each node, the last barrier which said that it started with no valid seal
@@ -14,8 +14,17 @@ import java.util.TreeMap;
 public record SealEvidence(boolean ownDiskIsOld, Map<String, LogPoint> unsealedStarts) {
     public static final SealEvidence NONE = new SealEvidence(false, Map.of());
 
-    public boolean showsExpired(String node, Incarnation process) {
-        return UnsealedStarts.showExpired(unsealedStarts, node, process);
+    /** Whether that node has run elsewhere since this process, whose log ends there, came to be trusted. */
+    public boolean showsExpired(String node, Incarnation process, LogPoint lastEntry) {
+        LogPoint since = process.trustedSince();
+        if (process.standing() == Standing.SEALED) return lastStartOf(node).isAfter(since);
+        return process.standing().trusted()
+                && !since.equals(LogPoint.START)
+                && lastStartOf(node).isAfter(LogPoint.later(since, lastEntry));
+    }
+
+    public LogPoint lastStartOf(String node) {
+        return unsealedStarts.getOrDefault(node, LogPoint.START);
     }
 
     public Encoder writeTo(Encoder out) {

@@ -5,28 +5,38 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Rule 7. A seal knows only its own machine. If the node has run elsewhere since, it started there with no seal, and the
- * barrier that confirmed it says so. Every later leader holds that barrier, and so knows that the seal has expired.
+ * Rule 7. A seal knows only its own machine, and a process only its own run. If the node has run elsewhere since, it
+ * started there with no seal, and the barrier that confirmed it says so. Every later leader holds that barrier, and so
+ * knows that the seal has expired, or that the process is superseded.
  */
 final class UnsealedStarts {
-    /** An entry that is cut from the log stays here. That can only make a seal count for less. */
-    private final Map<String, LogPoint> latest = new ConcurrentHashMap<>();
+    /** An entry that is cut from the log stays here. That can only make a process count for less. */
+    private final Map<String, UnsealedStart> latest = new ConcurrentHashMap<>();
 
-    void learn(String node, LogPoint barrier) {
-        latest.merge(node, barrier, LogPoint::later);
+    void learn(String node, UnsealedStart start) {
+        latest.merge(node, start, UnsealedStart::later);
     }
 
-    /** The standing that a process claims, unless that rests on an expired seal. */
+    /** The standing that a process claims, unless its node has started elsewhere since it earned that. */
     Standing judge(String node, Incarnation process) {
-        return showExpired(latest, node, process) ? Standing.UNCONFIRMED : process.standing();
+        boolean expired = process.standing() == Standing.SEALED && lastOf(node).isAfter(process.trustedSince());
+        return expired || supersede(node, process) ? Standing.UNCONFIRMED : process.standing();
     }
 
-    static boolean showExpired(Map<String, LogPoint> latest, String node, Incarnation process) {
-        return process.standing() == Standing.SEALED
-                && latest.getOrDefault(node, LogPoint.START).isAfter(process.sealedAt());
+    boolean supersede(String node, Incarnation process) {
+        return process.standing().isAtLeast(Standing.VOUCHED)
+                && supersede(node, process.boot(), process.trustedSince());
     }
 
-    Map<String, LogPoint> toMap() {
+    boolean supersede(String node, long boot, LogPoint trustedSince) {
+        return latest.get(node) instanceof UnsealedStart start && start.supersedes(boot, trustedSince);
+    }
+
+    LogPoint lastOf(String node) {
+        return latest.get(node) instanceof UnsealedStart start ? start.at() : LogPoint.START;
+    }
+
+    Map<String, UnsealedStart> toMap() {
         return new TreeMap<>(latest);
     }
 }

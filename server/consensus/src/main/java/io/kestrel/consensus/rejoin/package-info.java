@@ -19,9 +19,10 @@
  * <ol start="6">
  *   <li><b>Seal.</b> Before a promise leaves a confirmed process, it notes in the machine's memory what its disk holds. The
  *       next process is not discounted if the disk is no older, and keeps the seal up. It must still be on the roster. Any
- *       other process removes the seal before it promises anything.
+ *       other process removes the seal before it promises anything. If the seal proves the disk old, what it
+ *       knows goes to the disk first: its last vote, its last commit as a floor, and that nobody may vouch for the disk.
  *   <li><b>Expiry.</b> A barrier says which nodes started with no valid seal. That expires their earlier seals, on any
- *       machine ({@link UnsealedStarts}).
+ *       machine, and supersedes their earlier processes, which may only have been frozen ({@link UnsealedStarts}).
  *   <li><b>Floor.</b> The extra replies of rule 3 are there to refuse bad candidates, not to be copies. So when a plain
  *       majority holds an entry, a laggard may instead promise, on disk, to vote as if it held that entry. It then votes
  *       for no shorter log, its own included.
@@ -29,6 +30,13 @@
  *       no longer discounted. It is then as safe as one that holds the barrier, though it serves nothing until it does.
  *       It keeps that standing while it restarts within its process to put copied segments in place, if its floor covers
  *       its log, its vote is still on disk, and it has kept no seal.
+ * </ol>
+ *
+ * <p>All of those count replies, and a disk from when its node voted alone would ask for none:
+ *
+ * <ol start="10">
+ *   <li><b>Alone.</b> A node whose log names it alone stands only once it is vouched for, or has listened for other nodes,
+ *       and those on its command line have answered with no later log.
  * </ol>
  *
  * <p>{@link Rejoin} applies them for one process.

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.seal;
 
+import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
@@ -14,30 +15,56 @@ import org.jspecify.annotations.Nullable;
  * @param folder its path
  * @param whereabouts names the machine's boot and the folder's own files, which a copy does not share
  * @param sealedAt where the log ended when a process here was last confirmed
+ * @param committed the last entry that was applied here, which the disk need not hold yet
  */
-record Seal(String folder, String whereabouts, long votedTerm, LogPoint floor, LogPoint lastEntry, LogPoint sealedAt) {
-    private static final long FORMAT_VERSION = 1;
+record Seal(
+        String folder,
+        String whereabouts,
+        long votedTerm,
+        LogPoint floor,
+        LogPoint lastEntry,
+        LogPoint sealedAt,
+        LogPoint committed) {
+    /** 2 added the committed entry. */
+    private static final long FORMAT_VERSION = 2;
+
+    /**
+     * What an old disk is to remember of this. Only a committed entry becomes its floor: the last one may never have reached
+     * another node, and then no candidate could ever get its vote.
+     */
+    Vote bind(Vote stored, String node) {
+        // Whom it voted for is not known, and a vote for itself refuses every other.
+        Vote last = votedTerm > stored.term() ? stored.castFor(node, votedTerm) : stored;
+        return last.withFloor(floor).withFloor(committed).havingForgotten(lastEntry);
+    }
 
     /** Always as many for one folder, so that one write replaces the whole. */
     byte[] toBytes() {
-        Encoder out = new Encoder(256).number(FORMAT_VERSION).text(folder).text(whereabouts);
+        return toBytes(FORMAT_VERSION);
+    }
+
+    byte[] toBytes(long version) {
+        Encoder out = new Encoder(256).number(version).text(folder).text(whereabouts);
         sealedAt.writeTo(lastEntry.writeTo(floor.writeTo(out.number(votedTerm))));
+        if (version > 1) committed.writeTo(out);
         return out.number(checksum(out.toBytes())).toBytes();
     }
 
-    /** Null if the bytes are damaged, or of another release's format. */
+    /** Null if the bytes are damaged, or of a later release's format. */
     static @Nullable Seal parse(byte[] bytes) {
         try {
             Decoder in = new Decoder(bytes);
-            if (in.number() != FORMAT_VERSION) return null;
+            long version = in.number();
+            if (version < 1 || version > FORMAT_VERSION) return null;
             Seal seal = new Seal(
                     in.text(),
                     in.text(),
                     in.number(),
                     LogPoint.readFrom(in),
                     LogPoint.readFrom(in),
-                    LogPoint.readFrom(in));
-            return Arrays.equals(seal.toBytes(), bytes) ? seal : null;
+                    LogPoint.readFrom(in),
+                    version > 1 ? LogPoint.readFrom(in) : LogPoint.START);
+            return Arrays.equals(seal.toBytes(version), bytes) ? seal : null;
         } catch (MalformedException _) {
             return null;
         }

@@ -32,7 +32,7 @@ public record SealDirectory(Path path) {
                         : Path.of("/dev/shm", "kestrel-" + System.getProperty("user.name")));
     }
 
-    /** The seals of this data folder. Removing one is always safe, and is what a reboot does. */
+    /** The seals of this data folder. Removing one is what a reboot does. */
     public List<Path> sealsOf(Path dataFolder) {
         return find(seal -> seal.folder().equals(nameOf(dataFolder)));
     }

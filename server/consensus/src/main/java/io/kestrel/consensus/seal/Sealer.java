@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ public final class Sealer implements AutoCloseable {
     private Vote vote = Vote.NONE;
     private LogPoint lastEntry = LogPoint.START;
     private LogPoint inherited = LogPoint.START;
+    private LogPoint committed = LogPoint.START;
     private boolean confirmed;
     private boolean closed;
     private boolean hasSealed;
@@ -52,12 +54,16 @@ public final class Sealer implements AutoCloseable {
      * Must come before this process promises anything. If the last one's seal proves the disk, this carries the seal on,
      * and returns where the log ended when it was last confirmed. Otherwise it removes the seal: a process that may have an
      * old disk must leave nothing that would bless it at the next start.
+     *
+     * @param recall stores what a seal proves that the disk has forgotten, so that the proof outlasts the seal
      */
-    public synchronized @Nullable LogPoint start(Identity identity, Vote storedVote, SegmentLog log) {
+    public synchronized @Nullable LogPoint start(
+            Identity identity, Vote storedVote, SegmentLog log, Consumer<Vote> recall) {
         requireOpen();
         vote = storedVote;
         lastEntry = new LogPoint(log.lastIndex(), log.termAt(log.lastIndex()));
         Path own = directory.fileOf(identity.history(), identity.node());
+        if (storedVote.forgotten().isAfter(lastEntry)) forgotten = lacking(storedVote.forgotten());
         String unusable = prepare();
         if (unusable != null) {
             if (Files.isWritable(own)) SealDirectory.remove(own);
@@ -67,14 +73,21 @@ public final class Sealer implements AutoCloseable {
         file = own;
         directory.removeSealsOfOtherHistories(dataFolder, own, identity.node());
         Seal found = SealDirectory.read(own);
-        forgotten = found == null ? null : forgottenSince(found, log);
-        String doubt = found == null ? null : forgotten != null ? forgotten : doubtAbout(found, identity);
+        String doubt = found == null ? null : forgottenSince(found, log);
+        if (found != null && doubt != null) {
+            forgotten = doubt;
+            vote = found.bind(storedVote, identity.node());
+            recall.accept(vote);
+        } else if (found != null) {
+            doubt = doubtAbout(found, identity);
+        }
         if (found == null || doubt != null) {
             SealDirectory.remove(own);
             if (doubt != null) LOG.warn("{} counts as restarted on an old disk, because {}.", identity.node(), doubt);
             return null;
         }
         inherited = found.sealedAt();
+        committed = found.committed();
         open(own);
         return inherited;
     }
@@ -93,10 +106,24 @@ public final class Sealer implements AutoCloseable {
         write();
     }
 
+    /** Comes before any client hears of that entry. */
+    public synchronized void onCommitted(LogPoint entry) {
+        if (!entry.isAfter(committed)) return;
+        committed = entry;
+        write();
+    }
+
     public synchronized void onConfirmed() {
         confirmed = true;
         if (channel == null && file != null) open(file);
         else write();
+    }
+
+    /** Removes the seal, and keeps no other. Comes before a process that may be an old one stores anything more. */
+    public synchronized void discard() {
+        if (file != null) SealDirectory.remove(file);
+        letGo();
+        state = "none yet";
     }
 
     /** Known even if no seal is kept. Nothing later has left this node. */
@@ -114,7 +141,7 @@ public final class Sealer implements AutoCloseable {
         return hasSealed;
     }
 
-    /** What the disk has forgotten, if the seal that this process found proves it to be an old one. */
+    /** What the disk has forgotten, if a seal has proved it to be an old one. */
     public @Nullable String forgotten() {
         return forgotten;
     }
@@ -164,7 +191,11 @@ public final class Sealer implements AutoCloseable {
         LogPoint promised = seal.lastEntry();
         return promised.index() <= log.lastIndex() && log.termAt(promised.index()) == promised.term()
                 ? null
-                : "its disk lacks entry " + promised.index() + ", which it had stored";
+                : lacking(promised);
+    }
+
+    private static String lacking(LogPoint entry) {
+        return "its disk lacks entry " + entry.index() + ", which it had stored";
     }
 
     /** Always a new file, so that no process that came before can still write to it. */
@@ -196,7 +227,7 @@ public final class Sealer implements AutoCloseable {
         // Only a confirmed process knows that the node has not run elsewhere since.
         LogPoint sealedAt = confirmed ? lastEntry : inherited;
         ByteBuffer bytes = ByteBuffer.wrap(
-                new Seal(folderName, whereabouts, vote.term(), vote.floor(), lastEntry, sealedAt).toBytes());
+                new Seal(folderName, whereabouts, vote.term(), vote.floor(), lastEntry, sealedAt, committed).toBytes());
         while (bytes.hasRemaining()) target.write(bytes, bytes.position());
     }
 

@@ -48,6 +48,8 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     boolean started = true;
     boolean serves = true;
     boolean appendsWait;
+    boolean disputed;
+    List<String> named = List.of("n1");
 
     ScriptedWorld() {
         this(TIMEOUT, Standing.CONFIRMED);
@@ -176,6 +178,11 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     public void learnCommit(LogPoint committed) {}
 
     @Override
+    public void ifLacking(LogPoint entry, Runnable then) {
+        if (entry.index() > lastIndex || entry.term() != 1) then.run();
+    }
+
+    @Override
     public void stand(long highestTerm, Runnable onBegun) {
         stands++;
     }
@@ -247,6 +254,21 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     @Override
     public long sequencingProgress() {
         return 0;
+    }
+
+    @Override
+    public Collection<String> namedVoters() {
+        return named;
+    }
+
+    @Override
+    public boolean isInHistory(String node) {
+        return List.of("n1", "n2", "n3").contains(node);
+    }
+
+    @Override
+    public boolean isLogDisputed() {
+        return disputed;
     }
 
     @Override

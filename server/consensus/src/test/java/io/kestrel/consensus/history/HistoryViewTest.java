@@ -17,12 +17,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class HistoryViewTest {
     private static final UUID OLD = new UUID(0, 1);
     private static final UUID NEW = new UUID(0, 2);
     private static final Voters THREE = Voters.of(List.of("n1", "n2", "n3"));
-    private static final Lineage LINEAGE = new Lineage(NEW, OLD, new LogPoint(10, 2), Set.of(2L));
+    private static final Lineage LINEAGE = new Lineage(NEW, OLD, new LogPoint(10, 2), Set.of(1L, 2L));
 
     @Test
     void theMostCompleteLogBeginsTheNewHistoryOnceAMajorityIsWilling() {
@@ -52,6 +54,24 @@ class HistoryViewTest {
         assertThat(changeOf(inOld(2, LOST_DATA, 0, true), first)).contains(new HistoryChange(LINEAGE, true));
         assertThat(changeOf(inOld(3, LOST_DATA, 0, true), first)).contains(new HistoryChange(LINEAGE, false));
         assertThat(changeOf(inOld(3, UNCONFIRMED, 10, false), first)).contains(new HistoryChange(LINEAGE, false));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SEALED", "VOUCHED", "CONFIRMED"})
+    void trustFromTheOldHistoryIsWorthNothingInTheNew(Standing standing) {
+        assertThat(changeOf(inOld(3, standing, 10, false), inNew(1, CONFIRMED)))
+                .contains(new HistoryChange(LINEAGE, false));
+    }
+
+    @Test
+    void aNodeThatItsOwnLogDoesNotNameStillKeepsAShorterOneFromBeginning() {
+        HistoryStatus refilling = inOld(1, LOST_DATA, 4, true);
+        Voters alone = Voters.of(List.of("n1"));
+        var led = new HistoryStatus("n3", OLD, null, new Incarnation(3, LOST_DATA), LogPoint.START, false, true, false);
+
+        for (HistoryStatus peer : List.of(inOld(2, VOUCHED, 10, false), led))
+            assertThat(new HistoryView(refilling, alone, List.of(peer), List.of()).change(() -> NEW))
+                    .isEmpty();
     }
 
     @Test

@@ -40,8 +40,13 @@ class RejoinRulesTest {
     @Test
     void aSoleVoterIsJudgedAsItVotesForItself() {
         Voters alone = Voters.of(List.of("a"));
-        assertThat(process(LOST_DATA).beginCampaign(2, LogPoint.START, alone)).isFalse();
-        assertThat(process(UNCONFIRMED).beginCampaign(2, LogPoint.START, alone)).isTrue();
+        Rejoin<String> lost = process(LOST_DATA);
+        Rejoin<String> restarted = process(UNCONFIRMED);
+        assertThat(restarted.beginCampaign(2, LogPoint.START, alone)).isFalse();
+        List.of(lost, restarted).forEach(each -> each.allowStandingAlone(true));
+
+        assertThat(lost.beginCampaign(2, LogPoint.START, alone)).isFalse();
+        assertThat(restarted.beginCampaign(2, LogPoint.START, alone)).isTrue();
         assertThat(process(LOST_DATA).beginCampaign(2, LogPoint.START, THREE)).isTrue();
     }
 
@@ -102,7 +107,7 @@ class RejoinRulesTest {
             learn.accept(sealed);
 
             assertThat(sealed.standing()).isEqualTo(UNCONFIRMED);
-            assertThat(sealed.unsealedStarts()).isEqualTo(Map.of("a", later));
+            assertThat(sealed.unsealedStarts()).isEqualTo(Map.of("a", new UnsealedStart(later, Set.of(9L))));
         }
     }
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Rules 6 to 9, one clause at a time. The model shows what is lost without each. */
@@ -51,11 +52,11 @@ class SealAndFloorTest {
     @Test
     void onlyALaterUnsealedStartExpiresASeal() {
         Rejoin<String> a = a(CONFIRMED);
-        a.onUnsealedStart("b", SEALED_AT);
-        a.onUnsealedStart("c", AFTERWARDS);
+        a.onUnsealedStart("b", new UnsealedStart(SEALED_AT, Set.of(9L)));
+        a.onUnsealedStart("c", new UnsealedStart(AFTERWARDS, Set.of(9L)));
         assertThat(a.judge("b", SEALED_B)).isEqualTo(SEALED);
 
-        a.onUnsealedStart("b", AFTERWARDS);
+        a.onUnsealedStart("b", new UnsealedStart(AFTERWARDS, Set.of(9L)));
         assertThat(a.judge("b", SEALED_B)).isEqualTo(UNCONFIRMED);
     }
 
@@ -64,11 +65,11 @@ class SealAndFloorTest {
         Rejoin<String> running = a(UNCONFIRMED);
         running.onSealMatched(SEALED_AT);
         assertThat(running.standing()).isEqualTo(SEALED);
-        running.onUnsealedStart("a", AFTERWARDS);
+        running.onUnsealedStart("a", new UnsealedStart(AFTERWARDS, Set.of(9L)));
         assertThat(running.standing()).isEqualTo(UNCONFIRMED);
 
         Rejoin<String> starting = a(UNCONFIRMED);
-        starting.onUnsealedStart("a", AFTERWARDS);
+        starting.onUnsealedStart("a", new UnsealedStart(AFTERWARDS, Set.of(9L)));
         starting.onSealMatched(SEALED_AT);
         assertThat(starting.standing()).isEqualTo(UNCONFIRMED);
     }
@@ -76,7 +77,7 @@ class SealAndFloorTest {
     @Test
     void aBarrierNamesEveryStartThatHadNoValidSeal() {
         Rejoin<String> a = a(CONFIRMED);
-        a.onUnsealedStart("expired", AFTERWARDS);
+        a.onUnsealedStart("expired", new UnsealedStart(AFTERWARDS, Set.of(9L)));
 
         Barrier barrier = a.barrierFor(Map.of(
                 "b", SEALED_B,

@@ -14,8 +14,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SealerTest {
     private final Identity identity =
             new Identity("test", "n1", Identity.Stage.FOUNDER, UUID.randomUUID(), Map.of(), false);
+
+    private final List<Vote> recalled = new ArrayList<>();
 
     @TempDir
     Path folder;
@@ -76,6 +80,35 @@ class SealerTest {
     }
 
     @Test
+    void whatItProvesForgottenIsStoredBeforeItGoes() {
+        sealer.onVoteStored(new Vote(3, "n2"));
+        append(2);
+        sealer.onCommitted(new LogPoint(2, 1));
+        append(3);
+        log.truncateAfter(1);
+        sealer.close();
+        sealer = new Sealer(SealDirectory.usual(), folder);
+
+        assertThatThrownBy(() -> sealer.start(identity, Vote.NONE, log, _ -> {
+                    throw new UncheckedIOException(new IOException("the disk is full"));
+                }))
+                .isInstanceOf(UncheckedIOException.class);
+
+        assertThat(restart(Vote.NONE)).isNull();
+        assertThat(recalled).containsExactly(new Vote(3, "n1", new LogPoint(2, 1), new LogPoint(3, 1)));
+        assertThat(SealDirectory.usual().sealsOf(folder)).isEmpty();
+    }
+
+    @Test
+    void aSealOfTheFirstFormatStillCounts() throws IOException {
+        sealer.close();
+        Path file = SealDirectory.usual().sealsOf(folder).getFirst();
+        Files.write(file, Objects.requireNonNull(SealDirectory.read(file)).toBytes(1));
+
+        assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
+    }
+
+    @Test
     void aForgottenFloorIsNoticed() {
         sealer.onVoteStored(new Vote(0, "", new LogPoint(5, 1)));
 
@@ -89,7 +122,8 @@ class SealerTest {
 
         assertThatThrownBy(() -> append(2)).isInstanceOf(UncheckedIOException.class);
         assertThatThrownBy(() -> sealer.onVoteStored(new Vote(2, "n2"))).isInstanceOf(UncheckedIOException.class);
-        assertThatThrownBy(() -> sealer.start(identity, Vote.NONE, log)).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> sealer.start(identity, Vote.NONE, log, recalled::add))
+                .isInstanceOf(UncheckedIOException.class);
     }
 
     /** Otherwise a snapshot from before an accepted loss would count at once, in the history that was given up. */
@@ -98,7 +132,10 @@ class SealerTest {
         sealer.close();
         sealer = new Sealer(SealDirectory.usual(), folder);
         sealer.start(
-                new Identity("test", "n1", Identity.Stage.FOUNDER, UUID.randomUUID(), Map.of(), false), Vote.NONE, log);
+                new Identity("test", "n1", Identity.Stage.FOUNDER, UUID.randomUUID(), Map.of(), false),
+                Vote.NONE,
+                log,
+                recalled::add);
 
         assertThat(restart(Vote.NONE)).isNull();
     }
@@ -122,7 +159,7 @@ class SealerTest {
         Files.setPosixFilePermissions(open, PosixFilePermissions.fromString(permissions));
         sealer = new Sealer(new SealDirectory(open), folder);
 
-        assertThat(sealer.start(identity, Vote.NONE, log)).isNull();
+        assertThat(sealer.start(identity, Vote.NONE, log, recalled::add)).isNull();
         sealer.onConfirmed();
 
         assertThat(sealer.state()).contains("another user can write");
@@ -133,7 +170,7 @@ class SealerTest {
     private @Nullable LogPoint restart(Vote onDisk) {
         sealer.close();
         sealer = new Sealer(SealDirectory.usual(), folder);
-        return sealer.start(identity, onDisk, log);
+        return sealer.start(identity, onDisk, log, recalled::add);
     }
 
     private void append(long index) {

@@ -32,6 +32,16 @@ record Disk(long votedTerm, String votedFor, LogPoint floor, List<Entry> log, Vo
         return new Disk(votedTerm, votedFor, floor, log, founders, false);
     }
 
+    Disk marked() {
+        return new Disk(votedTerm, votedFor, floor, log, founders, true);
+    }
+
+    /** With the promises that a seal of {@code sealed} remembers. */
+    Disk boundBy(Disk sealed, LogPoint committed, String node) {
+        Disk voted = sealed.votedTerm > votedTerm ? withVote(sealed.votedTerm, node) : this;
+        return voted.withFloor(sealed.floor).withFloor(committed);
+    }
+
     /** Whether this holds all that {@code earlier} did. */
     boolean isNoOlderThan(Disk earlier) {
         LogPoint promised = Entry.endOf(earlier.log);

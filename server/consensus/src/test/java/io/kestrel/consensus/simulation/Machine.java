@@ -3,12 +3,13 @@ package io.kestrel.consensus.simulation;
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One node's machine: its disk, its memory, whatever ails it, and the process that runs there, if one does. */
 final class Machine {
-    record Seal(Disk disk, LogPoint sealedAt) {}
+    record Seal(Disk disk, LogPoint sealedAt, LogPoint committed) {}
 
     final String id;
     Disk disk;
@@ -18,6 +19,18 @@ final class Machine {
 
     @Nullable
     NodeProcess process;
+
+    /** A process on another machine, which hangs and has been replaced by this one's. */
+    @Nullable
+    NodeProcess frozen;
+
+    /** The other voters on its command line. */
+    List<String> namedVoters = List.of();
+
+    /** Its log names another owner, so no process starts on it. */
+    boolean hasForeignLog;
+
+    private Runnable returnToFrozen = () -> {};
 
     /** Its writes do not return. */
     boolean diskStalled;
@@ -52,6 +65,7 @@ final class Machine {
     }
 
     void start() {
+        if (hasForeignLog && !cluster.has(Bug.FOREIGN_LOGS_ARE_ONLY_MARKED)) return;
         if (process == null) process = new NodeProcess(this, cluster);
     }
 
@@ -65,6 +79,38 @@ final class Machine {
     void cutPower() {
         process = null;
         seal = null;
+    }
+
+    /** As a willing voter does once a loss has been accepted. Its log is no later than {@code base}. */
+    void enterHistory(LogPoint base) {
+        kill();
+        seal = null;
+        disk = disk.whole().withFloor(cluster.has(Bug.KEPT_LOG_IS_NO_FLOOR) ? LogPoint.START : base);
+        start();
+        running().rejoin.raiseTo(Standing.VOUCHED, base);
+    }
+
+    /** The machine hangs, and the node is started on another, with an empty disk. */
+    void freezeAndReplace() {
+        NodeProcess old = running();
+        Disk oldDisk = disk;
+        Seal oldSeal = seal;
+        frozen = old;
+        returnToFrozen = () -> {
+            disk = oldDisk;
+            seal = oldSeal;
+            process = old;
+            frozen = null;
+            old.resume();
+        };
+        cutPower();
+        disk = Disk.EMPTY;
+        start();
+    }
+
+    /** The second machine is lost from sight, and the first runs on as if nothing had happened. */
+    void wakeFrozen() {
+        if (frozen != null) returnToFrozen.run();
     }
 
     void cure() {

@@ -10,7 +10,9 @@ import io.kestrel.consensus.core.HeartbeatResponse;
 import io.kestrel.consensus.core.PeerPoller;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.core.VoterCore;
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +35,11 @@ final class NodeProcess implements CoreHost, CoreTransport {
     final VoterCore core;
 
     private final SimulatedCluster cluster;
-    private final PeerStatus.Profile profile;
+    private final long startedMillis;
     private final int committedBeforeStart;
     private final List<Runnable> whilePaused = new ArrayList<>();
     private final List<Runnable> awaitingSync = new ArrayList<>();
+    private LogPoint committed;
     private boolean paused;
     private long awakeNanos;
     private long writeBeganNanos;
@@ -47,14 +51,17 @@ final class NodeProcess implements CoreHost, CoreTransport {
         this.machine = machine;
         this.cluster = cluster;
         committedBeforeStart = cluster.checker.committedCount();
-        profile = new PeerStatus.Profile(
-                null, Map.of(), cluster.time.nowNanos() / Scheduler.MILLISECOND, cluster.quorum, SealEvidence.NONE);
+        startedMillis = cluster.time.nowNanos() / Scheduler.MILLISECOND;
         Standing standing = machine.disk.lostData() ? Standing.LOST_DATA : Standing.UNCONFIRMED;
         rejoin = new Rejoin<>(machine.id, new Incarnation(cluster.time.nextSerial(), standing), cluster.quorum);
+        if (machine.seal != null && !machine.disk.isNoOlderThan(machine.seal.disk())) {
+            if (!cluster.has(Bug.PROOF_OF_AN_OLD_DISK_IS_DROPPED))
+                machine.disk = machine.disk.boundBy(machine.seal.disk(), machine.seal.committed(), machine.id);
+            machine.seal = null;
+        }
         raft = new StandInRaft(this, cluster);
-        if (machine.seal != null && machine.disk.isNoOlderThan(machine.seal.disk()))
-            rejoin.onSealMatched(machine.seal.sealedAt());
-        else machine.seal = null;
+        committed = machine.seal == null ? LogPoint.START : machine.seal.committed();
+        if (machine.seal != null) rejoin.onSealMatched(machine.seal.sealedAt());
         var env = new Environment(machine.id, cluster.electionTimeoutNanos, cluster.quorum, rejoin, raft, this, this);
         core = new VoterCore(env, new PeerPoller(this, rejoin, this::nanos));
         after(cluster.random.nextLong(1, TICK_NANOS), this::tick);
@@ -64,6 +71,10 @@ final class NodeProcess implements CoreHost, CoreTransport {
         awakeNanos += TICK_NANOS;
         core.tick();
         raft.tick();
+        if (rejoin.hasForfeited()) {
+            startAfresh();
+            return;
+        }
         if (!confirming && rejoin.isDueConfirmation(raft.durableIndex())) {
             confirming = true;
             after(cluster.syncNanos(), this::confirm);
@@ -71,7 +82,16 @@ final class NodeProcess implements CoreHost, CoreTransport {
         after(TICK_NANOS, this::tick);
     }
 
+    private void startAfresh() {
+        cluster.note(machine.id + " starts afresh");
+        if (rejoin.standing() == Standing.LOST_DATA) machine.disk = machine.disk.marked();
+        machine.kill();
+        machine.seal = null;
+        machine.start();
+    }
+
     private void confirm() {
+        if (rejoin.hasForfeited()) return;
         cluster.checker.onConfirmed(machine, committedBeforeStart);
         rejoin.raiseTo(Standing.CONFIRMED);
         store(machine.disk.whole());
@@ -79,9 +99,8 @@ final class NodeProcess implements CoreHost, CoreTransport {
 
     /** Runs one step now, or after a pause, or never if this process has died. */
     void run(Runnable step) {
-        if (!equals(machine.process)) return;
-        if (paused) whilePaused.add(step);
-        else step.run();
+        if (equals(machine.frozen) || (paused && equals(machine.process))) whilePaused.add(step);
+        else if (equals(machine.process)) step.run();
     }
 
     void after(long delayNanos, Runnable step) {
@@ -119,8 +138,15 @@ final class NodeProcess implements CoreHost, CoreTransport {
     /** Only a confirmed process makes a seal, and a sealed one keeps it up. */
     void store(Disk next) {
         machine.disk = next;
-        if (rejoin.standing() == Standing.CONFIRMED) machine.seal = new Machine.Seal(next, Entry.endOf(next.log()));
-        else if (machine.seal != null) machine.seal = new Machine.Seal(next, machine.seal.sealedAt());
+        if (rejoin.hasForfeited()) machine.seal = null;
+        else if (rejoin.standing() == Standing.CONFIRMED)
+            machine.seal = new Machine.Seal(next, Entry.endOf(next.log()), committed);
+        else if (machine.seal != null) machine.seal = new Machine.Seal(next, machine.seal.sealedAt(), committed);
+    }
+
+    void onCommitted(LogPoint entry) {
+        committed = LogPoint.later(committed, entry);
+        store(machine.disk);
     }
 
     boolean leads() {
@@ -154,7 +180,7 @@ final class NodeProcess implements CoreHost, CoreTransport {
 
     /** Without accepting a loss, so a node that knows of one refuses. */
     void vouch() {
-        if (rejoin.standing() != Standing.LOST_DATA) rejoin.raiseTo(Standing.VOUCHED);
+        if (rejoin.standing() != Standing.LOST_DATA) rejoin.vouch(raft.lastEntry());
     }
 
     @Override
@@ -190,7 +216,27 @@ final class NodeProcess implements CoreHost, CoreTransport {
 
     @Override
     public PeerStatus.Profile profile() {
-        return profile;
+        Map<String, LogPoint> starts = new TreeMap<>();
+        rejoin.unsealedStarts().forEach((node, start) -> starts.put(node, start.at()));
+        return new PeerStatus.Profile(null, Map.of(), startedMillis, cluster.quorum, new SealEvidence(false, starts));
+    }
+
+    @Override
+    public Collection<String> namedVoters() {
+        return machine.namedVoters;
+    }
+
+    @Override
+    public boolean isInHistory(String node) {
+        return cluster.founders.contains(node)
+                || raft.log.entries().stream()
+                        .anyMatch(entry -> entry.barrier() instanceof Barrier barrier
+                                && barrier.addresses().containsKey(node));
+    }
+
+    @Override
+    public boolean isLogDisputed() {
+        return false;
     }
 
     @Override

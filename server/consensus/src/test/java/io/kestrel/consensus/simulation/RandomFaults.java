@@ -29,6 +29,8 @@ final class RandomFaults {
     private final boolean changesVoters;
     private final Map<String, List<Disk>> copies = new TreeMap<>();
     private final Set<Machine> badDisks = new HashSet<>();
+    private final Set<NodeProcess> woken = new HashSet<>();
+    private boolean replacesMachines;
 
     RandomFaults(long seed, int voters, int tolerance, int spareMachines, Bug bug) {
         // Short, so that more elections fit between the faults.
@@ -43,10 +45,17 @@ final class RandomFaults {
         cluster.bug = bug;
     }
 
+    /** Also replaces processes that only hang, and wakes them. Empty disks may then join the old ones, up to a minority. */
+    RandomFaults replacingMachines() {
+        replacesMachines = true;
+        return this;
+    }
+
     void run() {
         cluster.network.unreliability = random.nextBoolean() ? 0.03 : 0.003;
         for (int fault = 0; fault < FAULTS; fault++) {
-            badDisks.removeIf(Machine::isConfirmed);
+            badDisks.removeIf(this::isWhole);
+            if (replacesMachines && random.nextInt(3) == 0) replaceOrWake();
             strike(random.nextInt(3) == 0 ? leaderOrAny() : pick(cluster.machines));
             cluster.runFor(random.nextInt(random.nextBoolean() ? 10 : 250));
         }
@@ -119,7 +128,7 @@ final class RandomFaults {
         sicken(leader, Ailment.PAUSED);
         cluster.network.isolate(leader);
         cluster.runFor(random.nextInt(500));
-        badDisks.removeIf(Machine::isConfirmed);
+        badDisks.removeIf(this::isWhole);
         putBack(forgetful, pick(copies.getOrDefault(forgetful.id, List.of(Disk.EMPTY))));
         cutOff(cluster.machines.stream()
                 .filter(one -> one.equals(leader) || badDisks.contains(one))
@@ -128,13 +137,45 @@ final class RandomFaults {
     }
 
     private void putBack(Machine machine, Disk disk) {
-        if (badDisks.size() == mostBadDisks && !badDisks.contains(machine)) return;
-        badDisks.add(machine);
+        if (!mayTurnBad(machine, disk.equals(Disk.EMPTY))) return;
         restart(machine, "gets a disk with " + disk.log().size() + " entries", () -> {
             if (random.nextBoolean()) machine.kill();
             else machine.cutPower();
             machine.disk = disk;
         });
+    }
+
+    private void replaceOrWake() {
+        Machine machine = cluster.machines.stream()
+                .filter(each -> each.frozen != null)
+                .findFirst()
+                .orElseGet(() -> pick(cluster.machines));
+        if (machine.frozen instanceof NodeProcess sleeper) {
+            if (!mayTurnBad(machine, false)) return;
+            cluster.note(machine.id + " wakes on its first machine");
+            woken.add(sleeper);
+            machine.wakeFrozen();
+            partition();
+        } else if (isWhole(machine) && mayTurnBad(machine, true)) {
+            cluster.note(machine.id + " hangs, and is replaced");
+            machine.freezeAndReplace();
+        }
+    }
+
+    /** A process that was replaced counts as an old disk for as long as it runs. */
+    private boolean isWhole(Machine machine) {
+        return machine.isConfirmed() && !woken.contains(machine.process);
+    }
+
+    private boolean mayTurnBad(Machine machine, boolean empty) {
+        List<Machine> others =
+                badDisks.stream().filter(bad -> !bad.equals(machine)).toList();
+        long old = others.stream().filter(bad -> !bad.disk.lostData()).count() + (empty ? 0 : 1);
+        boolean tolerated = replacesMachines
+                ? old <= mostBadDisks && others.size() < (cluster.machines.size() - 1) / 2
+                : others.size() < mostBadDisks;
+        if (tolerated) badDisks.add(machine);
+        return tolerated;
     }
 
     private void partition() {

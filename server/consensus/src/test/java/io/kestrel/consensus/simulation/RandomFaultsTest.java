@@ -27,6 +27,20 @@ class RandomFaultsTest {
             assertThat(sum(runs, SafetyChecker::changesOfVoters)).isGreaterThanOrEqualTo(runs.size() / 4);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 1", "5, 1"})
+    void norWhenReplacedProcessesWakeOrEmptyDisksJoinOldOnes(int voters, int tolerance) {
+        long forfeits = Seeds.of(150)
+                .map(seed -> {
+                    var faults = new RandomFaults(seed, voters, tolerance, 0, Bug.NONE).replacingMachines();
+                    faults.run();
+                    return faults.cluster.countNotes("starts afresh");
+                })
+                .sum();
+
+        assertThat(forfeits).isPositive();
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(run(7, 3, 1, 2, Bug.NONE).describe())

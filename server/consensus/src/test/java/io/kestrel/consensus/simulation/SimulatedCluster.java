@@ -26,6 +26,7 @@ final class SimulatedCluster {
     final List<String> notes = new ArrayList<>();
     final SplittableRandom random;
     final Quorum quorum;
+    final Voters founders;
     final long electionTimeoutNanos;
 
     Bug bug = Bug.NONE;
@@ -42,7 +43,7 @@ final class SimulatedCluster {
         this.quorum = quorum;
         random = new SplittableRandom(seed);
         electionTimeoutNanos = electionTimeout.toNanos();
-        Voters founders = Voters.of(
+        founders = Voters.of(
                 IntStream.rangeClosed(1, voters).mapToObj(i -> "n" + i).toList());
         for (String id : founders.all()) machines.add(new Machine(id, Disk.founded(founders), this));
         machines.forEach(Machine::start);

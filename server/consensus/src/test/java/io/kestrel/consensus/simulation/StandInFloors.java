@@ -49,7 +49,7 @@ final class StandInFloors {
                 process, peer, (asked, reply) -> reply.accept(asked.rejoin.committedBarrierOf(boot)), barrier -> {
                     askedAboutBarrier.remove(peer);
                     if (barrier != null && process.rejoin.awaitsOwnBarrier())
-                        take(process, barrier, () -> process.rejoin.raiseTo(Standing.CATCHING_UP));
+                        take(process, barrier, () -> process.rejoin.raiseTo(Standing.CATCHING_UP, barrier));
                 });
     }
 

@@ -200,6 +200,11 @@ final class StandInRaft implements Replication {
         if (believed && leader == null) commitThrough(Math.min(knownCommit.index(), lastIndex()));
     }
 
+    @Override
+    public void ifLacking(LogPoint entry, Runnable then) {
+        if (!log.holds(entry)) process.after(0, then);
+    }
+
     void commitThrough(long index) {
         if (log.commitThrough(index)) process.after(cluster.random.nextLong(Scheduler.MILLISECOND), this::apply);
     }
@@ -208,6 +213,7 @@ final class StandInRaft implements Replication {
         long before = appliedIndex();
         while (log.applyNext() instanceof Entry entry) {
             int index = log.appliedIndex();
+            process.onCommitted(new LogPoint(index, entry.term()));
             cluster.checker.onApplied(id, index, entry);
             if (entry.barrier() instanceof Barrier barrier)
                 rejoin.onApplied(barrier, new LogPoint(index, entry.term()));

@@ -16,7 +16,8 @@ enum ChainVerdict {
 
     /**
      * A majority decides. Short of one, a replica that a majority has backed since it started speaks for that
-     * majority, so that a node which reaches only the leader can still be ready. Two such replicas cancel out.
+     * majority, so that a node which reaches only the leader can still be ready. Two such replicas cancel out. None condemns
+     * a log alone: the majority that backed it may be that of an old disk's smaller membership.
      *
      * @param self this replica's own word, whose fingerprint is the one in question
      */
@@ -32,9 +33,7 @@ enum ChainVerdict {
             if (against.stream().filter(other -> other.confirms(theirs)).count() > voters / 2) return DIFFERENT;
         }
 
-        boolean backed = self.agreed() || with.stream().anyMatch(ChainReport::agreed);
-        boolean opposed = against.stream().anyMatch(ChainReport::agreed);
-        if (opposed) return backed ? DISPUTED : DIFFERENT;
+        if (against.stream().anyMatch(ChainReport::agreed)) return DISPUTED;
         if (with.stream().anyMatch(ChainReport::agreed)) return AGREED;
         return against.isEmpty() || self.agreed() ? UNKNOWN : DISPUTED;
     }

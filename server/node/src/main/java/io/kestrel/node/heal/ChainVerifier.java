@@ -9,11 +9,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ final class ChainVerifier {
     private final Resync resync;
     private volatile @Nullable Fingerprint agreedAt;
     private volatile boolean condemned;
+    private volatile boolean disputed;
     private long lastRoundNanos = System.nanoTime() - BEFORE_CONFIRMATION_NANOS;
 
     /** Kept until it is decided, so that voters who lag a little are not always asked for more than they have. */
@@ -55,6 +58,10 @@ final class ChainVerifier {
 
     boolean isAgreed() {
         return agreedAt() != null;
+    }
+
+    boolean isDisputed() {
+        return disputed || condemned;
     }
 
     /** The last entry that was found to be the majority's; null while this replica must not serve. */
@@ -76,7 +83,8 @@ final class ChainVerifier {
         if (consensus.role() == NodeStatus.Role.REPLICA) return trustParent();
         if (!consensus.confirmed()) {
             // Already now, so that a different log is withdrawn before it can win an election and be copied.
-            if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS) compareThrough(log.lastIndex());
+            if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS)
+                disputed = compareThrough(log.lastIndex()) == ChainVerdict.DISPUTED;
             return SOON_NANOS;
         }
         long index = undecidedIndex != 0 ? undecidedIndex : consensus.durableIndex();
@@ -87,7 +95,8 @@ final class ChainVerifier {
             agreedAt = own;
             agreements++;
         }
-        if (verdict == ChainVerdict.DISPUTED) agreedAt = null;
+        disputed = verdict == ChainVerdict.DISPUTED;
+        if (disputed) agreedAt = null;
         return isAgreed() ? ROUTINE_NANOS : SOON_NANOS;
     }
 
@@ -120,6 +129,7 @@ final class ChainVerifier {
     /** Voters that have committed less say nothing of {@code index}, yet may be on another fork. Each is asked where it is. */
     private ChainVerdict compareThrough(long index) {
         Round round = judge(index);
+        if (round.verdict() == ChainVerdict.DISPUTED) return settleWithShorterLogs(round, index);
         if (round.verdict() != ChainVerdict.UNKNOWN) return round.verdict();
         long committed = consensus.durableIndex();
         return round.heard().values().stream()
@@ -130,6 +140,19 @@ final class ChainVerifier {
                 .filter(verdict -> verdict == ChainVerdict.DIFFERENT || verdict == ChainVerdict.DISPUTED)
                 .findFirst()
                 .orElse(ChainVerdict.UNKNOWN);
+    }
+
+    /** The voters that would make a majority against this log may not have that entry yet. */
+    private ChainVerdict settleWithShorterLogs(Round round, long index) {
+        long committed = consensus.durableIndex();
+        boolean different = round.heard().values().stream()
+                .flatMap(other -> Stream.concat(
+                        Stream.ofNullable(other.fingerprint()).map(Fingerprint::index),
+                        Stream.of(Math.min(committed, other.committedIndex()))))
+                .filter(common -> common > 0 && common < index)
+                .distinct()
+                .anyMatch(common -> judge(common).verdict() == ChainVerdict.DIFFERENT);
+        return different ? ChainVerdict.DIFFERENT : ChainVerdict.DISPUTED;
     }
 
     private Round judge(long index) {
@@ -162,7 +185,10 @@ final class ChainVerifier {
         agreedAt = null;
         String rival = heard.entrySet().stream()
                 .filter(other -> other.getValue().contradicts(self))
-                .max(Comparator.comparing(other -> other.getValue().agreed()))
+                .max(Comparator.comparing(other -> heard.values().stream()
+                        .filter(third -> Objects.equals(
+                                third.fingerprint(), other.getValue().fingerprint()))
+                        .count()))
                 .orElseThrow()
                 .getKey();
         OptionalLong common = lastCommonIndex(rival, index);

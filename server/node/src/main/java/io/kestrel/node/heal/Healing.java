@@ -130,6 +130,11 @@ public final class Healing implements AutoCloseable {
         return watchers instanceof Watchers started && started.chain().isAgreed();
     }
 
+    /** Whether another voter's chain contradicts this one's, and this one has not been found to be the majority's. */
+    public boolean isDisputed() {
+        return watchers instanceof Watchers started && started.chain().isDisputed();
+    }
+
     public @Nullable String waitingFor() {
         return waitingFor(isAgreed());
     }

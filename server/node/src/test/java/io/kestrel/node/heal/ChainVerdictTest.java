@@ -34,7 +34,9 @@ class ChainVerdictTest {
     @Test
     void aReplicaThatAMajorityHasBackedSpeaksForIt() {
         assertThat(among(5, starting(OURS), serving(OURS))).isEqualTo(ChainVerdict.AGREED);
-        assertThat(among(3, starting(OURS), serving(THEIRS))).isEqualTo(ChainVerdict.DIFFERENT);
+        assertThat(among(3, starting(OURS), serving(THEIRS)))
+                .as("its majority may be that of an old disk, from when it voted alone")
+                .isEqualTo(ChainVerdict.DISPUTED);
         assertThat(among(3, serving(OURS), starting(THEIRS))).isEqualTo(ChainVerdict.UNKNOWN);
         assertThat(among(3, serving(OURS), serving(THEIRS))).isEqualTo(ChainVerdict.DISPUTED);
     }

@@ -1,0 +1,100 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The log may be on a volume of its own, and that may be the wrong one. */
+class LogOwnerTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void aLogOfAnotherHistoryIsRefusedUntouched() throws IOException {
+        TestNode foreign = stoppedAfterASale("foreign");
+        TestNode own = stoppedAfterASale("own");
+        mount(foreign, own);
+        Map<String, String> before = contentsOf(own.directory);
+
+        assertThatThrownBy(own::start).hasMessageContainingAll("log belongs to", "Nothing was changed");
+
+        assertThat(contentsOf(own.directory)).isEqualTo(before);
+    }
+
+    @Test
+    void soIsAnotherVotersOfTheSameHistory() {
+        try (var cluster = TestCluster.founded(directory, 2)) {
+            cluster.nodes.forEach(TestNode::kill);
+            mount(cluster.nodes.getLast(), cluster.nodes.getFirst());
+
+            assertThatThrownBy(cluster.nodes.getFirst()::start).hasMessageContaining("log belongs to node n2");
+        }
+    }
+
+    @Test
+    void aLogOfAnEarlierReleaseIsClaimedByTheFolderAroundIt() throws IOException {
+        try (var cluster = TestCluster.founded(directory, 1)) {
+            TestNode only = cluster.leader();
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            only.stop();
+            Files.delete(only.directory.resolve("log/owner"));
+
+            only.start();
+
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("a");
+            assertThat(only.directory.resolve("log/owner")).exists();
+        }
+    }
+
+    @Test
+    void aLogThatNobodyClaimsIsSetAsideBeforeItsNodeJoins() throws IOException {
+        TestNode foreign = stoppedAfterASale("foreign");
+        Files.delete(foreign.directory.resolve("log/owner"));
+        try (var cluster = TestCluster.founded(directory.resolve("own"), 3)) {
+            cluster.commit("sold");
+            TestNode emptied = cluster.others(cluster.leader()).getFirst();
+            emptied.wipe();
+            Files.createDirectories(emptied.directory);
+            TestCluster.copy(foreign.directory.resolve("log"), emptied.directory.resolve("log"));
+
+            emptied.start();
+
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("sold");
+            assertThat(emptied.directory.resolve("log/damaged")).isNotEmptyDirectory();
+        }
+    }
+
+    private TestNode stoppedAfterASale(String name) {
+        try (var cluster = TestCluster.founded(directory.resolve(name), 1)) {
+            cluster.commit(name);
+            cluster.assertAllHold(name);
+            return cluster.leader();
+        }
+    }
+
+    private static void mount(TestNode from, TestNode to) {
+        TestCluster.delete(to.directory.resolve("log"));
+        TestCluster.copy(from.directory.resolve("log"), to.directory.resolve("log"));
+    }
+
+    private static Map<String, String> contentsOf(Path folder) throws IOException {
+        Map<String, String> contents = new TreeMap<>();
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.filter(Files::isRegularFile).toList())
+                contents.put(file.toString(), Files.readString(file, StandardCharsets.ISO_8859_1));
+        }
+        return contents;
+    }
+}

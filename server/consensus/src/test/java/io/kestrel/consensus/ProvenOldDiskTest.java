@@ -1,0 +1,126 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A seal that proves its disk old goes on binding the node, whatever becomes of the seal. */
+@Tag("slow")
+@EnabledOnOs(OS.LINUX)
+class ProvenOldDiskTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void oneSealStopsAClusterWhoseDisksAllWentBackUntilTheLossIsAccepted(int voters) throws IOException {
+        try (var cluster = TestCluster.sealed(directory, voters)) {
+            TestNode witness = cluster.nodes.getLast();
+            UUID history = witness.consensus().history();
+            snapshotAndSell(cluster, cluster.nodes);
+            for (TestNode node : cluster.nodes) rollBack(node);
+            cluster.others(witness).forEach(TestNode::loseSeal);
+
+            cluster.nodes.forEach(TestNode::start);
+
+            cluster.await(
+                    "it to say so", () -> witness.waitingFor().contains("knows of an entry that none of them holds"));
+            assertThat(witness.waitingFor()).contains("No safe command", "--accept-loss");
+            cluster.await(
+                    "the others to hear it",
+                    () -> cluster.nodes.stream()
+                            .allMatch(node -> node.waitingFor().contains("No safe command")));
+            cluster.others(witness)
+                    .forEach(node -> Eventually.result(node.consensus().vouch(false)));
+            Eventually.throughout(
+                    TestCluster.A_WHILE.multipliedBy(2),
+                    () -> assertThat(cluster.nodes).noneMatch(TestNode::leads));
+
+            Eventually.result(witness.consensus().vouch(true));
+            cluster.followIntoNewHistory();
+            cluster.commit("new");
+            assertThat(witness.consensus().history()).isNotEqualTo(history);
+        }
+    }
+
+    @Test
+    void theProofOutlastsASecondStart() throws IOException {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode old = cluster.nodes.get(1);
+            TestNode stale = cluster.nodes.get(2);
+            snapshot(old);
+            old.start();
+            cluster.awaitAllConfirmed();
+            stale.stop();
+            cluster.commit("sold");
+            cluster.nodes.forEach(TestNode::kill);
+            rollBack(old);
+            old.start();
+            cluster.await("its log to be read", () -> old.consensus().details().containsKey("lastIndex"));
+            old.stop();
+
+            List<TestNode> left = List.of(old.start(), stale.start());
+            cluster.await("its log to be read", () -> old.consensus().details().containsKey("lastIndex"));
+
+            assertThatThrownBy(() -> Eventually.result(old.consensus().vouch(false)))
+                    .hasMessageContaining("old copy of its disk");
+            Eventually.result(stale.consensus().vouch(false));
+            SealTest.assertNoneIsElected(cluster, left);
+            assertThat(stale.waitingFor()).contains("No safe command");
+            cluster.nodes.getFirst().start();
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("sold");
+        }
+    }
+
+    @Test
+    void oneOldDiskOfTwoStillHealsByItself() throws IOException {
+        try (var cluster = TestCluster.sealed(directory, 2)) {
+            TestNode old = cluster.nodes.getFirst();
+            snapshotAndSell(cluster, List.of(old));
+            rollBack(old);
+
+            cluster.nodes.forEach(TestNode::start);
+
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("sold");
+        }
+    }
+
+    private void snapshotAndSell(TestCluster cluster, List<TestNode> nodes) {
+        nodes.forEach(this::snapshot);
+        nodes.forEach(TestNode::start);
+        cluster.awaitAllConfirmed();
+        cluster.commit("sold");
+        cluster.assertAllHold("sold");
+        cluster.await(
+                "the logs to be level",
+                () -> cluster.nodes.stream()
+                                .map(node -> node.log().lastIndex())
+                                .distinct()
+                                .count()
+                        == 1);
+        cluster.nodes.forEach(node -> node.network().close());
+        cluster.nodes.forEach(TestNode::stop);
+    }
+
+    private void snapshot(TestNode node) {
+        node.kill();
+        TestCluster.copy(node.directory, directory.resolve(node.id + "-copy"));
+    }
+
+    private void rollBack(TestNode node) throws IOException {
+        SealTest.rollBackInPlace(node, directory.resolve(node.id + "-copy"));
+    }
+}

@@ -1,0 +1,181 @@
+package io.kestrel.consensus.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.consensus.core.Completion;
+import io.kestrel.consensus.core.MembershipChange;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Quorum;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Each of these once gave an acknowledged position to another sale, which the checker would notice. Where the fix is in
+ * a node's files, which are only stood in for here, the scenario is also played without it.
+ */
+class LostSaleScenariosTest {
+    private static final int SEEDS = 10;
+
+    @Test
+    void aDiskFromWhenItsNodeVotedAloneWaitsForTheVotersOnItsCommandLine() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 1);
+            Machine founder = cluster.leader();
+            Disk alone = founder.disk;
+            grow(cluster);
+            founder.cutPower();
+            founder.disk = alone;
+            founder.namedVoters = List.of("n2", "n3");
+            cluster.network.isolate(founder);
+
+            founder.start();
+
+            cluster.runFor(5000);
+            heal(cluster);
+        });
+    }
+
+    @Test
+    void orHearsFromThemBeforeItStands() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 1);
+            Machine founder = cluster.leader();
+            Disk alone = founder.disk;
+            grow(cluster);
+            cluster.machines.forEach(Machine::cutPower);
+            founder.disk = alone;
+
+            founder.start();
+            cluster.runFor(500);
+
+            heal(cluster);
+        });
+    }
+
+    @Test
+    void aReplacedProcessThatWakesMakesNoSecondMajority() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 3);
+            Machine replaced = cluster.machine("n3");
+            replaced.freezeAndReplace();
+            cluster.awaitHealth();
+            cluster.runFor(200);
+            sellWithout(cluster, "n2");
+            cluster.machine("n1").kill();
+
+            replaced.wakeFrozen();
+            cluster.machine("n2").start();
+
+            cluster.runFor(5000);
+            cluster.machine("n1").start();
+            cluster.await("it to start afresh", 5000, () -> cluster.countNotes("n3 starts afresh") == 1);
+            heal(cluster);
+        });
+    }
+
+    @Test
+    void anEmptyDiskComesOnTopOfTheOldOneThatIsTolerated() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = new SimulatedCluster(seed, 5, new Quorum(1), Duration.ofMillis(600));
+            cluster.awaitHealth();
+            Disk copy = cluster.machine("n3").disk;
+            cluster.runFor(200);
+            sellWithout(cluster, "n4", "n5");
+            List.of("n1", "n2", "n3").forEach(id -> cluster.machine(id).cutPower());
+            cluster.machine("n2").disk = Disk.EMPTY;
+            cluster.machine("n3").disk = copy;
+
+            cluster.others(cluster.machine("n1")).forEach(Machine::start);
+
+            cluster.runFor(5000);
+            heal(cluster);
+        });
+    }
+
+    @Test
+    void oneSealStopsAClusterWhoseDisksAllWentBack() {
+        playWithAndWithout(Bug.PROOF_OF_AN_OLD_DISK_IS_DROPPED, 3, cluster -> {
+            List<Disk> copies =
+                    cluster.machines.stream().map(machine -> machine.disk).toList();
+            cluster.runFor(500);
+            cluster.machine("n1").kill();
+            cluster.others(cluster.machine("n1")).forEach(Machine::cutPower);
+            for (int i = 0; i < copies.size(); i++) cluster.machines.get(i).disk = copies.get(i);
+
+            cluster.machines.forEach(Machine::start);
+
+            cluster.runFor(5000);
+        });
+    }
+
+    @Test
+    void aForeignLogIsKeptOutSinceNoMarkKeepsItFromWinning() {
+        playWithAndWithout(Bug.FOREIGN_LOGS_ARE_ONLY_MARKED, 3, cluster -> {
+            Machine odd = cluster.machine("n1");
+            cluster.machines.forEach(Machine::kill);
+            odd.cutPower();
+            odd.hasForeignLog = true;
+            odd.disk = odd.disk.marked().withLog(List.of(new Entry(99, -1, null, cluster.founders)));
+
+            cluster.machines.forEach(Machine::start);
+
+            cluster.runFor(5000);
+        });
+    }
+
+    @Test
+    void afterAnAcceptedLossNoVoterLeadsWhileItIsStillBeingRefilled() {
+        playWithAndWithout(Bug.KEPT_LOG_IS_NO_FLOOR, 1, cluster -> {
+            Machine refilling = cluster.leader();
+            Disk halfFilled = refilling.disk.marked();
+            grow(cluster);
+            cluster.hasClients = false;
+            cluster.runFor(200);
+            cluster.machines.forEach(Machine::cutPower);
+            cluster.hasClients = true;
+            refilling.disk = halfFilled;
+            Machine kept = cluster.machine("n2");
+            LogPoint base = Entry.endOf(kept.disk.log());
+            cluster.network.isolate(refilling);
+
+            List.of(kept, refilling).forEach(machine -> machine.enterHistory(base));
+
+            cluster.runFor(5000);
+            cluster.network.mend();
+            cluster.await("it to be refilled", 5000, refilling::isConfirmed);
+        });
+    }
+
+    private static void playWithAndWithout(Bug bug, int voters, Consumer<SimulatedCluster> scenario) {
+        Seeds.of(SEEDS).forEach(seed -> scenario.accept(SimulatedCluster.of(seed, voters)));
+        var flawed = SimulatedCluster.of(0, voters);
+        flawed.bug = bug;
+        assertThatThrownBy(() -> scenario.accept(flawed))
+                .hasMessageFindingMatch("leads without a committed entry|has two leaders|applied another entry");
+    }
+
+    private static void grow(SimulatedCluster cluster) {
+        for (int i = 0; i < 2; i++) {
+            Machine added = cluster.newMachine();
+            assertThat(cluster.awaitEnd(cluster.ask(cluster.leader(), MembershipChange.Kind.ADD, added.id)))
+                    .isEqualTo(Completion.DONE);
+        }
+        cluster.awaitHealth();
+        cluster.runFor(200);
+    }
+
+    private static void sellWithout(SimulatedCluster cluster, String... absent) {
+        for (String id : absent) cluster.machine(id).kill();
+        long before = cluster.checker.sales();
+        cluster.await("sales", 30_000, () -> cluster.checker.sales() > before + 10);
+    }
+
+    private static void heal(SimulatedCluster cluster) {
+        cluster.network.mend();
+        cluster.machines.forEach(Machine::start);
+        cluster.awaitHealth();
+    }
+}
