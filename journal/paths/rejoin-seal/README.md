@@ -56,4 +56,9 @@ its disk shows. Meanwhile its log may grow by committed entries, changes of memb
 Nothing was lost in 1,000,000 walks for each of six clusters: 3 voters with and without second machines, 5 with M = 1 and 2, 3 → 4 → 3 and 3 → 4 → 5. Nor in an exhaustive search of 3 voters
 with the bounds 2 / 1 / 2, which has 32M states. These searches hide no seal, and let a laggard resume even if it keeps one, which allows more than the store does.
 
+## Old disks with seals, frozen processes and sole voters
+
+`./who-counts.sh` runs the searches for [who may vote](../../who-may-vote.md#evidence) in a few minutes, and `who-counts.txt` has its output. The other recorded searches
+were made before empty disks were added to the discount, which changes only those with five voters and M = 1.
+
 **Not checked here:** JRaft, timers, `vouch`, the seal's file, and whether the cluster makes progress.

@@ -3,10 +3,14 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.log.LogOptions;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -38,6 +42,17 @@ class LogOwnerTest {
 
             assertThatThrownBy(cluster.nodes.getFirst()::start).hasMessageContaining("log belongs to node n2");
         }
+    }
+
+    @Test
+    void oneThatNamesNoOwnerIsRefusedIfItsTermsAreNotThoseOfTheCheckpoint() throws IOException {
+        TestNode own = stoppedAfterASale("own");
+        TestCluster.delete(own.directory.resolve("log"));
+        try (SegmentLog log = SegmentLog.open(own.directory.resolve("log"), LogOptions.tiny())) {
+            log.append(List.of(new LogEntry(1, 99, LogEntry.Kind.NO_OP, new byte[0])));
+        }
+
+        assertThatThrownBy(own::start).hasMessageContaining("names no owner");
     }
 
     @Test

@@ -138,6 +138,7 @@ public final class DataFolder {
             Checkpoint checkpoint = checkpointFiles.get(slot).content();
             if (checkpoint == null) continue;
             if (!holds(log, checkpoint)) {
+                if (logOwnerFile.owner() == null) requireOnlyShorter(log, checkpoint);
                 entriesLost = true;
                 unusable.add(checkpointFiles.get(slot));
             } else if (checkpoint.index() > bootCheckpoint.index()) {
@@ -197,6 +198,14 @@ public final class DataFolder {
         } catch (DamagedLogException e) {
             return false;
         }
+    }
+
+    /** Whatever a node's own log has lost, it never has other terms than the node applied. That is all an unclaimed one shows. */
+    private static void requireOnlyShorter(SegmentLog log, Checkpoint checkpoint) {
+        if (log.lastIndex() < checkpoint.index() && log.termAt(log.lastIndex()) <= checkpoint.term()) return;
+        throw new StartupException(
+                "The folder log/ names no owner, and its entries are not those that this node has applied. "
+                        + "Mount this node's own log, or move that one elsewhere, and the node will catch up.");
     }
 
     private static boolean holds(SegmentLog log, Checkpoint checkpoint) {

@@ -287,6 +287,7 @@ public final class Rejoin<R> {
         return standing() != Standing.CONFIRMED
                 && ownBarrier instanceof LogPoint at
                 && durableIndex >= at.index()
-                && !withdrawn && !forfeited;
+                && !withdrawn
+                && !forfeited;
     }
 }

@@ -1,0 +1,29 @@
+# Another cluster's `log/` won the election
+
+Part of [one design](../who-may-vote.md).
+
+## How it showed
+
+One voter was given another cluster's log volume. That log was the longest, won the next election, and overwrote a sale
+on both healthy voters, or wedged the cluster.
+
+## Cause
+
+Nothing in `log/` said whose it was. The checkpoint did not fit and was set aside, and with nothing known to be
+committed, another term was no difference to the chain's check.
+
+## Fix
+
+`log/owner` names the cluster, node and history. A mismatch is refused before anything is written. The file is written
+when a history is taken up or entered, and at the first start on an earlier release's folder. A log with no owner is
+refused if its terms contradict the checkpoint, and set aside if there is no identity around it.
+
+## Test
+
+`LogOwnerTest`. `LostSaleScenariosTest.aForeignLogIsKeptOutSinceNoMarkKeepsItFromWinning` shows only that a mark of lost
+data would not do, since the simulation has no files.
+
+## Cost
+
+A new file, which `a69ddc4f` ignores. If a node goes back to that release and a loss is accepted there, the file is out
+of date at the next upgrade, and must be deleted.

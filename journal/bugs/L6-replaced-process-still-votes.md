@@ -1,0 +1,30 @@
+# A replaced process that never stopped still voted
+
+Part of [one design](../who-may-vote.md).
+
+## How it showed
+
+A voter's machine hung, and the node was started on another with an empty disk. A sale committed on that and a second
+voter. The first machine woke, and formed a second majority with the third voter.
+
+## Cause
+
+An unsealed start expired only seals. A running process that was confirmed or vouched for counted for ever.
+
+## Fix
+
+Each trusted process says since which entry it is trusted. Each node keeps every node's last unsealed barrier with its
+boot ids, in the checkpoint too. A process is superseded if that barrier is later and lacks its boot id. It then counts
+as unconfirmed, and only on the roster. When it stores such a barrier, it first drops its seal, and then starts again
+with a new boot id. A leader that meets one writes such a barrier anew, in case the first was cut from the log.
+
+## Test
+
+`ReplacedProcessTest`, `SupersededProcessTest`, `CheckpointTest`, a scenario of `LostSaleScenariosTest`, and
+`RandomFaultsTest.norWhenReplacedProcessesWakeOrEmptyDisksJoinOldOnes`.
+
+## Cost
+
+The checkpoint has a versioned section at its end, which `a69ddc4f` ignores. No message changes its layout: the field
+that named a seal's point is now filled in for every trusted process. A process of `a69ddc4f` leaves it empty, and is
+judged as before.

@@ -1,0 +1,75 @@
+# Who may vote, stand and condemn a log
+
+**Problem.** On `a69ddc4f`, eight bugs ([L1 to L8](bugs)) gave an acknowledged position to another event. In each, a node counted on the strength of something that was
+no longer true, and in most, some node held proof of that.
+
+## The design
+
+No message is new. Each kind of proof is turned into one of three things that [the earlier rules](seal-and-floor.md) already respect, and that outlast a restart.
+
+| Proof | Becomes | So that |
+|---|---|---|
+| A seal names a commit that the disk lacks | A **floor** | Nobody who hears this node stands without that entry, and it votes for no such log |
+| A new history was begun from a log | A floor | The same |
+| The log says that a node started elsewhere | An **unsealed start**, now with boot ids | Its earlier seals and processes are discounted |
+| A node that leads alone meets voters that it never heard of | A **mark** of lost data | It never leads alone again, and they judge its log |
+
+- **Who votes.** Replies are discounted by the empty disks plus the tolerated old ones. A process is trusted *since* an entry, and a later start of its node ends that.
+  Trust does not cross into a new history, except for the processes that agreed to it. A log that names another owner is never opened.
+- **Who stands.** Not a node below any floor that it hears of, nor one whose log is disputed, nor one that votes alone and has not yet asked.
+- **Who condemns a log.** Only a majority. A node whose own log knows too few voters takes the others' word for who they are, and so does `--accept-loss`.
+
+A process that finds its standing false **forfeits** it: it drops its seal and starts again in the same process, with a new boot id. It does not exit, since the barrier that superseded
+it may never commit, and it may be all that is left of its node.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| Mark a disk that its seal proves old as having lost data | The model loses an entry within 70,000 walks. And two voters that heal by themselves would stop. |
+| Make the seal's last *stored* entry the floor | Safe, and it passed every script. But a leader's last entries may be on no other disk, and then no log ever gets that vote. `RandomFaultsTest` stopped for good on seeds 51, 74 and 82. |
+| Forbid candidates that have lost data | After a power cut, one may be the only voter that can be elected. |
+| Require the newcomer in `--voters` before a sole voter adds it | Growing would need a restart of the only voter, and the old command line can come back with the old disk. |
+| Let a leader confirm a superseded process again | Its barrier would make it trusted at once, before it had caught up. |
+| Believe any heartbeat that names a commit which a sole voter lacks | `MessageFuzzTest` marked a healthy disk as lost. The sender must be in the node's history. |
+
+A wrong guess: a floor on the old disk alone is not enough. The status then still advised vouching for the other two voters, who would have gone on without it. So a floor that
+a voter merely hears of also keeps it from standing.
+
+## Evidence
+
+[The model](paths/rejoin-seal/README.md), with random walks of 160 steps:
+
+| Without this rule | An entry is lost after |
+|---|---|
+| Empty disks are added to the discount | 8,400 walks |
+| A seal's proof is kept | 1,800 |
+| A running process can be superseded | 55,000 |
+| It gives up its standing and seal when it learns that | 295,000 |
+| A sole voter asks the others | 240 |
+
+With every rule, nothing was lost in 300,000 walks for each of eight clusters. The model has no histories and no files, so it does not cover L3, L4, L5 and L7. It lets disks beyond the tolerance go back
+only when their seals know the whole log to be committed, and a woken process counts among the old disks until it starts again.
+
+The seeded simulation runs the real core and rules through each fault (`LostSaleScenariosTest`), and replaces and wakes processes at random. Its disks are stand-ins, so the owner of a log,
+the seal's file and the step into a new history are tested on JRaft, with real files.
+
+## What no rule can fix
+
+In each case, the nodes that decide hold and hear exactly what they would after a harmless history, in which they must go on.
+
+| Case | The harmless history that looks the same |
+|---|---|
+| Too many disks are old, or old and empty, and no running voter's seal shows it | A power cut at the moment of the snapshots. Commits of the last heartbeat may be known only to the leader's seal. |
+| A sole voter's old disk, with no seal that shows it, no other node on its command line, and no caller | A cluster of one that has restarted |
+| An operator vouches for an old disk that no seal has proved old | The same word, given for a current disk beside a dead voter |
+| An operator vouches for a copy, and the original then meets a voter that was away | The third voter died, and the copy was never made. Neither of the two has the barrier that would say otherwise. |
+| A machine is restored with its memory | A process that was paused |
+| An operator accepts a loss | None is needed: that is the order, and the history id changes. |
+
+## Left open
+
+- A voter that was away while others were wrongly vouched for follows their leader, though its floor shows the loss.
+- A process that an operator has vouched for believes each peer's first word on its node's earlier starts. If it hangs before it is confirmed, is replaced, and then first meets a peer, it is not superseded.
+- A process is judged by its node's last unsealed barrier alone. If a second barrier names it after its replacement's, a leader that holds both trusts it until it stores the replacement's.
+- A log that names no owner, from an earlier release or a read replica, is taken for the folder's own if its terms fit the checkpoint. Then only the comparison of chains finds it.
