@@ -21,6 +21,8 @@ its status. If one names a voter that its log never heard of, or a known leader 
 is proved old. It then does not stand. If it was trusted, it marks itself as having lost data and starts again. The
 voters that the others name judge its log.
 
+While it is trusted alone it takes no other leader's entries, which could fit its fork by index and term and so hide it.
+
 A node that has rebooted, is cut off and has no other voter on its command line still commits alone until it meets the
 others. Nothing tells it from a cluster of one.
 

@@ -3,9 +3,9 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.log.LogOptions;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.segment.LogOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

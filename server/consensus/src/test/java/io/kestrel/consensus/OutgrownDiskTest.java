@@ -67,9 +67,11 @@ class OutgrownDiskTest {
 
         cluster.await("it to give up its standing", () -> founder.applied().forfeited);
         assertThat(founder.consensus().confirmed()).isFalse();
+        cluster.isolate(founder);
         founder.stop();
         founder.start();
         assertThat(founder.consensus().details()).containsEntry("standing", "lost_data");
+        cluster.wires.mend();
         cluster.await(
                 "it to know who judges its log",
                 () -> founder.consensus().members().size() == 3);

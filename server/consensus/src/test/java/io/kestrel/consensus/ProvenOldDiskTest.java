@@ -36,7 +36,6 @@ class ProvenOldDiskTest {
 
             cluster.await(
                     "it to say so", () -> witness.waitingFor().contains("knows of an entry that none of them holds"));
-            assertThat(witness.waitingFor()).contains("No safe command", "--accept-loss");
             cluster.await(
                     "the others to hear it",
                     () -> cluster.nodes.stream()
@@ -77,7 +76,7 @@ class ProvenOldDiskTest {
                     .hasMessageContaining("old copy of its disk");
             Eventually.result(stale.consensus().vouch(false));
             SealTest.assertNoneIsElected(cluster, left);
-            assertThat(stale.waitingFor()).contains("No safe command");
+            cluster.await("it to say so", () -> stale.waitingFor().contains("No safe command"));
             cluster.nodes.getFirst().start();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("sold");

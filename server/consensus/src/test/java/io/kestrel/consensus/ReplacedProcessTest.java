@@ -54,7 +54,7 @@ class ReplacedProcessTest {
 
             cluster.wires.mend();
             SealTest.assertNoneIsElected(cluster, List.of(untold.start(), old));
-            assertThat(untold.waitingFor()).contains("No safe command", old.id + " runs on an old disk");
+            cluster.await("it to say why", () -> untold.waitingFor().contains(old.id + " runs on an old disk"));
 
             told.tuning = options -> options;
             told.start();

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.core;
 
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
 import java.util.Comparator;
@@ -41,6 +42,13 @@ final class PreVote {
     private final Quorum quorum;
     private final Rejoin<?> rejoin;
     private final long timeoutNanos;
+
+    /**
+     * Of any voter heard so far. A majority has held that entry, so if one would still elect a log without it, more disks are
+     * old than is tolerated.
+     */
+    private LogPoint highestFloor = LogPoint.START;
+
     private boolean wouldWin;
     private long wouldWinSinceNanos;
 
@@ -57,6 +65,10 @@ final class PreVote {
     boolean shouldStand(PeerStatus own, Map<String, PeerStatus> peers, String lostLeader, long nowNanos) {
         Map<String, PeerStatus> all = new TreeMap<>(peers);
         all.put(own.id(), own);
+        for (PeerStatus node : all.values()) {
+            if (own.voters().contains(node.id()))
+                highestFloor = LogPoint.later(highestFloor, node.incarnation().floor());
+        }
         if (!wouldWin(own, all)) {
             wouldWin = false;
             return false;
@@ -86,18 +98,11 @@ final class PreVote {
 
     private boolean wouldWin(PeerStatus candidate, Map<String, PeerStatus> all) {
         return claim(candidate, all) != Claim.NONE
-                && !isKnownToLackAnEntry(candidate, all)
+                && !highestFloor.isAfter(candidate.lastEntry())
                 && quorum.reached(candidate.voters(), id -> {
                     PeerStatus voter = all.get(id);
                     return voter != null && supports(voter, candidate) ? rejoin.judge(id, voter.incarnation()) : null;
                 });
-    }
-
-    /** A majority has held every floor. If one would still elect a log without it, more disks are old than is tolerated. */
-    private static boolean isKnownToLackAnEntry(PeerStatus candidate, Map<String, PeerStatus> all) {
-        return all.values().stream()
-                .filter(voter -> candidate.voters().contains(voter.id()))
-                .anyMatch(voter -> voter.incarnation().floor().isAfter(candidate.lastEntry()));
     }
 
     private static boolean supports(PeerStatus voter, PeerStatus candidate) {

@@ -45,24 +45,29 @@ public final class SoleVoter {
         Map<String, PeerStatus> peers = poller.latest();
         if (ahead != null && !outgrown && !isLater(ahead)) ahead = null;
         peers.values().forEach(this::learnFrom);
-        Standing standing = env.rejoin().standing();
-        // One whose floor is beyond its log knows that it is behind, and has promised no less for that.
-        boolean knowsItIsBehind =
-                env.rejoin().incarnation().floor().isAfter(env.raft().lastEntry());
+        LogPoint last = env.raft().lastEntry();
         // It may have committed entries of its own by now. The mark outlasts the process, and the others judge its log.
-        if (outgrown && standing.trusted() && !knowsItIsBehind) env.rejoin().forfeit(Standing.LOST_DATA);
+        if (outgrown && env.rejoin().isTrustedAlone(last)) env.rejoin().forfeit(Standing.LOST_DATA);
         List<String> doubts = doubts(peers);
         env.rejoin().allowStandingAlone(!outgrown && doubts.isEmpty() && env.now() - startedNanos >= LISTEN_NANOS);
-        boolean vouchingHelps = standing != Standing.LOST_DATA && !outgrown && !knowsItIsBehind;
+        boolean vouchingHelps = env.rejoin().standing() != Standing.LOST_DATA
+                && !outgrown
+                && !env.rejoin().incarnation().floor().isAfter(last);
         awaited = vouchingHelps && !env.rejoin().mayStandAlone() ? doubts : List.of();
     }
 
     /** Nothing commits without a sole voter, so its log holds whatever any leader has committed. */
     void onHeartbeat(Heartbeat heartbeat) {
-        if (heartbeat.commitIndex() == 0 || outgrown || !env.votesAlone()) return;
+        if (heartbeat.resigning() || outgrown || !env.votesAlone()) return;
         // A stranger's word marks no disk. If it is a voter, its status will name it as one.
         if (heartbeat.leader().equals(env.id()) || !env.node().isInHistory(heartbeat.leader())) return;
-        env.raft().ifLacking(new LogPoint(heartbeat.commitIndex(), heartbeat.term()), () -> outgrown = true);
+        LogPoint last = env.raft().lastEntry();
+        if (heartbeat.commitIndex() > 0) {
+            env.raft().ifLacking(new LogPoint(heartbeat.commitIndex(), heartbeat.term()), () -> outgrown = true);
+        } else if (heartbeat.term() > last.term() && env.rejoin().isTrustedAlone(last)) {
+            // That proves nothing: this node may have crashed while it gave that one its vote. But it is to follow it.
+            env.rejoin().forfeit(Standing.UNCONFIRMED);
+        }
     }
 
     /** Whether it is certain that the cluster has had other voters since this log named one. */

@@ -316,6 +316,13 @@ public final class Raft {
         fetchesAgainNanos = System.nanoTime() + time.toNanos();
     }
 
+    boolean mayTakeEntriesOf(long leadersTerm) {
+        List<String> alone = List.of(id);
+        return !recentVoters().all().equals(alone)
+                || !voters().all().equals(alone)
+                || rejoin.mayTakeEntriesAlone(leadersTerm, lastEntry());
+    }
+
     boolean isFetchingPaused() {
         return System.nanoTime() - fetchesAgainNanos < 0;
     }

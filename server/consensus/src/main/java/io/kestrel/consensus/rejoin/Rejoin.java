@@ -207,6 +207,19 @@ public final class Rejoin<R> {
         return !forfeited && (mayStandAlone || standing().isAtLeast(Standing.VOUCHED));
     }
 
+    /**
+     * Rule 10, for a node whose log names it alone and ends there. Its trust may be of its own making, and another leader's
+     * entries would hide that. One whose floor is beyond its log knows that it is behind, and has promised no less for it.
+     */
+    public boolean isTrustedAlone(LogPoint ownLast) {
+        return standing().trusted() && !incarnation.floor().isAfter(ownLast);
+    }
+
+    /** Such a node takes entries only from the leader that has left it alone, until it has {@linkplain #forfeit forfeited}. */
+    public boolean mayTakeEntriesAlone(long leadersTerm, LogPoint ownLast) {
+        return !isTrustedAlone(ownLast) || (leadersTerm == ownLast.term() && campaignFor(leadersTerm) == null);
+    }
+
     /** Null unless that is the last term for which this process stood. */
     public @Nullable Campaign<R> campaignFor(long term) {
         Campaign<R> last = campaign;

@@ -82,6 +82,17 @@ class SoleVoterTest {
     }
 
     @Test
+    void itFollowsAnotherLeaderOnlyOnceItIsNoLongerTrusted() {
+        world.rejoin.raiseTo(Standing.CONFIRMED);
+        assertThat(world.rejoin.mayTakeEntriesAlone(2, world.lastEntry())).isFalse();
+
+        world.core.onHeartbeat(new Heartbeat("n2", "n1", 2, 0, false));
+
+        assertThat(world.rejoin.standing()).isEqualTo(Standing.UNCONFIRMED);
+        assertThat(world.rejoin.mayTakeEntriesAlone(2, world.lastEntry())).isTrue();
+    }
+
+    @Test
     void noNodeStandsWhileItsLogIsDisputed() {
         world.disputed = true;
         assertThat(standsWithin(5000)).isFalse();

@@ -176,6 +176,10 @@ final class StandInRaft implements Replication {
             long commitIndex,
             Consumer<@Nullable Response> reply) {
         Incarnation before = rejoin.incarnation();
+        if (voters().all().equals(List.of(id)) && !rejoin.mayTakeEntriesAlone(leaderTerm, log.last())) {
+            reply.accept(null);
+            return;
+        }
         hearOf(leaderTerm);
         if (leaderTerm == term) {
             stepDown();
