@@ -185,7 +185,7 @@ final class ChainVerifier {
         agreedAt = null;
         String rival = heard.entrySet().stream()
                 .filter(other -> other.getValue().contradicts(self))
-                .max(Comparator.comparing(other -> heard.values().stream()
+                .max(Comparator.comparingLong(other -> heard.values().stream()
                         .filter(third -> Objects.equals(
                                 third.fingerprint(), other.getValue().fingerprint()))
                         .count()))

@@ -17,7 +17,12 @@ enum Bug {
             new Gutted("log.write.SyncMark", "raiseTo"),
             new Gutted("consensus.folder.DataFolder", "saveCheckpoint"),
             new Gutted("consensus.rejoin.Rejoin", "raiseFloor")),
-    REJOIN_RULES_OFF(Fault.AMNESIA, Promise.DURABLE, new Gutted("consensus.rejoin.Standing", "trusted", 1)),
+    REJOIN_RULES_OFF(
+            Fault.AMNESIA,
+            Promise.DURABLE,
+            new Gutted("consensus.rejoin.Standing", "trusted", 1),
+            // Or the forgetful node's seal would still keep it from voting for a log without its last commit.
+            new Gutted("consensus.rejoin.Rejoin", "raiseFloor")),
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
     /** Every key passes for one that was never sent before. */
     DECLINE_IS_NOT_RECORDED(Fault.DELAY, Promise.DECLINED_IS_FINAL, new Gutted("model.Append", "neverSent", 1)),
