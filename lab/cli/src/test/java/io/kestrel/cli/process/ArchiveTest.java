@@ -142,6 +142,8 @@ class ArchiveTest extends ArchiveFixture {
         awaitArchived();
         node.stop();
 
+        // With its seal, the node would know of the loss without the archive.
+        node.loseSeal();
         node.wipe();
         Folders.copy(snapshot, node.dataDir());
         node.start();
