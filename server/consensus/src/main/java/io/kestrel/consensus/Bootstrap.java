@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * history to which it never pledged may have been wiped, and joins as one that has lost data.
  *
  * <p>Voters may also found on a restored or imported log, if each has the very same one. Such a node never joins a history to which
- * it did not pledge: Raft would take its entries for that history's own, wherever index and term happen to match.
+ * it did not pledge, unless {@link RestoreRecord} shows that it once did: Raft would take its entries for that history's own, wherever index and term happen to match.
  */
 final class Bootstrap {
     private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
@@ -59,6 +59,7 @@ final class Bootstrap {
     private final UUID proposal = UUID.randomUUID();
 
     private final RestoreMark restoreMark;
+    private final RestoreRecord restoreRecord;
     private final boolean restored;
     private boolean pledgedSinceBoot;
     private boolean takenUp;
@@ -69,6 +70,7 @@ final class Bootstrap {
         this.log = log;
         this.onHistory = onHistory;
         restoreMark = new RestoreMark(context.options().directory());
+        restoreRecord = new RestoreRecord(context, folder);
         restored = folder.history() == null && restoreMark.exists();
         if (restored) {
             restoreMark.requireWhole(log);
@@ -83,6 +85,7 @@ final class Bootstrap {
     }
 
     void serve() {
+        restoreRecord.serve();
         context.network()
                 .serve(
                         ConsensusServices.BOOTSTRAP,
@@ -131,6 +134,11 @@ final class Bootstrap {
     boolean isPledgedTo(PeerStatus report) {
         Identity known = folder.identity();
         return known != null && known.history().equals(report.history());
+    }
+
+    /** Blocks. For a restored log with no pledge: it may be a founder's old disk, and then joins as one that lost data. */
+    void rejoinIfItFounded(UUID history, Map<String, String> founders, Collection<String> witnesses) {
+        if (restoreRecord.hasFounded(history, witnesses)) takeUp(history, founders);
     }
 
     /** Blocks. */
@@ -189,7 +197,7 @@ final class Bootstrap {
             context.self().raiseTo(pledgedSinceBoot ? Standing.VOUCHED : Standing.UNCONFIRMED);
         } else {
             LOG.info("{} has no history of its own, and joins {}", context.id(), history);
-            setAsideUnclaimedLog();
+            if (!restored) setAsideUnclaimedLog();
             folder.saveIdentity(
                     new Identity(context.network().cluster(), context.id(), Stage.JOINED, history, founders, true));
         }
@@ -263,8 +271,11 @@ final class Bootstrap {
         }
         folder.saveIdentity(
                 new Identity(context.network().cluster(), context.id(), Stage.PLEDGED, history, voters(), false));
-        // Entries without a vote would look like a loss at the next start.
-        if (restored) folder.saveVote(folder.bootVote());
+        if (restored) {
+            // Entries without a vote would look like a loss at the next start.
+            folder.saveVote(folder.bootVote());
+            restoreRecord.record(history);
+        }
         pledgedSinceBoot = true;
     }
 

@@ -223,6 +223,7 @@ final class ConsensusTicker implements RaftHost {
         List.of(
                         ConsensusServices.PEER_STATUS,
                         ConsensusServices.BOOTSTRAP,
+                        ConsensusServices.RESTORE_IDS,
                         ConsensusServices.HEARTBEAT,
                         ConsensusServices.MEMBERSHIP)
                 .forEach(context.network()::stopServing);

@@ -33,7 +33,7 @@ final class NotReadyMessages {
 
     static String restored(Collection<String> voters, String self, Map<String, PeerStatus> peers) {
         if (peers.values().stream().anyMatch(peer -> peer.history() != null)) {
-            return "this node holds a restored backup or an import, which never joins a cluster that exists. "
+            return "this node holds a restored backup or an import, which never joins a cluster that was not founded on this very folder. "
                     + "Restore or import on every voter to found a new one, or move this folder elsewhere and start again to catch up with the others.";
         }
         return "this node holds a restored backup or an import. " + unreachable(voters, self, peers)

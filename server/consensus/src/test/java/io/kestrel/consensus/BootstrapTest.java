@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Identity.Stage;
+import io.kestrel.consensus.folder.RestoreMark;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.StartupException;
 import io.kestrel.model.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -104,6 +108,39 @@ class BootstrapTest {
             // One that was started while the others were away stops when it meets them.
             cluster.await("it to stop", () -> !node.fatal.isEmpty());
             assertThat(node.fatal.removeFirst()).isInstanceOf(StartupException.class);
+        }
+    }
+
+    @Test
+    void aFoundersDiskInItsRestoredStateRejoinsButANewRestoreOfTheSameEventsDoesNot() throws IOException {
+        try (var cluster = new TestCluster(directory, 3)) {
+            for (TestNode node : cluster.nodes) restore(node);
+            TestNode last = cluster.nodes.getLast();
+            Runnable rollBack = cluster.copyDisk(last);
+            cluster.startAndFound().commit("after");
+
+            rollBack.run();
+            last.start();
+
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("before", "after");
+
+            last.wipe();
+            restore(last);
+            last.start();
+            cluster.await("it to say so", () -> last.waitingFor().contains("never joins"));
+            Eventually.throughout(
+                    TestCluster.A_WHILE,
+                    () -> assertThat(last.consensus().history()).isNull());
+        }
+    }
+
+    private static void restore(TestNode node) throws IOException {
+        try (var log = SegmentLog.open(Files.createDirectories(node.directory).resolve("log"), node.logOptions)) {
+            byte[] batch =
+                    TestNode.batch(log.head(), RestoreMark.TERM, "before").bytes();
+            log.append(List.of(new LogEntry(1, RestoreMark.TERM, LogEntry.Kind.BATCH, batch)));
+            new RestoreMark(node.directory).finish(log);
         }
     }
 }

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,15 +52,16 @@ public final class DataFolder {
     private int nextCheckpointFile;
 
     private DataFolder(Path directory) {
-        identityFile = StoredFile.read(directory.resolve("identity"), _ -> true);
+        IntSupplier version = StoredFile.versionFor(directory);
+        identityFile = StoredFile.read(directory.resolve("identity"), version, _ -> true);
         voteFiles = List.of(
-                StoredFile.read(directory.resolve("vote"), Vote::readFrom),
-                StoredFile.read(directory.resolve("vote-copy"), Vote::readFrom));
+                StoredFile.read(directory.resolve("vote"), version, Vote::readFrom),
+                StoredFile.read(directory.resolve("vote-copy"), version, Vote::readFrom));
         checkpointFiles = List.of(
-                StoredFile.read(directory.resolve("checkpoint-a"), Checkpoint::readFrom),
-                StoredFile.read(directory.resolve("checkpoint-b"), Checkpoint::readFrom));
-        lineageFile = StoredFile.read(directory.resolve("lineage"), Lineage::readFrom);
-        logOwnerFile = StoredFile.read(logOwnerIn(directory), _ -> true);
+                StoredFile.read(directory.resolve("checkpoint-a"), version, Checkpoint::readFrom),
+                StoredFile.read(directory.resolve("checkpoint-b"), version, Checkpoint::readFrom));
+        lineageFile = StoredFile.read(directory.resolve("lineage"), version, Lineage::readFrom);
+        logOwnerFile = StoredFile.read(logOwnerIn(directory), version, _ -> true);
         identity = files().map(StoredFile::owner)
                 .filter(Objects::nonNull)
                 .findFirst()

@@ -39,6 +39,11 @@ public final class FormatFile {
         return found;
     }
 
+    /** A damaged file may have said so. */
+    static boolean isPastTheOldest(Path directory) {
+        return new FormatFile(directory).format != EntryFormat.OLDEST;
+    }
+
     public int format() {
         return format;
     }

@@ -8,9 +8,12 @@ import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.UUID;
 
 /**
  * Says that a folder's log came from a backup or an import, and belongs to no history yet. It is written empty before the first
@@ -24,23 +27,44 @@ public final class RestoreMark {
 
     private final Path path;
     private final CheckedFile file;
+
+    /** Apart, so that an earlier release can still read the mark. */
+    private final Path idPath;
+
     private volatile boolean gone;
 
     public RestoreMark(Path directory) {
         path = directory.resolve("restored");
         file = new CheckedFile(path, FORMAT_VERSION);
+        idPath = directory.resolve("restore-id");
     }
 
     public void begin() {
         file.write(new byte[0]);
     }
 
+    /** Drawn anew each time that a folder is filled. Empty if an earlier release did that. */
+    public Optional<String> id() {
+        try {
+            return new CheckedFile(idPath, FORMAT_VERSION).read().map(id -> new String(id, StandardCharsets.UTF_8));
+        } catch (DamagedFileException _) {
+            return Optional.empty();
+        }
+    }
+
+    private void drawId() {
+        new CheckedFile(idPath, FORMAT_VERSION)
+                .write(UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8));
+    }
+
     public void finish(SegmentLog log) {
+        drawId();
         file.write(encode(log.head(), log.lastIndex()));
     }
 
     /** For a folder whose log is a copy of that one's. */
     public void copyFrom(Path otherDirectory) {
+        drawId();
         file.write(new RestoreMark(otherDirectory).file.read().orElse(new byte[0]));
     }
 
@@ -87,6 +111,7 @@ public final class RestoreMark {
 
     public void remove() {
         try {
+            Files.deleteIfExists(idPath);
             Files.deleteIfExists(path);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + path, e);

@@ -5,7 +5,9 @@ import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +24,28 @@ record StoredFile<T>(
     /** 2 added a floor to the vote and unsealed starts to the checkpoint. A release that overlooked them would not be safe. */
     private static final int FORMAT_VERSION = 2;
 
+    /**
+     * What is written while a folder holds only the oldest entries, so that it can go back to {@code 4f49d9d}. That takes a
+     * full stop, after which every vote is discounted, and neither floors nor seals are relied on.
+     */
+    private static final int FIRST_VERSION = 1;
+
+    /** The version to write into this data folder, at the time of asking. */
+    static IntSupplier versionFor(Path directory) {
+        var movedOn = new AtomicBoolean();
+        return () -> {
+            if (!movedOn.get() && FormatFile.isPastTheOldest(directory)) movedOn.set(true);
+            return movedOn.get() ? FORMAT_VERSION : FIRST_VERSION;
+        };
+    }
+
+    /** For a caller that will not write it. */
     static <T> StoredFile<T> read(Path path, Function<Decoder, @Nullable T> reader) {
-        CheckedFile file = new CheckedFile(path, FORMAT_VERSION);
+        return read(path, () -> FORMAT_VERSION, reader);
+    }
+
+    static <T> StoredFile<T> read(Path path, IntSupplier writtenVersion, Function<Decoder, @Nullable T> reader) {
+        CheckedFile file = new CheckedFile(path, FORMAT_VERSION, writtenVersion);
         try {
             Decoder in = file.read().map(Decoder::new).orElse(null);
             if (in == null) return new StoredFile<>(file, null, null, false);

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class CheckedFile {
 
     private final Path file;
     private final int version;
+    private final IntSupplier writtenVersion;
 
     /** The content last read or written. */
     private byte @Nullable [] known;
@@ -29,8 +31,14 @@ public final class CheckedFile {
 
     /** @param version the one that is written. Earlier ones are read too, so each may only add to the end of the last. */
     public CheckedFile(Path file, int version) {
+        this(file, version, () -> version);
+    }
+
+    /** @param writtenVersion may be an earlier one, while a release that reads no more must still be able to open the file */
+    public CheckedFile(Path file, int version, IntSupplier writtenVersion) {
         this.file = file.toAbsolutePath();
         this.version = version;
+        this.writtenVersion = writtenVersion;
     }
 
     /**
@@ -64,16 +72,17 @@ public final class CheckedFile {
     /** Returns once the new content would survive a power loss. */
     public synchronized void write(byte[] content) {
 
+        int written = writtenVersion.getAsInt();
         Path draft = file.resolveSibling(file.getFileName() + ".new");
         try {
             try (var channel = Disk.openForWriting(draft)) {
                 Disk.truncate(channel, 0);
-                Disk.write(channel, 0, encode(content, version));
+                Disk.write(channel, 0, encode(content, written));
                 Disk.syncOnce(() -> channel.force(true));
             }
             Disk.rename(draft, file);
             known = content;
-            knownVersion = version;
+            knownVersion = written;
             Disk.syncDirectory(directory());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + file, e);
@@ -85,7 +94,8 @@ public final class CheckedFile {
      * leave the file damaged, so it suits only content of which there is a second copy.
      */
     public synchronized void overwrite(byte[] content) {
-        byte[] bytes = encode(content, version);
+        int written = writtenVersion.getAsInt();
+        byte[] bytes = encode(content, written);
         try {
             if (!Files.exists(file) || Files.size(file) != bytes.length) {
                 write(content);
@@ -94,7 +104,7 @@ public final class CheckedFile {
             try (var channel = Disk.openForWriting(file)) {
                 Disk.write(channel, 0, bytes);
                 known = content;
-                knownVersion = version;
+                knownVersion = written;
                 Disk.syncOnce(() -> channel.force(false));
             }
         } catch (IOException e) {

@@ -1,0 +1,28 @@
+# A disk in its restored state never rejoined
+
+## How it showed
+
+A cluster was founded on a restored backup. One voter's volume was then made again from the image that it had begun
+with, and waited for an operator for good.
+
+## Cause
+
+A restored log with no pledge never joins a history, and must not in general: a cluster that is restored node by node
+would undo that by itself.
+
+## Fix
+
+Each restore or import draws a random id. As it pledges, each founder asks the others for theirs, and stores them all. A
+restored node that meets a history asks its voters for those ids. If its own is among them, it joins as a node that has
+lost data.
+
+That needs a running founder that has not been emptied since, a folder that this release filled, and no accepted loss in
+between. Otherwise the node waits as before, and its status says what to do.
+
+## Test
+
+`BootstrapTest.aFoundersDiskInItsRestoredStateRejoinsButANewRestoreOfTheSameEventsDoesNot`.
+
+## Cost
+
+Two small files, `restore-id` and `founding-restores`, and a new peer service. `a69ddc4f` ignores all three.

@@ -1,0 +1,35 @@
+package io.kestrel.consensus.folder;
+
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.consensus.wire.MalformedException;
+import io.kestrel.log.io.CheckedFile;
+import io.kestrel.log.io.DamagedFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+
+/** The {@linkplain RestoreMark#id ids} of the restored folders on which a history was founded. Losing it is harmless. */
+public final class FoundingRestores {
+    private static final int FORMAT_VERSION = 1;
+
+    private final CheckedFile file;
+
+    public FoundingRestores(Path directory) {
+        file = new CheckedFile(directory.resolve("founding-restores"), FORMAT_VERSION);
+    }
+
+    public void save(UUID history, List<String> ids) {
+        file.write(new Encoder().uuid(history).texts(ids).toBytes());
+    }
+
+    /** Empty for any other history, even one that followed by an accepted loss: that may have kept less than was restored. */
+    public List<String> of(UUID history) {
+        try {
+            Decoder in = file.read().map(Decoder::new).orElse(null);
+            return in != null && in.uuid().equals(history) ? in.texts() : List.of();
+        } catch (DamagedFileException | MalformedException _) {
+            return List.of();
+        }
+    }
+}
