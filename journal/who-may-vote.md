@@ -54,6 +54,9 @@ only when their seals know the whole log to be committed, and a woken process co
 The seeded simulation runs the real core and rules through each fault (`LostSaleScenariosTest`), and replaces and wakes processes at random. Its disks are stand-ins, so the owner of a log,
 the seal's file and the step into a new history are tested on JRaft, with real files.
 
+Three voters went from `a69ddc4f` to this build, back, and forth again, one at a time and under load, with reboots and emptied disks on both builds in between. Commits went on after each step,
+and every acknowledged append kept its position. That was one run by hand. In the suite, `CheckpointTest`, `SealerTest` and `SupersededProcessTest` hold the earlier layouts.
+
 ## What no rule can fix
 
 In each case, the nodes that decide hold and hear exactly what they would after a harmless history, in which they must go on.
