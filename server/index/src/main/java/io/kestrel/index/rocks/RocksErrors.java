@@ -1,5 +1,6 @@
 package io.kestrel.index.rocks;
 
+import io.kestrel.log.io.Errno;
 import io.kestrel.log.io.WriteFailedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,14 +27,14 @@ public final class RocksErrors {
     static boolean isFailedWrite(RocksDBException e) {
         return WHILE_CHANGING.matcher(String.valueOf(e.getMessage())).find()
                 && !isShortage(e)
-                && !says(e, "No such file")
-                && !says(e, "Permission denied");
+                && !Errno.ENOENT.isIn(e)
+                && !Errno.EACCES.isIn(e);
     }
 
     static boolean isShortage(RocksDBException e) {
         return isDiskFull(e)
-                || says(e, "Too many open files")
-                || says(e, "Cannot allocate memory")
+                || Errno.EMFILE.isIn(e)
+                || Errno.ENOMEM.isIn(e)
                 || says(e, "lock hold by current process")
                 || says(e, "While lock file");
     }
@@ -41,8 +42,8 @@ public final class RocksErrors {
     static boolean isDiskFull(RocksDBException e) {
         Status status = e.getStatus();
         return (status != null && status.getSubCode() == Status.SubCode.NoSpace)
-                || says(e, "No space left")
-                || says(e, "quota exceeded");
+                || Errno.ENOSPC.isIn(e)
+                || Errno.EDQUOT.isIn(e);
     }
 
     private static boolean says(RocksDBException e, String text) {

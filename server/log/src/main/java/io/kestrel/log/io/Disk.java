@@ -79,15 +79,13 @@ public final class Disk {
         }
     }
 
-    /** The JDK has no exception for ENOSPC or EDQUOT, so their messages have to do. */
     public static boolean isFull(IOException failure) {
-        String message = String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT);
-        return !hasFailed(failure) && (message.contains("no space") || message.contains("quota"));
+        return !hasFailed(failure) && (Errno.ENOSPC.isIn(failure) || Errno.EDQUOT.isIn(failure));
     }
 
-    /** Nor for EIO, which from a read means a bad sector. */
+    /** Whether a read has met a bad sector. */
     public static boolean isUnreadable(IOException failure) {
-        return !hasFailed(failure) && String.valueOf(failure.getMessage()).contains("Input/output error");
+        return !hasFailed(failure) && Errno.EIO.isIn(failure);
     }
 
     /** Returns false if the action failed because the disk is full. */
@@ -134,7 +132,7 @@ public final class Disk {
         // The subclasses say that a name is missing, taken or forbidden.
         boolean isAboutAName =
                 failure instanceof FileSystemException && failure.getClass() != FileSystemException.class;
-        boolean passes = isFull(failure) || String.valueOf(failure.getMessage()).contains("Too many open files");
+        boolean passes = isFull(failure) || Errno.EMFILE.isIn(failure);
         return isAboutAName || passes || failure instanceof ClosedChannelException || hasFailed(failure)
                 ? failure
                 : new WriteFailedException(failure);

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import org.jspecify.annotations.Nullable;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -24,14 +25,33 @@ final class Libc {
                 link("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
         static final MethodHandle READ =
                 link("preadv2", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
+    }
 
-        private static MethodHandle link(String name, FunctionDescriptor signature) {
-            Linker linker = Linker.nativeLinker();
-            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
-        }
+    /** Apart, since it is first needed when something has already failed. */
+    private static final class ErrorText {
+        static final MethodHandle STRERROR = link("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
     }
 
     private Libc() {}
+
+    private static MethodHandle link(String name, FunctionDescriptor signature) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+    }
+
+    /** In the language and the encoding that the JDK's own messages have. Null on another system, or if it cannot be linked. */
+    @SuppressWarnings("restricted")
+    static @Nullable String describeError(int number) {
+        if (!"Linux".equals(System.getProperty("os.name"))) return null;
+        try {
+            MemorySegment text = ((MemorySegment) ErrorText.STRERROR.invokeExact(number)).reinterpret(Integer.MAX_VALUE);
+            int length = 0;
+            while (text.get(JAVA_BYTE, length) != 0) length++;
+            return new String(text.asSlice(0, length).toArray(JAVA_BYTE), System.getProperty("sun.jnu.encoding"));
+        } catch (Throwable notLinked) {
+            return null;
+        }
+    }
 
     /** Also fails on another system, on a file system of Java's own, and with a C library that is too old. */
     static int openForReading(Path file) {
