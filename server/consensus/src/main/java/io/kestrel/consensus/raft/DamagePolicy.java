@@ -1,5 +1,7 @@
 package io.kestrel.consensus.raft;
 
+import io.kestrel.log.io.Disk;
+import java.io.UncheckedIOException;
 import io.kestrel.log.read.DamagedLogException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -9,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a read does when it meets damage. The log has asked for a repair by then, so the aim is to lose nothing but time:
- * JRaft itself would stop for good.
+ * JRaft itself would stop for good. A read that fails for a passing reason, such as too many open files, is treated alike.
  */
 final class DamagePolicy {
     /** No real term is negative. A request that holds this is never sent. */
@@ -39,7 +41,8 @@ final class DamagePolicy {
         while (true) {
             try {
                 return reading.get();
-            } catch (DamagedLogException e) {
+            } catch (DamagedLogException | UncheckedIOException e) {
+ if (Disk.hasFailed(e)) throw e;
                 met();
                 if (FAILING.isBound()) throw e;
                 if (!isApplying.getAsBoolean()) return null;
