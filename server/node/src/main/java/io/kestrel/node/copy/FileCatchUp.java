@@ -1,5 +1,8 @@
 package io.kestrel.node.copy;
 
+import java.nio.file.AtomicMoveNotSupportedException;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.FileSystems;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -109,17 +112,30 @@ public final class FileCatchUp implements AutoCloseable {
         this.verifiedIndex = verifiedIndex;
         this.restartWith = restartWith;
         indexCopy = new IndexCopy(config.size().index(), state, incidents, () -> stopping);
-        segmentStaging = besideTheLog(config.folder().resolve("log"));
+        segmentStaging = stagingFor(config.folder().resolve("log"));
         indexStaging = config.folder().resolve("index.incoming");
         loop = new Loop("file-catch-up", this::turn, config.onFatal());
     }
 
-    /** Segments are put in place by renaming, so they must arrive on the disk that the log is on. */
-    private static Path besideTheLog(Path log) {
+    /** Segments are put in place by renaming, so they must arrive on the mount that the log is on. */
+    static Path stagingFor(Path log) {
         try {
-            return (Files.isSymbolicLink(log) ? log.toRealPath() : log).resolveSibling("log.incoming");
+            Path real = Files.isSymbolicLink(log) ? log.toRealPath() : log;
+            return isMountPoint(real) ? real.resolve("incoming") : real.resolveSibling("log.incoming");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Two mounts of one disk look alike in all else. Linux refuses a rename between them before it looks for the file. */
+    private static boolean isMountPoint(Path folder) {
+        if (!folder.getFileSystem().equals(FileSystems.getDefault())) return false;
+        String absent = UUID.randomUUID().toString();
+        try {
+            Files.move(folder.resolve(absent), folder.resolveSibling(absent), StandardCopyOption.ATOMIC_MOVE);
+            return false;
+        } catch (IOException refusal) {
+            return refusal instanceof AtomicMoveNotSupportedException;
         }
     }
 
