@@ -83,9 +83,9 @@ public final class Disk {
         return !hasFailed(failure) && (Errno.ENOSPC.isIn(failure) || Errno.EDQUOT.isIn(failure));
     }
 
-    /** Whether a read has met a bad sector. */
+    /** Whether a read has met a bad sector. A direct read is told more than EIO, as is one that fails a checksum below us. */
     public static boolean isUnreadable(IOException failure) {
-        return !hasFailed(failure) && Errno.EIO.isIn(failure);
+        return !hasFailed(failure) && Stream.of(Errno.EIO, Errno.ENODATA, Errno.EILSEQ, Errno.EBADMSG, Errno.EUCLEAN).anyMatch(error -> error.isIn(failure));
     }
 
     /** Returns false if the action failed because the disk is full. */

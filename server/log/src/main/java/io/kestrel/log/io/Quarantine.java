@@ -40,7 +40,7 @@ public final class Quarantine {
             try (var target = Disk.openForWriting(unusedName(file.getFileName() + ".at-" + from))) {
                 for (long at = from; at < end; at += COPY_BYTES) {
                     byte[] part = new byte[(int) Math.min(COPY_BYTES, end - at)];
-                    BadSectors.readAround(source, at, part);
+                    BadSectors.readAround(file, source, at, part);
                     Disk.write(target, at - from, part);
                 }
                 Disk.syncOnce(() -> target.force(true));

@@ -64,7 +64,7 @@ public final class RedoRecord {
         boolean written = Disk.unlessFull(() -> {
             SegmentRewrite.decompress(directory, segment);
             try (var file = Disk.openForWriting(segment.file(directory))) {
-                BadSectors.clear(file, offset, offset + bytes.length);
+                BadSectors.clear(segment.file(directory), file, offset, offset + bytes.length);
                 Disk.write(file, offset, bytes);
                 Disk.syncOnce(() -> file.force(true));
             }

@@ -130,7 +130,7 @@ public final class TailRecovery {
     /** After a failed sync, Linux keeps the unwritten pages in its cache but marks them clean: a sync would skip them. */
     private void writeAgain(FileChannel channel, long from) throws IOException {
         byte[] bytes = new byte[Math.toIntExact(endOffset - from)];
-        Disk.read(channel, from, bytes, 0);
+        BadSectors.readExactly(table.segment().file(directory), channel, from, bytes, 0);
         new RedoRecord(directory).write(table.segment(), from, bytes);
     }
 
@@ -173,7 +173,7 @@ public final class TailRecovery {
         try (var channel = FileChannel.open(file)) {
             for (long end = channel.size(); end > from; end -= COPY_BYTES) {
                 byte[] part = new byte[(int) Math.min(COPY_BYTES, end - from)];
-                Disk.read(channel, end - part.length, part, 0);
+                BadSectors.readExactly(file, channel, end - part.length, part, 0);
                 for (int i = part.length; i > 0; i--) {
                     if (part[i - 1] != 0) return end - part.length + i;
                 }

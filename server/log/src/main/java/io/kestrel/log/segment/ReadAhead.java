@@ -21,6 +21,7 @@ final class ReadAhead implements SegmentReader {
     /** Pieces begin at multiples of this, which suits direct I/O with any block size. */
     private static final int MAX_WINDOW_BYTES = DirectIo.BUFFER_BYTES;
 
+    private final Path path;
     private final FileChannel file;
     private final boolean direct;
     private final LongConsumer onBytesRead;
@@ -30,7 +31,8 @@ final class ReadAhead implements SegmentReader {
     private long windowOffset;
     private int windowBytes;
 
-    private ReadAhead(FileChannel file, boolean direct, LongConsumer onBytesRead) throws IOException {
+    private ReadAhead(Path path, FileChannel file, boolean direct, LongConsumer onBytesRead) throws IOException {
+ this.path = path;
         this.file = file;
         this.direct = direct;
         this.onBytesRead = onBytesRead;
@@ -44,7 +46,7 @@ final class ReadAhead implements SegmentReader {
     }
 
     static ReadAhead of(Path segment, LongConsumer onBytesRead) throws IOException {
-        return new ReadAhead(FileChannel.open(segment), false, onBytesRead);
+        return new ReadAhead(segment, FileChannel.open(segment), false, onBytesRead);
     }
 
     /** Reads the disk itself and leaves nothing in the page cache, where the file system can do that. */
@@ -54,7 +56,7 @@ final class ReadAhead implements SegmentReader {
         FileChannel direct = null;
         try {
             direct = DirectIo.open(segment);
-            var in = new ReadAhead(direct, true, onBytesRead);
+            var in = new ReadAhead(segment, direct, true, onBytesRead);
             in.load(0);
             return in;
         } catch (IOException | UnsupportedOperationException e) {
@@ -133,7 +135,7 @@ final class ReadAhead implements SegmentReader {
         int length = (int) Math.min(buffer.capacity(), file.size() - offset);
         for (int at = 0; at < length; at += BadSectors.BYTES) {
             ByteBuffer sector = buffer.slice(at, Math.min(BadSectors.BYTES, buffer.capacity() - at));
-            if (!BadSectors.tryRead(file, sector, offset + at)) badSectors.add(offset + at);
+            if (!BadSectors.tryRead(path, file, sector, offset + at)) badSectors.add(offset + at);
             if (badSectors.size() > BadSectors.MOST)
                 throw new DyingDiskException("More than " + BadSectors.MOST + " sectors of one segment cannot be read");
         }

@@ -1,5 +1,6 @@
 package io.kestrel.log.segment;
 
+import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.compress.CompressedFile;
 import io.kestrel.log.compress.DamagedBlockException;
@@ -19,16 +20,18 @@ import org.jspecify.annotations.Nullable;
  * <p>If the first bytes are damaged, the file is taken for plain unless it holds a compressed file's table.
  */
 public final class SegmentFile implements Closeable {
+    private final Path path;
     private final FileChannel channel;
     private volatile @Nullable CompressedFile compressed;
     private volatile boolean formIsKnown;
 
-    private SegmentFile(FileChannel channel) {
+    private SegmentFile(Path path, FileChannel channel) {
+ this.path = path;
         this.channel = channel;
     }
 
     public static SegmentFile open(Path file) throws IOException {
-        return new SegmentFile(FileChannel.open(file));
+        return new SegmentFile(file, FileChannel.open(file));
     }
 
     public boolean isCompressed() throws IOException {
@@ -50,7 +53,7 @@ public final class SegmentFile implements Closeable {
      * @throws DamagedBlockException if a block of a compressed file fails its checksum
      */
     public int read(long offset, byte[] target, int from) throws IOException {
-        if (!(header() instanceof CompressedFile file)) return Disk.read(channel, offset, target, from);
+        if (!(header() instanceof CompressedFile file)) return BadSectors.readExactly(path, channel, offset, target, from);
         byte[] bytes = file.contentIn(ByteSource.of(channel)).read(offset, target.length - from);
         System.arraycopy(bytes, 0, target, from, bytes.length);
         return from + bytes.length;
