@@ -52,6 +52,20 @@ final class DamagePolicy {
         }
     }
 
+    /** For a truncation, which must read the entry that it keeps, and can neither be left out nor fail. */
+    void awaitRepairFor(Runnable work) {
+        while (true) {
+            try {
+                work.run();
+                return;
+            } catch (DamagedLogException e) {
+                met();
+                if (stopping.getAsBoolean()) throw e;
+                LockSupport.parkNanos(RETRY_NANOS);
+            }
+        }
+    }
+
     /** For how long reads have kept meeting damage. */
     synchronized long hinderedNanos() {
         return System.nanoTime() - lastMetNanos > EPISODE_GAP_NANOS ? 0 : lastMetNanos - firstMetNanos;

@@ -117,10 +117,12 @@ final class LogAdapter implements LogStorage {
     @Override
     public boolean truncateSuffix(long lastIndexKept) {
         try {
-            LogPoint last = new LogPoint(lastIndexKept, termAt(lastIndexKept));
+damage.awaitRepairFor(() -> {
+            LogPoint last = new LogPoint(lastIndexKept, log.termAt(lastIndexKept));
             durability.onDiskEndsAt(last);
             sealer.onLogEndsAt(last);
             log.truncateAfter(lastIndexKept);
+});
             return true;
         } catch (RuntimeException | Error e) {
             onFatal.accept(e);

@@ -2,6 +2,8 @@ package io.kestrel.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.read.DamagedLogException;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +21,14 @@ class DamagePolicyTest {
     @Test
     void applyingWaitsUntilTheLogCanBeOpened() {
         assertThat(new DamagePolicy(() -> true, () -> false).read(this::read)).isEqualTo("entry");
+    }
+
+    @Test
+    void aTruncationWaitsUntilTheEntryThatItKeepsIsRepaired() {
+        new DamagePolicy(() -> false, () -> false).awaitRepairFor(() -> {
+            if (failuresLeft.getAndDecrement() > 0) throw new DamagedLogException(Path.of("segment"), "entry 7 cannot be read");
+        });
+        assertThat(failuresLeft).hasValue(-1);
     }
 
     private String read() {

@@ -1,5 +1,6 @@
 package io.kestrel.node.heal;
 
+import java.util.stream.Stream;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
@@ -117,12 +118,27 @@ final class LogRepairer {
 
     private List<LogEntry> fetch(EntryRequest request, boolean asksArchive) {
         List<LogEntry> entries = voters.fetch(request);
+        if (entries.isEmpty()) entries = fetchByTerm(request);
         if (entries.isEmpty() && asksArchive && archive != null) {
             entries = archive.fetch(request);
             archiveGaveSome |= !entries.isEmpty();
         }
         if (entries.isEmpty() && firstUnanswered == null) firstUnanswered = request;
         return entries;
+    }
+
+    /**
+     * The anchor may be an entry that never committed, and that nobody else has. But all entries of one term come from one
+     * leader's log. So a voter whose entry at the end of the hole has the anchor's term has the very entries that were here.
+     */
+    private List<LogEntry> fetchByTerm(EntryRequest request) {
+        if (request.lastIndex() >= request.anchor().index()) return List.of();
+        return voters.ask(voters.roll().others().values(), request.lastIndex(), _ -> false).values().stream()
+                .flatMap(report -> Stream.ofNullable(report.fingerprint()))
+                .filter(theirs -> theirs.index() == request.lastIndex() && theirs.term() == request.anchor().term())
+                .findFirst()
+                .map(theirs -> voters.fetch(new EntryRequest(request.firstIndex(), request.lastIndex(), theirs)))
+                .orElse(List.of());
     }
 
     /**

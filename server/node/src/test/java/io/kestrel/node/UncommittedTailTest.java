@@ -1,0 +1,59 @@
+package io.kestrel.node;
+
+import static io.kestrel.node.ScriptedNode.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.RecordHeader;
+import io.kestrel.log.segment.Segment;
+import io.kestrel.model.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The header of a voter's last committed entry is damaged, and what follows it is an entry that nobody else has. */
+class UncommittedTailTest {
+    @Test
+    void theVoterStartsAndRepairsItFromTheOthers(@TempDir Path root) throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            voters.sell(2);
+            await(() -> voters.node("n3").state().log().head().position() == 2);
+            voters.stop("n3");
+            Path folder = voters.folder("n3").resolve("log");
+            long damaged;
+            try (var log = SegmentLog.open(folder, LogOptions.tiny().withSegmentBytes(64 << 10))) {
+                damaged = log.lastIndex();
+                log.append(List.of(new LogEntry(damaged + 1, log.termAt(damaged), LogEntry.Kind.NO_OP, new byte[0])));
+            }
+            damageHeader(new Segment(1, 1).file(folder), damaged);
+            // The next entry that the others write is of another term.
+            voters.stop("n1");
+            voters.stop("n2");
+            voters.start("n1");
+            voters.start("n2");
+            voters.sell(1);
+
+            var started = CompletableFuture.runAsync(() -> voters.start("n3"), Thread.ofPlatform().daemon()::start);
+            await(started::isDone);
+            started.join();
+            await(() -> voters.status("n3").ready() && voters.status("n3").head().value() == 3);
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    private static void damageHeader(Path segment, long index) throws IOException {
+        byte[] bytes = Files.readAllBytes(segment);
+        int at = 0;
+        for (long before = 1; before < index; before++)
+            at += (int) Objects.requireNonNull(RecordHeader.decode(bytes, at, at)).recordBytes();
+        bytes[at + 30] ^= 1;
+        Files.write(segment, bytes);
+    }
+}
