@@ -21,4 +21,4 @@ entry in order to start.
 
 ## Test
 
-`UncommittedTailTest`, and `DamagePolicyTest.aTruncationWaitsUntilTheEntryThatItKeepsIsRepaired`.
+`DamageAtStartTest.beforeAnEntryThatNobodyElseHas`, and `DamagePolicyTest.aTruncationWaitsUntilTheEntryThatItKeepsIsRepaired`.

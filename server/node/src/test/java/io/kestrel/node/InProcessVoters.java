@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import static io.kestrel.node.ScriptedNode.await;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.log.segment.LogOptions;
@@ -37,21 +38,38 @@ final class InProcessVoters implements AutoCloseable {
 
     private final Path root;
     private final Map<String, String> addresses = new TreeMap<>();
-    private final Map<String, KestrelNode> nodes = new TreeMap<>();
+    private final Map<String, String> founders;
+    private final Map<String, KestrelNode> nodes = new ConcurrentSkipListMap<>();
+    /** Below the ephemeral range, which would steal a port from a node that restarts. */
+    private int nextPort = 12_800 + new Random().nextInt(150);
 
     InProcessVoters(Path root, int count) throws IOException {
         this.root = root;
-        // Below the ephemeral range, which would steal a port from a node that restarts.
-        for (int port = 12_800 + new Random().nextInt(150); addresses.size() < count; port++) {
-            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                addresses.put("n" + (addresses.size() + 1), "127.0.0.1:" + port);
+        while (addresses.size() < count) nameAnother();
+        founders = Map.copyOf(addresses);
+        addresses.keySet().forEach(this::start);
+        node("n1").administration().found().join();
+        await(() -> addresses.keySet().stream().allMatch(id -> status(id).ready()));
+    }
+
+    private String nameAnother() throws IOException {
+        while (true) {
+            try (var free = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+                String id = "n" + (addresses.size() + 1);
+                addresses.put(id, "127.0.0.1:" + free.getLocalPort());
+                return id;
             } catch (BindException _) {
                 // Taken: try the next.
             }
         }
-        addresses.keySet().forEach(this::start);
-        node("n1").administration().found().join();
-        await(() -> addresses.keySet().stream().allMatch(id -> status(id).ready()));
+    }
+
+    /** Every node is still started with the founders alone. */
+    void addVoter() throws IOException {
+        String id = nameAnother();
+        start(id);
+        node(awaitOne(NodeStatus.Role.LEADER)).administration().addVoter(id, address(id)).join();
+        await(() -> status(id).ready());
     }
 
     void start(String id) {
@@ -60,7 +78,7 @@ final class InProcessVoters implements AutoCloseable {
 
     void start(String id, Path folder, UnaryOperator<NodeConfig> change) {
         var peer = PeerOptions.of("test", new Member(id, address(id), "", "", true), address(id));
-        var config = NodeConfig.of(peer.withSockets(sockets), ConsensusOptions.of(folder, addresses))
+        var config = NodeConfig.of(peer.withSockets(sockets), ConsensusOptions.of(folder, founders))
                 .withSize(NodeSize.tiny().withLog(LogOptions.tiny().withSegmentBytes(64 << 10)))
                 .withOnFatal(fatal::add);
         nodes.put(id, KestrelNode.start(change.apply(config)));

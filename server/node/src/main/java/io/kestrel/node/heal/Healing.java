@@ -1,5 +1,8 @@
 package io.kestrel.node.heal;
 
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Checkpoint;
+import java.util.TreeMap;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.RestoreMark;
@@ -70,7 +73,7 @@ public final class Healing implements AutoCloseable {
         // A restored log is no history's until init, so it may neither judge the log of a running cluster nor be judged
         // by it.
         BooleanSupplier apart = new RestoreMark(config.folder())::exists;
-        voters = new RepairPeers(config.id(), network, config.consensus().voters(), apart);
+        voters = new RepairPeers(config.id(), network, votersAtStart(config), apart);
         RepairArchive lastResort =
                 archive == null ? null : new RepairArchive(config, archive, incidents, () -> stopping);
         repairer = new LogRepairer(log.repair(), voters, lastResort, incidents, this::durableIndex, resync);
@@ -89,17 +92,30 @@ public final class Healing implements AutoCloseable {
         }
     }
 
+    /** A founder may still be started with the voters of long ago. Its checkpoint knows of those that were added since. */
+    private static Map<String, String> votersAtStart(NodeConfig config) {
+        Checkpoint checkpoint = DataFolder.inspect(config.folder(), config.peer().cluster(), config.id()).lastCheckpoint();
+        Map<String, String> voters = new TreeMap<>(config.consensus().voters());
+        checkpoint.addresses().forEach((id, address) -> {
+            if (checkpoint.voters().contains(id)) voters.putIfAbsent(id, address);
+        });
+        return voters;
+    }
+
     /**
      * Repeats a step of the node's start until the damage that it runs into has been repaired.
      *
-     * @throws StartupException if there is no other voter to repair it from
+     * @throws StartupException if there is no other voter to repair it from, and the archive cannot
      */
     public <T> T onceReadable(Supplier<T> step) {
         while (true) {
+ long repairedBefore = incidents.repairedEntries.get();
             try {
                 return step.get();
             } catch (DamagedLogException damage) {
                 if (voters.roll().others().isEmpty()) {
+ repairer.mendAll(true);
+ if (incidents.repairedEntries.get() > repairedBefore) continue;
                     throw new StartupException(
                             damage.getMessage() + ". No other voter has a copy: restore a backup.", damage);
                 }

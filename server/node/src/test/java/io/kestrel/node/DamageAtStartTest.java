@@ -3,6 +3,8 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
@@ -18,10 +20,10 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The header of a voter's last committed entry is damaged, and what follows it is an entry that nobody else has. */
-class UncommittedTailTest {
+/** The header of an entry that a voter needs in order to start is damaged. The others have it. */
+class DamageAtStartTest {
     @Test
-    void theVoterStartsAndRepairsItFromTheOthers(@TempDir Path root) throws IOException {
+    void beforeAnEntryThatNobodyElseHas(@TempDir Path root) throws IOException {
         try (var voters = new InProcessVoters(root, 3)) {
             voters.sell(2);
             await(() -> voters.node("n3").state().log().head().position() == 2);
@@ -44,6 +46,29 @@ class UncommittedTailTest {
             await(started::isDone);
             started.join();
             await(() -> voters.status("n3").ready() && voters.status("n3").head().value() == 3);
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    @Test
+    void onAFounderThatWasOnceAlone(@TempDir Path root) throws IOException {
+        try (var voters = new InProcessVoters(root, 1)) {
+            voters.addVoter();
+            voters.addVoter();
+            Path folder = voters.folder("n1");
+            voters.sell(1);
+            await(() -> DataFolder.inspect(folder, "test", "n1").lastCheckpoint().voters().contains("n3"));
+            Checkpoint early = DataFolder.inspect(folder, "test", "n1").lastCheckpoint();
+            voters.sell(1);
+            await(() -> voters.node("n1").state().log().head().position() == 2);
+            voters.stop("n1");
+            DataFolder files = DataFolder.inspect(folder, "test", "n1");
+            files.saveCheckpoint(early);
+            files.saveCheckpoint(early);
+            damageHeader(new Segment(1, 1).file(folder.resolve("log")), early.index());
+
+            voters.start("n1");
+            await(() -> voters.status("n1").ready() && voters.status("n1").head().value() == 2);
             assertThat(voters.fatal).isEmpty();
         }
     }
