@@ -37,6 +37,9 @@ public final class SegmentScan {
 
     private Consumer<LogRecord> onRecord = _ -> {};
     private NavigableSet<Long> badSectors = new TreeSet<>();
+    /** Null until a header has been found damaged. From then on, records begin only at these offsets. */
+    private @Nullable NavigableSet<Long> believed;
+
     private boolean compressed;
     private boolean fileHeaderIsDamaged;
     private boolean chainIsInterrupted;
@@ -194,7 +197,7 @@ public final class SegmentScan {
             compressed = in instanceof DecompressingReader;
             fileHeaderIsDamaged = in instanceof DecompressingReader blocks && blocks.headerIsDamaged();
             while (table.lastIndex() < lastIndex) {
-                RecordHeader header = in.headerAt(offset);
+                RecordHeader header = believed == null || believed.contains(offset) ? in.headerAt(offset) : null;
                 if (header != null && header.index() == table.lastIndex() + 1 && isPlausible(header, offset)) {
                     readRecord(in, header);
                 } else if (!skipToNextHeader(in, lastIndex)) {
@@ -241,9 +244,13 @@ public final class SegmentScan {
 
     private boolean skipToNextHeader(SegmentReader in, long lastIndex) throws IOException {
         long missing = table.lastIndex() + 1;
-        for (long at = offset + RecordHeader.BYTES; at + RecordHeader.BYTES <= in.size(); at++) {
+        if (believed == null) {
+            believed = HeaderSearch.from(
+                    offset + RecordHeader.BYTES, in, (header, at) -> header.index() > missing && header.index() <= lastIndex && isPlausible(header, at));
+        }
+        for (long at : believed.tailSet(offset + RecordHeader.BYTES, true)) {
             RecordHeader next = in.headerAt(at);
-            if (next == null || next.index() <= missing || next.index() > lastIndex || !isPlausible(next, at)) continue;
+            if (next == null || next.index() <= missing || !isPlausible(next, at)) continue;
             holes.add(new Hole(missing, next.index() - 1, offset, at));
             for (long index = missing; index < next.index(); index++)
                 table.putUnknown(index, next.chain().position());

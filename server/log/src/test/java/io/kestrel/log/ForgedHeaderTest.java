@@ -1,0 +1,82 @@
+package io.kestrel.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Bytes;
+import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.RecordHeader;
+import io.kestrel.log.segment.Segment;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** The data of the first event is a record's header, made for the offset at which it lies. The real header is then damaged. */
+class ForgedHeaderTest {
+    private static final LogOptions OPTIONS = LogOptions.tiny();
+    private static final Segment FIRST = new Segment(1, 1);
+    private static final int VERSION_AT = 5;
+
+    private final MemoryDisk disk = new MemoryDisk(new SplittableRandom(1));
+
+    @Test
+    void oneThatClaimsToBeTheNextEntryIsNotBelieved() throws IOException {
+        assertHeals(1);
+    }
+
+    @Test
+    void oneOfAnUnknownFormatDoesNotStopTheStart() throws IOException {
+        assertHeals(2);
+    }
+
+    private void assertHeals(int version) throws IOException {
+        String probe = "?".repeat(RecordHeader.BYTES);
+        write("/probe", entriesWith(probe.getBytes(StandardCharsets.ISO_8859_1)));
+        int at = Files.readString(FIRST.file(disk.path("/probe")), StandardCharsets.ISO_8859_1).indexOf(probe);
+        byte[] forged = new RecordHeader(new Fingerprint(2, 1, ChainHead.EMPTY), LogEntry.Kind.NO_OP, false, 0, 0, 0).encode(at);
+        forged[VERSION_AT] = (byte) version;
+        Bytes.putInt(forged, 0, Bytes.checksum(forged, Integer.BYTES, forged.length) ^ at);
+        List<LogEntry> entries = entriesWith(forged);
+        Path folder = write("/log", entries);
+        disk.tamper(FIRST.file(folder), bytes -> {
+            bytes[30] ^= 1;
+            return bytes;
+        });
+
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            log.repair().repair(1, (first, last, _) -> entries.subList((int) first - 1, (int) last));
+            for (LogEntry entry : entries) assertThat(log.entry(entry.index())).isEqualTo(entry);
+        }
+    }
+
+    private static List<LogEntry> entriesWith(byte[] data) {
+        List<LogEntry> entries = new ArrayList<>();
+        ChainHead head = ChainHead.EMPTY;
+        for (long index = 1; index <= 4; index++) {
+            Event event = Event.of("Sold").withData(Data.wrap(index == 1 ? data : new byte[1]));
+            Batch batch = Batch.seal(head, 1, index, List.of(EncodedAppend.of("key", List.of(event))));
+            entries.add(new LogEntry(index, 1, LogEntry.Kind.BATCH, batch.bytes()));
+            head = batch.head();
+        }
+        return entries;
+    }
+
+    private Path write(String folder, List<LogEntry> entries) {
+        try (var log = SegmentLog.openUnwatched(disk.path(folder), OPTIONS)) {
+            log.append(entries);
+        }
+        return disk.path(folder);
+    }
+}
