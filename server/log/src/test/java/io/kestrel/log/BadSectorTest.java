@@ -43,6 +43,19 @@ class BadSectorTest {
         }
     }
 
+    @Test
+    void oneInTheSyncMarkDoesNotKeepTheLogFromOpening() {
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            log.append(expected.grow(20));
+        }
+        disk.spoilSectorAt(folder.resolve("synced"), 0);
+
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            log.append(expected.grow(3));
+            expected.assertHeldBy(log);
+        }
+    }
+
     private static void spoilAndHeal(SplittableRandom random) throws IOException {
         var disk = new MemoryDisk(random.split());
         Path folder = disk.path("/log");

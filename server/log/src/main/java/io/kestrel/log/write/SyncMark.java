@@ -1,5 +1,9 @@
 package io.kestrel.log.write;
 
+import io.kestrel.log.io.Quarantine;
+import java.nio.file.Files;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
 import java.io.Closeable;
@@ -17,6 +21,7 @@ import java.nio.file.Path;
  * outlives a power loss.
  */
 public final class SyncMark implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(SyncMark.class);
     private static final String FILE = "synced";
     private static final int SLOT_BYTES = Integer.BYTES + Long.BYTES;
     private static final int SLOT_SPACING = 512;
@@ -29,6 +34,7 @@ public final class SyncMark implements Closeable {
     private boolean syncFailed;
 
     public SyncMark(Path directory) throws IOException {
+        setAsideIfUnreadable(directory);
         file = Disk.openForWriting(directory.resolve(FILE));
         nextSlot = readSlot(file, 1) <= readSlot(file, 2) ? 1 : 2;
     }
@@ -39,6 +45,21 @@ public final class SyncMark implements Closeable {
             return Math.max(readSlot(file, LAZY_SLOT), Math.max(readSlot(file, 1), readSlot(file, 2)));
         } catch (NoSuchFileException e) {
             return 0;
+        } catch (IOException e) {
+            if (Disk.isUnreadable(e)) return 0;
+            throw e;
+        }
+    }
+
+    /** A slot cannot be written into a bad sector, and a new file leaves that behind. */
+    private static void setAsideIfUnreadable(Path directory) throws IOException {
+        Path path = directory.resolve(FILE);
+        if (!Files.exists(path)) return;
+        try (var file = FileChannel.open(path)) {
+            Disk.read(file, 0, new byte[3 * SLOT_SPACING], 0);
+        } catch (IOException e) {
+            if (!Disk.isUnreadable(e)) throw e;
+            LOG.warn("{} cannot be read, and is now {}. Check this disk.", path, new Quarantine(directory).move(path));
         }
     }
 
