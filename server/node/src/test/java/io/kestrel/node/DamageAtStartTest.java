@@ -3,6 +3,7 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.log.SegmentLog;
@@ -26,26 +27,26 @@ class DamageAtStartTest {
     void beforeAnEntryThatNobodyElseHas(@TempDir Path root) throws IOException {
         try (var voters = new InProcessVoters(root, 3)) {
             voters.sell(2);
-            await(() -> voters.node("n3").state().log().head().position() == 2);
-            voters.stop("n3");
-            Path folder = voters.folder("n3").resolve("log");
-            long damaged;
+            String leader = voters.awaitOne(NodeStatus.Role.LEADER);
+            List<String> others = Stream.of("n1", "n2", "n3").filter(id -> !id.equals(leader)).toList();
+            List<SegmentLog> theirLogs = others.stream().map(id -> voters.node(id).state().log()).toList();
+            others.forEach(voters::stop);
+            voters.stop(leader);
+            long shared = Math.max(theirLogs.getFirst().lastIndex(), theirLogs.getLast().lastIndex());
+            Path folder = voters.folder(leader).resolve("log");
             try (var log = SegmentLog.open(folder, LogOptions.tiny().withSegmentBytes(64 << 10))) {
-                damaged = log.lastIndex();
-                log.append(List.of(new LogEntry(damaged + 1, log.termAt(damaged), LogEntry.Kind.NO_OP, new byte[0])));
+                long last = log.lastIndex();
+                log.append(List.of(new LogEntry(last + 1, log.termAt(last), LogEntry.Kind.NO_OP, new byte[0])));
             }
-            damageHeader(new Segment(1, 1).file(folder), damaged);
-            // The next entry that the others write is of another term.
-            voters.stop("n1");
-            voters.stop("n2");
-            voters.start("n1");
-            voters.start("n2");
-            voters.sell(1);
+            damageHeader(new Segment(1, 1).file(folder), shared);
+            others.forEach(voters::start);
+            await(() -> others.stream().allMatch(id -> voters.status(id).ready()));
 
-            var started = CompletableFuture.runAsync(() -> voters.start("n3"), Thread.ofPlatform().daemon()::start);
+            var started = CompletableFuture.runAsync(() -> voters.start(leader), Thread.ofPlatform().daemon()::start);
             await(started::isDone);
             started.join();
-            await(() -> voters.status("n3").ready() && voters.status("n3").head().value() == 3);
+            await(() -> voters.status(leader).ready() && voters.status(leader).head().value() == 2);
+            assertThat(voters.status(leader).details().toString()).contains("repairedEntries=1", "suffixesSetAside=0");
             assertThat(voters.fatal).isEmpty();
         }
     }
