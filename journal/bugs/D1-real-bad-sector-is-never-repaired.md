@@ -2,8 +2,8 @@
 
 ## How it showed
 
-Under a real ext4, a bad sector in an old segment was never repaired. One in the last segment kept the node from starting,
-with the message that more than 64 sectors were bad.
+Under a real ext4, a bad sector in an old segment was never repaired. One in the last segment kept the node from
+starting, with the message that more than 64 sectors were bad.
 
 ## Cause
 
@@ -12,8 +12,8 @@ folio, so one bad sector looked like hundreds, and `BadSectors.clear` could have
 
 ## Fix
 
-ENODATA, EILSEQ, EBADMSG and EUCLEAN count as a bad sector too. When a read through the cache fails, the same range is read
-directly before any sector is condemned or cleared.
+ENODATA, EILSEQ, EBADMSG and EUCLEAN count as a bad sector too. When a read through the cache fails, the same range is
+read directly before any sector is condemned or cleared.
 
 ## Test
 

@@ -7,8 +7,8 @@ ever for a repair. Running, it exited when the new leader told it to truncate.
 
 ## Cause
 
-A repair asks for a voter that has the next readable entry, and here none did. A truncation reads the header of the entry
-that it keeps, and damage there was fatal.
+A repair asks for a voter that has the next readable entry, and here none did. A truncation reads the header of the
+entry that it keeps, and damage there was fatal.
 
 ## Fix
 
@@ -21,4 +21,5 @@ entry in order to start.
 
 ## Test
 
-`DamageAtStartTest.beforeAnEntryThatNobodyElseHas`, and `DamagePolicyTest.aTruncationWaitsUntilTheEntryThatItKeepsIsRepaired`.
+`DamageAtStartTest.beforeAnEntryThatNobodyElseHas`, and
+`DamagePolicyTest.aTruncationWaitsUntilTheEntryThatItKeepsIsRepaired`.

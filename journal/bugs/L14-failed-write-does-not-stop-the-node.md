@@ -9,15 +9,15 @@ reached the disk, since Linux marks them clean and the next sync succeeds withou
 ## Cause
 
 The flusher, the copy of files, compression and the scrubber do work that can be tried again, so each caught every I/O
-error. Some made an exception for a sync that had gone through `Disk.syncOnce`. Nothing told a failed write from a failed
-read or a peer that had gone away. Closing the log also only logged a failure, although a node goes on after that when
-it replaces its runtime.
+error. Some made an exception for a sync that had gone through `Disk.syncOnce`. Nothing told a failed write from a
+failed read or a peer that had gone away. Closing the log also only logged a failure, although a node goes on after that
+when it replaces its runtime.
 
 ## Fix
 
-The failure is marked where it happens. The changing operations of `Disk` throw `WriteFailedException`, except for a full
-disk, too many open files, or a name that is missing, taken or forbidden. `RocksErrors` does the same for RocksDB. Whoever
-would try again first asks `Disk.hasFailed`.
+The failure is marked where it happens. The changing operations of `Disk` throw `WriteFailedException`, except for a
+full disk, too many open files, or a name that is missing, taken or forbidden. `RocksErrors` does the same for RocksDB.
+Whoever would try again first asks `Disk.hasFailed`.
 
 - The flusher writes nothing more, and the node stops. While idle it also looks for a failed compaction. A failed write
   while the index is opened no longer passes for damage, and one in a checkpoint for a peer or the archive counts too.
@@ -25,14 +25,14 @@ would try again first asks `Disk.hasFailed`.
 - Compression, the scrubber with its bookmark, `archive-seen` and the closing of the log stop the node. So does a loop
   that fails while it is being closed, and a reader's failure to write an offset index again.
 
-Two failures are still only logged, since nothing rests on them: writing the process id into `lock`, and deleting the hard
-links of an uploaded checkpoint.
+Two failures are still only logged, since nothing rests on them: writing the process id into `lock`, and deleting the
+hard links of an uploaded checkpoint.
 
 ## Test
 
 `FailedWriteTest` in `server/node` has a case each for the index, compression, `identity`, `archive-seen`, closing and a
-copied segment. `FailedSyncTest` in `server/index` has RocksDB's messages. `SickDiskTest` has the offset index. No test in
-the suite makes RocksDB's own compaction fail.
+copied segment. `FailedSyncTest` in `server/index` has RocksDB's messages. `SickDiskTest` has the offset index. No test
+in the suite makes RocksDB's own compaction fail.
 
 ## Cost
 

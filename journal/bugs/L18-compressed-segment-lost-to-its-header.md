@@ -11,11 +11,12 @@ A file whose first bytes were no sound header was taken for a plain one, in whic
 ## Fix
 
 `HeaderRecovery` works the header out. The table ends with the file's length, which gives the number of blocks. Each row
-holds the content's checksum, masked, and the last block says how long it is. That also works when the whole first sector
-is gone, for the blocks whose rows lie beyond it.
+holds the content's checksum, masked, and the last block says how long it is. That also works when the whole first
+sector is gone, for the blocks whose rows lie beyond it.
 
-Reads use the recovered header at once. The scrubber and `verify` report the damage, and the repair keeps a copy and makes
-the segment plain, with no peer. A copied segment with such a header is refused, so that the damage does not spread.
+Reads use the recovered header at once. The scrubber and `verify` report the damage, and the repair keeps a copy and
+makes the segment plain, with no peer. A copied segment with such a header is refused, so that the damage does not
+spread.
 
 A segment of less than 5 MiB has all of its table in the first sector, and still needs a peer if all of that is lost.
 

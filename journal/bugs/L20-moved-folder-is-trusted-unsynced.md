@@ -2,8 +2,9 @@
 
 ## How it showed
 
-A stopped sole voter was moved to a new disk with `cp -a`. It started, and acknowledged a sale. The power then failed, and
-its whole log was gone. With three voters, one disk was lost so while another was wiped, and the cluster stopped for good.
+A stopped sole voter was moved to a new disk with `cp -a`. It started, and acknowledged a sale. The power then failed,
+and its whole log was gone. With three voters, one disk was lost so while another was wiped, and the cluster stopped for
+good.
 
 ## Cause
 
@@ -13,10 +14,11 @@ which holds only if a node wrote it there.
 ## Fix
 
 Before it opens anything, a node syncs its log, its index and the files beside them, unless it has done so in this very
-place. `FolderSync` knows that by the change times of two empty files, `placed` and `log/placed`, which no copy can keep.
+place. `FolderSync` knows that by the change times of two empty files, `placed` and `log/placed`, which no copy can
+keep.
 
-Going by the seal lost: every reboot would then sync every file, and a read replica has no seal. `syncfs` lost too, since
-it waits for other programs' files.
+Going by the seal lost: every reboot would then sync every file, and a read replica has no seal. `syncfs` lost too,
+since it waits for other programs' files.
 
 It is not noticed if single files are replaced in a folder that stays where it is. Whoever does that must run `sync`.
 

@@ -2,8 +2,8 @@
 
 ## How it showed
 
-On one follower the term of an old entry was changed, with a right checksum. `kestrel verify` passed. That voter then led
-while another was given an empty disk, and the wrong term was on both.
+On one follower the term of an old entry was changed, with a right checksum. `kestrel verify` passed. That voter then
+led while another was given an empty disk, and the wrong term was on both.
 
 ## Cause
 

@@ -3,7 +3,8 @@
 ## How it showed
 
 It exited with 0 for copies of a folder that lacked the tables of the index, or `identity` and both votes, or the last
-segments together with `log/synced`, or all of `log/`. A copy that breaks off in the order of the names is such a folder.
+segments together with `log/synced`, or all of `log/`. A copy that breaks off in the order of the names is such a
+folder.
 
 ## Cause
 
@@ -11,10 +12,10 @@ segments together with `log/synced`, or all of `log/`. A copy that breaks off in
 
 ## Fix
 
-`MissingParts` reports a missing identity, both votes missing beside a log, a checkpoint beyond the end of the log, and a
-restore whose mark does not name the log's end. An index that reaches beyond the log is reported too, which also covers a
-read replica. Missing tables show since the index is opened and read (see W3). `lineage`, `format` and `restored` have
-joined the files whose checksums are checked.
+`MissingParts` reports a missing identity, both votes missing beside a log, a checkpoint beyond the end of the log, and
+a restore whose mark does not name the log's end. An index that reaches beyond the log is reported too, which also
+covers a read replica. Missing tables show since the index is opened and read (see W3). `lineage`, `format` and
+`restored` have joined the files whose checksums are checked.
 
 ## Test
 
