@@ -44,8 +44,10 @@ class ForgedHeaderTest {
     private void assertHeals(int version) throws IOException {
         String probe = "?".repeat(RecordHeader.BYTES);
         write("/probe", entriesWith(probe.getBytes(StandardCharsets.ISO_8859_1)));
-        int at = Files.readString(FIRST.file(disk.path("/probe")), StandardCharsets.ISO_8859_1).indexOf(probe);
-        byte[] forged = new RecordHeader(new Fingerprint(2, 1, ChainHead.EMPTY), LogEntry.Kind.NO_OP, false, 0, 0, 0).encode(at);
+        int at = Files.readString(FIRST.file(disk.path("/probe")), StandardCharsets.ISO_8859_1)
+                .indexOf(probe);
+        byte[] forged = new RecordHeader(new Fingerprint(2, 1, ChainHead.EMPTY), LogEntry.Kind.NO_OP, false, 0, 0, 0)
+                .encode(at);
         forged[VERSION_AT] = (byte) version;
         Bytes.putInt(forged, 0, Bytes.checksum(forged, Integer.BYTES, forged.length) ^ at);
         List<LogEntry> entries = entriesWith(forged);

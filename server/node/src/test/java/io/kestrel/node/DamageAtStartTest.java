@@ -3,9 +3,8 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Checkpoint;
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,11 +28,14 @@ class DamageAtStartTest {
         try (var voters = new InProcessVoters(root, 3)) {
             voters.sell(2);
             String leader = voters.awaitOne(NodeStatus.Role.LEADER);
-            List<String> others = Stream.of("n1", "n2", "n3").filter(id -> !id.equals(leader)).toList();
-            List<SegmentLog> theirLogs = others.stream().map(id -> voters.node(id).state().log()).toList();
+            List<String> others =
+                    Stream.of("n1", "n2", "n3").filter(id -> !id.equals(leader)).toList();
+            List<SegmentLog> theirLogs =
+                    others.stream().map(id -> voters.node(id).state().log()).toList();
             others.forEach(voters::stop);
             voters.stop(leader);
-            long shared = Math.max(theirLogs.getFirst().lastIndex(), theirLogs.getLast().lastIndex());
+            long shared = Math.max(
+                    theirLogs.getFirst().lastIndex(), theirLogs.getLast().lastIndex());
             Path folder = voters.folder(leader).resolve("log");
             try (var log = SegmentLog.open(folder, LogOptions.tiny().withSegmentBytes(64 << 10))) {
                 long last = log.lastIndex();
@@ -42,10 +45,12 @@ class DamageAtStartTest {
             others.forEach(voters::start);
             await(() -> others.stream().allMatch(id -> voters.status(id).ready()));
 
-            var started = CompletableFuture.runAsync(() -> voters.start(leader), Thread.ofPlatform().daemon()::start);
+            var started = CompletableFuture.runAsync(
+                    () -> voters.start(leader), Thread.ofPlatform().daemon()::start);
             await(started::isDone);
             started.join();
-            await(() -> voters.status(leader).ready() && voters.status(leader).head().value() == 2);
+            await(() -> voters.status(leader).ready()
+                    && voters.status(leader).head().value() == 2);
             assertThat(voters.status(leader).details().toString()).contains("repairedEntries=1", "suffixesSetAside=0");
             assertThat(voters.fatal).isEmpty();
         }
@@ -58,7 +63,10 @@ class DamageAtStartTest {
             voters.addVoter();
             Path folder = voters.folder("n1");
             voters.sell(1);
-            await(() -> DataFolder.inspect(folder, "test", "n1").lastCheckpoint().voters().contains("n3"));
+            await(() -> DataFolder.inspect(folder, "test", "n1")
+                    .lastCheckpoint()
+                    .voters()
+                    .contains("n3"));
             Checkpoint early = DataFolder.inspect(folder, "test", "n1").lastCheckpoint();
             voters.sell(1);
             await(() -> voters.node("n1").state().log().head().position() == 2);
@@ -69,7 +77,8 @@ class DamageAtStartTest {
             damageHeader(new Segment(1, 1).file(folder.resolve("log")), early.index());
 
             voters.start("n1");
-            await(() -> voters.status("n1").ready() && voters.status("n1").head().value() == 2);
+            await(() ->
+                    voters.status("n1").ready() && voters.status("n1").head().value() == 2);
             assertThat(voters.fatal).isEmpty();
         }
     }
@@ -78,7 +87,8 @@ class DamageAtStartTest {
         byte[] bytes = Files.readAllBytes(segment);
         int at = 0;
         for (long before = 1; before < index; before++)
-            at += (int) Objects.requireNonNull(RecordHeader.decode(bytes, at, at)).recordBytes();
+            at += (int)
+                    Objects.requireNonNull(RecordHeader.decode(bytes, at, at)).recordBytes();
         bytes[at + 30] ^= 1;
         Files.write(segment, bytes);
     }

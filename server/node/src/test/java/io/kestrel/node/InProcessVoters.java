@@ -2,7 +2,6 @@ package io.kestrel.node;
 
 import static io.kestrel.node.ScriptedNode.await;
 
-import java.util.concurrent.ConcurrentSkipListMap;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.log.segment.LogOptions;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 
@@ -68,7 +68,10 @@ final class InProcessVoters implements AutoCloseable {
     void addVoter() throws IOException {
         String id = nameAnother();
         start(id);
-        node(awaitOne(NodeStatus.Role.LEADER)).administration().addVoter(id, address(id)).join();
+        node(awaitOne(NodeStatus.Role.LEADER))
+                .administration()
+                .addVoter(id, address(id))
+                .join();
         await(() -> status(id).ready());
     }
 

@@ -1,8 +1,8 @@
 package io.kestrel.consensus.raft;
 
 import io.kestrel.log.io.Disk;
-import java.io.UncheckedIOException;
 import io.kestrel.log.read.DamagedLogException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -42,7 +42,7 @@ final class DamagePolicy {
             try {
                 return reading.get();
             } catch (DamagedLogException | UncheckedIOException e) {
- if (Disk.hasFailed(e)) throw e;
+                if (Disk.hasFailed(e)) throw e;
                 met();
                 if (FAILING.isBound()) throw e;
                 if (!isApplying.getAsBoolean()) return null;

@@ -117,12 +117,12 @@ final class LogAdapter implements LogStorage {
     @Override
     public boolean truncateSuffix(long lastIndexKept) {
         try {
-damage.awaitRepairFor(() -> {
-            LogPoint last = new LogPoint(lastIndexKept, log.termAt(lastIndexKept));
-            durability.onDiskEndsAt(last);
-            sealer.onLogEndsAt(last);
-            log.truncateAfter(lastIndexKept);
-});
+            damage.awaitRepairFor(() -> {
+                LogPoint last = new LogPoint(lastIndexKept, log.termAt(lastIndexKept));
+                durability.onDiskEndsAt(last);
+                sealer.onLogEndsAt(last);
+                log.truncateAfter(lastIndexKept);
+            });
             return true;
         } catch (RuntimeException | Error e) {
             onFatal.accept(e);

@@ -3,9 +3,9 @@ package io.kestrel.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.read.DamagedLogException;
-import java.nio.file.Path;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +26,8 @@ class DamagePolicyTest {
     @Test
     void aTruncationWaitsUntilTheEntryThatItKeepsIsRepaired() {
         new DamagePolicy(() -> false, () -> false).awaitRepairFor(() -> {
-            if (failuresLeft.getAndDecrement() > 0) throw new DamagedLogException(Path.of("segment"), "entry 7 cannot be read");
+            if (failuresLeft.getAndDecrement() > 0)
+                throw new DamagedLogException(Path.of("segment"), "entry 7 cannot be read");
         });
         assertThat(failuresLeft).hasValue(-1);
     }

@@ -1,10 +1,10 @@
 package io.kestrel.log.io;
 
-import java.nio.file.FileSystems;
-import java.nio.file.Path;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
 
 /**
  * Sectors that the disk cannot read. To the log they are damage like any other, as long as they are few. A read through the page
@@ -20,7 +20,8 @@ public final class BadSectors {
     private BadSectors() {}
 
     /** Like {@link Disk#read}, but fails only if a bad sector lies in the very range. */
-    public static int readExactly(Path path, FileChannel file, long offset, byte[] target, int from) throws IOException {
+    public static int readExactly(Path path, FileChannel file, long offset, byte[] target, int from)
+            throws IOException {
         try {
             return Disk.read(file, offset, target, from);
         } catch (IOException e) {

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
-import java.util.Locale;
 import java.util.stream.Stream;
 
 /** File operations that are easy to get subtly wrong. */
@@ -85,7 +84,9 @@ public final class Disk {
 
     /** Whether a read has met a bad sector. A direct read is told more than EIO, as is one that fails a checksum below us. */
     public static boolean isUnreadable(IOException failure) {
-        return !hasFailed(failure) && Stream.of(Errno.EIO, Errno.ENODATA, Errno.EILSEQ, Errno.EBADMSG, Errno.EUCLEAN).anyMatch(error -> error.isIn(failure));
+        return !hasFailed(failure)
+                && Stream.of(Errno.EIO, Errno.ENODATA, Errno.EILSEQ, Errno.EBADMSG, Errno.EUCLEAN)
+                        .anyMatch(error -> error.isIn(failure));
     }
 
     /** Returns false if the action failed because the disk is full. */

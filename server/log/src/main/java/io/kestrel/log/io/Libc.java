@@ -5,14 +5,15 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import org.jspecify.annotations.Nullable;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.Charset;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The few calls of Linux's C library that Java lacks. Each is linked on first use, and fails as C does, with -1. */
 final class Libc {
@@ -44,10 +45,13 @@ final class Libc {
     static @Nullable String describeError(int number) {
         if (!"Linux".equals(System.getProperty("os.name"))) return null;
         try {
-            MemorySegment text = ((MemorySegment) ErrorText.STRERROR.invokeExact(number)).reinterpret(Integer.MAX_VALUE);
+            MemorySegment text =
+                    ((MemorySegment) ErrorText.STRERROR.invokeExact(number)).reinterpret(Integer.MAX_VALUE);
             int length = 0;
             while (text.get(JAVA_BYTE, length) != 0) length++;
-            return new String(text.asSlice(0, length).toArray(JAVA_BYTE), System.getProperty("sun.jnu.encoding"));
+            return new String(
+                    text.asSlice(0, length).toArray(JAVA_BYTE),
+                    Charset.forName(System.getProperty("sun.jnu.encoding")));
         } catch (Throwable notLinked) {
             return null;
         }

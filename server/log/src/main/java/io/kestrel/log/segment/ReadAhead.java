@@ -32,7 +32,7 @@ final class ReadAhead implements SegmentReader {
     private int windowBytes;
 
     private ReadAhead(Path path, FileChannel file, boolean direct, LongConsumer onBytesRead) throws IOException {
- this.path = path;
+        this.path = path;
         this.file = file;
         this.direct = direct;
         this.onBytesRead = onBytesRead;

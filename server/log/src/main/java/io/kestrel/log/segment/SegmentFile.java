@@ -1,10 +1,10 @@
 package io.kestrel.log.segment;
 
-import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.compress.CompressedFile;
 import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.log.compress.HeaderRecovery;
+import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.io.Disk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,7 +26,7 @@ public final class SegmentFile implements Closeable {
     private volatile boolean formIsKnown;
 
     private SegmentFile(Path path, FileChannel channel) {
- this.path = path;
+        this.path = path;
         this.channel = channel;
     }
 
@@ -53,7 +53,8 @@ public final class SegmentFile implements Closeable {
      * @throws DamagedBlockException if a block of a compressed file fails its checksum
      */
     public int read(long offset, byte[] target, int from) throws IOException {
-        if (!(header() instanceof CompressedFile file)) return BadSectors.readExactly(path, channel, offset, target, from);
+        if (!(header() instanceof CompressedFile file))
+            return BadSectors.readExactly(path, channel, offset, target, from);
         byte[] bytes = file.contentIn(ByteSource.of(channel)).read(offset, target.length - from);
         System.arraycopy(bytes, 0, target, from, bytes.length);
         return from + bytes.length;

@@ -246,7 +246,9 @@ public final class SegmentScan {
         long missing = table.lastIndex() + 1;
         if (believed == null) {
             believed = HeaderSearch.from(
-                    offset + RecordHeader.BYTES, in, (header, at) -> header.index() > missing && header.index() <= lastIndex && isPlausible(header, at));
+                    offset + RecordHeader.BYTES,
+                    in,
+                    (header, at) -> header.index() > missing && header.index() <= lastIndex && isPlausible(header, at));
         }
         for (long at : believed.tailSet(offset + RecordHeader.BYTES, true)) {
             RecordHeader next = in.headerAt(at);

@@ -1,16 +1,16 @@
 package io.kestrel.log.write;
 
-import io.kestrel.log.io.Quarantine;
-import java.nio.file.Files;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.Quarantine;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A lower bound on how far the log has been synced, kept outside the segments. It tells damage to the last write from

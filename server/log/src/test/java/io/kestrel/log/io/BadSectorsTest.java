@@ -2,13 +2,13 @@ package io.kestrel.log.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.memory.MemoryDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
-import io.kestrel.log.memory.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,7 +16,8 @@ class BadSectorsTest {
     @Test
     void aDirectReadIsToldOfAMediumErrorInOtherWords() {
         assertThat(Disk.isUnreadable(new IOException("No data available"))).isTrue();
-        assertThat(Disk.isUnreadable(new IOException("Structure needs cleaning"))).isTrue();
+        assertThat(Disk.isUnreadable(new IOException("Structure needs cleaning")))
+                .isTrue();
         assertThat(Disk.isUnreadable(new IOException("Too many open files"))).isFalse();
     }
 

@@ -16,7 +16,8 @@ class ErrnoTest {
     @Test
     void aFullDiskIsKnownInGerman(@TempDir Path locales) throws Exception {
         Path said = locales.resolve("said");
-        String script = "localedef -i de_DE -f UTF-8 \"$0/de_DE.UTF-8\"; LOCPATH=\"$0\" LC_ALL=de_DE.UTF-8 LANGUAGE= exec \"$@\"";
+        String script =
+                "localedef -i de_DE -f UTF-8 \"$0/de_DE.UTF-8\"; LOCPATH=\"$0\" LC_ALL=de_DE.UTF-8 LANGUAGE= exec \"$@\"";
         new ProcessBuilder(
                         "sh",
                         "-c",

@@ -1,8 +1,5 @@
 package io.kestrel.node.copy;
 
-import java.nio.file.AtomicMoveNotSupportedException;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.FileSystems;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -18,8 +15,11 @@ import io.kestrel.node.tree.ReadReplica;
 import io.kestrel.node.work.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AtomicMoveNotSupportedException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,9 @@
 package io.kestrel.node.heal;
 
-import io.kestrel.consensus.folder.DataFolder;
-import io.kestrel.consensus.folder.Checkpoint;
-import java.util.TreeMap;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.folder.Checkpoint;
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -94,7 +94,9 @@ public final class Healing implements AutoCloseable {
 
     /** A founder may still be started with the voters of long ago. Its checkpoint knows of those that were added since. */
     private static Map<String, String> votersAtStart(NodeConfig config) {
-        Checkpoint checkpoint = DataFolder.inspect(config.folder(), config.peer().cluster(), config.id()).lastCheckpoint();
+        Checkpoint checkpoint = DataFolder.inspect(
+                        config.folder(), config.peer().cluster(), config.id())
+                .lastCheckpoint();
         Map<String, String> voters = new TreeMap<>(config.consensus().voters());
         checkpoint.addresses().forEach((id, address) -> {
             if (checkpoint.voters().contains(id)) voters.putIfAbsent(id, address);
@@ -109,13 +111,13 @@ public final class Healing implements AutoCloseable {
      */
     public <T> T onceReadable(Supplier<T> step) {
         while (true) {
- long repairedBefore = incidents.repairedEntries.get();
+            long repairedBefore = incidents.repairedEntries.get();
             try {
                 return step.get();
             } catch (DamagedLogException damage) {
                 if (voters.roll().others().isEmpty()) {
- repairer.mendAll(true);
- if (incidents.repairedEntries.get() > repairedBefore) continue;
+                    repairer.mendAll(true);
+                    if (incidents.repairedEntries.get() > repairedBefore) continue;
                     throw new StartupException(
                             damage.getMessage() + ". No other voter has a copy: restore a backup.", damage);
                 }

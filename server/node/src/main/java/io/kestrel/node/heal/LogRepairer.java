@@ -1,6 +1,5 @@
 package io.kestrel.node.heal;
 
-import java.util.stream.Stream;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,7 +135,8 @@ final class LogRepairer {
         if (request.lastIndex() >= request.anchor().index()) return List.of();
         return voters.ask(voters.roll().others().values(), request.lastIndex(), _ -> false).values().stream()
                 .flatMap(report -> Stream.ofNullable(report.fingerprint()))
-                .filter(theirs -> theirs.index() == request.lastIndex() && theirs.term() == request.anchor().term())
+                .filter(theirs -> theirs.index() == request.lastIndex()
+                        && theirs.term() == request.anchor().term())
                 .findFirst()
                 .map(theirs -> voters.fetch(new EntryRequest(request.firstIndex(), request.lastIndex(), theirs)))
                 .orElse(List.of());

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 class StagingTest {
     @Test
     void segmentsArriveBesideTheLog(@TempDir Path data) throws IOException {
-        assertThat(FileCatchUp.stagingFor(Files.createDirectory(data.resolve("log")))).isEqualTo(data.resolve("log.incoming"));
+        assertThat(FileCatchUp.stagingFor(Files.createDirectory(data.resolve("log"))))
+                .isEqualTo(data.resolve("log.incoming"));
     }
 
     /** Nothing is written, so any mount point will do. */
