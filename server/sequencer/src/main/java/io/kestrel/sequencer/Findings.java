@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * runs in parallel; the {@link Sequencer} then has only the events after that position left to check.
  */
 public final class Findings {
+    /** With more, deriving the balances again after a change of the rules would hold up the serial step. */
+    private static final int MOST_TAGS_DERIVED_SERIALLY = 256;
+
     private final Group group;
     private final @Nullable AppendResult[] earlier;
     private final Tally[] shared;
@@ -141,10 +145,29 @@ public final class Findings {
     /** Whether they hold all that judging the group under these rules takes from the committed log. */
     boolean cover(RuleSet inForce) {
         if (isRepeat() || isDoomed()) return true;
+        if (rules instanceof RuleSet before && !before.equals(inForce) && isWide()) {
+            if (!areCoveredAlike(before, inForce)) return false;
+            rules = inForce;
+        }
         for (Balances member : balancesUnder(inForce)) {
             if (!member.areCountedThrough(asOf)) return false;
         }
         return true;
+    }
+
+    private boolean isWide() {
+        return tags().limit(MOST_TAGS_DERIVED_SERIALLY + 1).count() > MOST_TAGS_DERIVED_SERIALLY;
+    }
+
+    /** Most changes concern other tags. They must not send an append back, or it might never get through. */
+    private boolean areCoveredAlike(RuleSet one, RuleSet other) {
+        return tags().distinct().allMatch(tag -> one.covering(tag).equals(other.covering(tag)));
+    }
+
+    private Stream<String> tags() {
+        return group.members().stream()
+                .flatMap(member -> member.events().stream())
+                .flatMap(event -> event.tags().stream());
     }
 
     private Balances[] balancesUnder(RuleSet wanted) {

@@ -4,7 +4,6 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Position;
-import io.kestrel.model.Query;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -112,20 +111,22 @@ final class Slice {
     }
 
     /** The matches after position {@code after}, which must lie before this slice's end. */
-    Found find(Query query, long after) {
+    Found find(HashedQuery query, long after) {
         if (events == 0) return Found.NOTHING;
         int from = (int) Math.max(0, after + 1 - first);
-        if (query.matchesEverything()) return new Found(events - from, last());
+        if (query.matchesEverything) return new Found(events - from, last());
 
-        List<Query.Item> items = query.items();
-        if (items.size() == 1 && items.getFirst().tags().size() <= 1)
-            return countWithoutWalking(items.getFirst(), from);
+        @Nullable Postings[] byTag = new Postings[query.hashes.length];
+        for (int tag = 0; tag < byTag.length; tag++) byTag[tag] = tagged(query.tags.get(tag), query.hashes[tag]);
+        List<HashedQuery.Item> items = query.items;
+        if (items.size() == 1 && items.getFirst().tags.length <= 1)
+            return countWithoutWalking(items.getFirst(), byTag, from);
 
         // Items may overlap, and an event that matches two still counts once.
         BitSet matches = new BitSet(0);
-        for (Query.Item item : items) {
-            if (candidates(item) instanceof Postings rarest && rarest.newest() >= from)
-                matches.or(matching(item, rarest));
+        for (HashedQuery.Item item : items) {
+            if (candidates(item, byTag) instanceof Postings rarest && rarest.newest() >= from)
+                matches.or(matching(item, byTag, rarest));
         }
         matches.clear(0, from);
         return matches.isEmpty() ? Found.NOTHING : new Found(matches.cardinality(), first + matches.length() - 1);
@@ -138,7 +139,8 @@ final class Slice {
     int balance(String tag, List<String> taken, List<String> returned, long after) {
         int from = (int) Math.max(0, after + 1 - first);
         int balance = 0;
-        int entry = chains.newest(Footprint.hash(tag));
+        int hash = Footprint.hash(tag);
+        int entry = chains.newest(hash);
         for (int left = MOST_WALKED; left > 0 && entry != NameChains.NONE; left--, entry = chains.previous(entry)) {
             int offset = chains.value(entry);
             if (offset < 0) continue;
@@ -148,7 +150,7 @@ final class Slice {
             if (returned.contains(typeAt(offset))) balance--;
         }
         if (entry == NameChains.NONE) return balance;
-        return tagged(tag) instanceof Postings postings
+        return tagged(tag, hash) instanceof Postings postings
                 ? count(postings, taken, from) - count(postings, returned, from)
                 : 0;
     }
@@ -166,14 +168,14 @@ final class Slice {
         return count;
     }
 
-    private Found countWithoutWalking(Query.Item item, int from) {
-        Postings candidates = candidates(item);
+    private Found countWithoutWalking(HashedQuery.Item item, @Nullable Postings[] byTag, int from) {
+        Postings candidates = candidates(item, byTag);
         if (candidates == null || candidates.newest() < from) return Found.NOTHING;
-        if (item.types().isEmpty()) return new Found(candidates.countFrom(from), first + candidates.newest());
+        if (item.types.isEmpty()) return new Found(candidates.countFrom(from), first + candidates.newest());
 
         int count = 0;
         int newest = 0;
-        for (String type : item.types()) {
+        for (String type : item.types) {
             if (candidates.ofType(type) instanceof Postings typed) {
                 count += typed.countFrom(from);
                 newest = Math.max(newest, typed.newest());
@@ -186,23 +188,23 @@ final class Slice {
      * This is the serial step, and one append may bring a thousand items. So no event is looked at: each name in the item
      * costs a machine word for 64 of them.
      */
-    private BitSet matching(Query.Item item, Postings rarest) {
+    private BitSet matching(HashedQuery.Item item, @Nullable Postings[] byTag, Postings rarest) {
         BitSet matches = new BitSet(events);
-        if (item.types().isEmpty()) matches.or(rarest.bits());
-        for (String type : item.types()) {
+        if (item.types.isEmpty()) matches.or(rarest.bits());
+        for (String type : item.types) {
             if (rarest.ofType(type) instanceof Postings typed) matches.or(typed.bits());
         }
-        for (String tag : item.tags()) {
-            if (tagged(tag) instanceof Postings other && other != rarest) matches.and(other.bits());
+        for (int tag : item.tags) {
+            if (byTag[tag] instanceof Postings other && other != rarest) matches.and(other.bits());
         }
         return matches;
     }
 
     /** The events with the item's rarest tag, or null if one of its tags is absent. */
-    private @Nullable Postings candidates(Query.Item item) {
+    private @Nullable Postings candidates(HashedQuery.Item item, @Nullable Postings[] byTag) {
         Postings rarest = everything;
-        for (String tag : item.tags()) {
-            Postings postings = tagged(tag);
+        for (int tag : item.tags) {
+            Postings postings = byTag[tag];
             if (postings == null) return null;
             if (postings.size() <= rarest.size()) rarest = postings;
         }
@@ -210,8 +212,8 @@ final class Slice {
     }
 
     /** Null if no event has the tag. Only the entries that came since it was last asked for are looked at. */
-    private @Nullable Postings tagged(String tag) {
-        int newest = chains.newest(Footprint.hash(tag));
+    private @Nullable Postings tagged(String tag, int hash) {
+        int newest = chains.newest(hash);
         if (newest == NameChains.NONE) return null;
         Asked known = asked.computeIfAbsent(tag, _ -> new Asked(new Postings(this::typeAt)));
         int[] offsets = {};

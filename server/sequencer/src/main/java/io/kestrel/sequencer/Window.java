@@ -102,9 +102,11 @@ final class Window implements EventCounts {
 
     @Override
     public long count(Query query, long after) {
+        if (tip <= after) return 0;
+        var hashed = new HashedQuery(query);
         long count = 0;
         for (int i = slices.size() - 1; i >= 0 && slices.get(i).last() > after; i--)
-            count += slices.get(i).find(query, after).count();
+            count += slices.get(i).find(hashed, after).count();
         return count;
     }
 
@@ -132,10 +134,11 @@ final class Window implements EventCounts {
     /** A matching position by which more than {@code allowed} matches lie after {@code after}, or 0 if there is none. */
     long exceeds(Query query, long after, long allowed) {
         if (tip - after <= allowed) return 0;
+        var hashed = new HashedQuery(query);
         long left = allowed;
         for (Slice slice : slices) {
             if (slice.last() <= after) continue;
-            Slice.Found found = slice.find(query, after);
+            Slice.Found found = slice.find(hashed, after);
             if (found.count() > left) return found.newest();
             left -= found.count();
         }

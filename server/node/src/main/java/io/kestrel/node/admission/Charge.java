@@ -19,6 +19,7 @@ public final class Charge {
 
     private final MemoryAccount.@Nullable Share share;
     private volatile long bytes;
+    private volatile boolean abandoned;
     private int references = 1;
     private boolean overdrawn;
 
@@ -84,8 +85,13 @@ public final class Charge {
         }
     }
 
+    /** For a request whose connection is another node's. */
+    public void abandon() {
+        if (share != null) abandoned = true;
+    }
+
     /** Whether its connection has gone, so that nobody is left to take an answer. */
     public boolean isAbandoned() {
-        return share != null && share.isClosed();
+        return abandoned || (share != null && share.isClosed());
     }
 }

@@ -6,6 +6,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 public final class PeerServices {
     public static final int APPEND = PeerNetwork.FIRST_NODE_SERVICE;
     public static final int FRESH_HEAD = PeerNetwork.FIRST_NODE_SERVICE + 1;
+    public static final int CALLER_GONE = PeerNetwork.FIRST_NODE_SERVICE + 5;
 
     public static final int CHAIN_REPORT = PeerNetwork.FIRST_NODE_SERVICE + 8;
     public static final int ENTRIES = PeerNetwork.FIRST_NODE_SERVICE + 9;

@@ -56,6 +56,7 @@ final class Forwarder {
     private final PeerNetwork network;
     private final Deadlines deadlines;
     private final FairPool pool;
+    private final PatientCallers patientCallers;
 
     /** Keeps this node's clients apart from the leader's own, and from other nodes', in the leader's fair queues. */
     private final long clientSalt = ThreadLocalRandom.current().nextLong();
@@ -66,6 +67,7 @@ final class Forwarder {
         this.network = network;
         this.deadlines = workers.deadlines();
         this.pool = workers.resolves();
+        this.patientCallers = new PatientCallers(network);
     }
 
     void forward(PendingAppend pending) {
@@ -77,7 +79,8 @@ final class Forwarder {
             return;
         }
         long nanosLeft = pending.giveUpNanos() - System.nanoTime();
-        byte[] request = encode(pending, pending.caller.client() ^ clientSalt, nanosLeft);
+        long client = pending.caller.client() ^ clientSalt;
+        byte[] request = encode(pending, client, nanosLeft);
         if (!pending.letGo()) return;
 
         int service = role == NodeStatus.Role.REPLICA ? PeerServices.RELAYED_APPEND : PeerServices.APPEND;
@@ -95,6 +98,12 @@ final class Forwarder {
                                 pending.group.answerAll(Unavailable.noLeader().asRefusal()));
                 });
         deadlines.watch(new LeaderWatch(pending, term));
+        if (!PatientCallers.isPatient(nanosLeft)) return;
+        deadlines.watch(_ -> {
+            boolean gone = !pending.isAnswered() && pending.caller.charge().isAbandoned();
+            if (gone) patientCallers.tellGone(upstream.peerAddress(), client);
+            return gone || pending.isAnswered();
+        });
     }
 
     /** The receiving side. A request waits in the fair queue, undecoded, and not in the socket, where it could not be shed. */
@@ -103,8 +112,10 @@ final class Forwarder {
             ByteBuffer in = ByteBuffer.wrap(request);
             long client = in.getLong();
             Charge charge = shares.get(Math.floorMod(client, SHARES)).open();
-            Caller caller =
-                    Caller.within(client, Duration.ofNanos(in.getLong())).holding(charge);
+            long nanosLeft = in.getLong();
+            Caller caller = Caller.within(client, Duration.ofNanos(nanosLeft)).holding(charge);
+            boolean patient = PatientCallers.isPatient(nanosLeft);
+            if (patient) patientCallers.add(client, charge);
             CompletableFuture<List<AppendResult>> answered;
             if (!HeapLimits.hasRoomFor(request.length - HEADER_BYTES)) answered = refuse(HeapLimits.tooSmall());
             else if (!charge.tryGrow(Charge.ofRequest(request.length, 0))) answered = refuse(Unavailable.overloaded());
@@ -112,7 +123,10 @@ final class Forwarder {
                 answered = pool.submit(caller, () -> accept(in, caller, appendHere))
                         .exceptionally(_ -> refuse(Unavailable.overloaded()))
                         .thenCompose(Function.identity());
-            return answered.whenComplete((_, _) -> charge.release())
+            return answered.whenComplete((_, _) -> {
+                        if (patient) patientCallers.remove(client, charge);
+                        charge.release();
+                    })
                     .thenApply(answers -> ToWire.groupResult(answers).toByteArray());
         });
     }

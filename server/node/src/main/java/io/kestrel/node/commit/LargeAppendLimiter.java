@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +21,8 @@ final class LargeAppendLimiter {
     private static final long COMPANY_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** One that took longer met a fault, which says nothing about its cost. */
     private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long LONGEST_COUNT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final int roomBytes;
     private final Deadlines deadlines;
@@ -58,17 +61,39 @@ final class LargeAppendLimiter {
 
     private void release() {
         for (PendingAppend pending : takeThoseThatFit()) {
-            long beganNanos = System.nanoTime();
-            pending.whenItLeavesPipeline(() -> rest(System.nanoTime() - beganNanos, pending.weightBytes));
+            var room = new Room(pending);
+            deadlines.watch(room);
+            pending.whenItLeavesPipeline(room::rest);
             onward.accept(pending);
         }
     }
 
-    private void rest(long tookNanos, int bytes) {
-        deadlines.after(Duration.ofNanos(Math.min(tookNanos, LONGEST_REST_NANOS)), () -> {
-            giveBack(bytes);
+    /** What one append has taken. */
+    private final class Room implements Deadlines.Watched {
+        private final PendingAppend pending;
+        private final long takenNanos = System.nanoTime();
+        private final AtomicBoolean isTaken = new AtomicBoolean(true);
+
+        Room(PendingAppend pending) {
+            this.pending = pending;
+        }
+
+        /** An append with a costly condition is not yet on the way to the log, and may not be for an hour. */
+        @Override
+        public boolean isOver(long nowNanos) {
+            if (pending.isBeingCounted && nowNanos - takenNanos > LONGEST_COUNT_NANOS) free();
+            return pending.isAnswered() || !isTaken.get();
+        }
+
+        void rest() {
+            deadlines.after(Duration.ofNanos(Math.min(System.nanoTime() - takenNanos, LONGEST_REST_NANOS)), this::free);
+        }
+
+        private void free() {
+            if (!isTaken.getAndSet(false)) return;
+            giveBack(pending.weightBytes);
             release();
-        });
+        }
     }
 
     private synchronized void join(PendingAppend pending) {

@@ -61,6 +61,9 @@ final class PendingAppend implements Deadlines.Watched {
     /** Whether it has waited in the fair queue already. */
     volatile boolean hadTurn;
 
+    /** Whether a thread of the pool is counting its clauses and balances just now. */
+    volatile boolean isBeingCounted;
+
     private final long giveUpNanos;
     private final AtomicReference<Stage> stage = new AtomicReference<>(Stage.WAITING);
     /** Null once it has left. */

@@ -169,11 +169,13 @@ final class Resolver {
             pending.answer.thenAccept(answers -> forgetIfSettled(pending, answers.getFirst()));
         }
         boolean inTime = false;
+        pending.isBeingCounted = true;
         try {
             pending.findings.advance(new IndexHistory(view), rules);
             inTime = !pending.isAnswered();
             return pending.findings;
         } finally {
+            pending.isBeingCounted = false;
             if (!inTime || earlier != null) unfinished.save(pending.key(), generation, pending.findings.progress());
         }
     }

@@ -53,6 +53,17 @@ class LargeAppendsTest {
     }
 
     @Test
+    void oneWhoseConditionTakesLongToCountHoldsUpNoOther() throws InterruptedException {
+        PendingAppend costly = passAfterASmallOne(append(1, MIB));
+        assertThat(onward.poll()).isSameAs(costly);
+        PendingAppend other = passAfterASmallOne(append(2, MIB));
+
+        costly.isBeingCounted = true;
+
+        assertThat(onward.poll(60, TimeUnit.SECONDS)).isSameAs(other);
+    }
+
+    @Test
     void aloneTheyAreNotHeldBack() {
         for (int i = 0; i < 3; i++) lane.pass(append(1, MIB));
         assertThat(onward).hasSize(3);

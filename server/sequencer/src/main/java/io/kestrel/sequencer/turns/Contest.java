@@ -1,34 +1,31 @@
 package io.kestrel.sequencer.turns;
 
 import io.kestrel.model.Query;
-import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 
-/** What rivals compete for: some tags, whatever the type, or else some types, or else the whole log. */
-public record Contest(Query.Item item) implements Comparable<Contest> {
-    public static final Contest EVERYTHING = new Contest(new Query.Item(List.of(), List.of()));
+/**
+ * What rivals compete for: some tags, whatever the type, or else some types, or else the whole log. It outlives the request that
+ * lost, and that request's charge, so it keeps none of the query. Two that were taken for one would only share a line.
+ *
+ * @param id a hash that is the same on every node
+ * @param name for operators; it is cut short
+ */
+public record Contest(long id, String name, boolean isOverTags) implements Comparable<Contest> {
+    public static final Contest EVERYTHING = over(new Query.Item(List.of(), List.of()));
 
     private static final int LONGEST_NAME = 256;
 
     public static Contest over(Query.Item item) {
-        return item.tags().isEmpty()
-                ? new Contest(new Query.Item(sorted(item.types()), List.of()))
-                : new Contest(new Query.Item(List.of(), sorted(item.tags())));
-    }
-
-    /** A hash that is the same on every node. */
-    public long id() {
-        return Sender.hash(Sender.hash(0, item.types()) + 1, item.tags());
-    }
-
-    /** For operators. It is cut short, since every answer to a status carries it. */
-    public String name() {
-        if (item.matchesEverything()) return "(everything)";
-        return item.tags().isEmpty() ? "type " + startOf(item.types(), " | ") : startOf(item.tags(), " & ");
+        List<String> tags = sorted(item.tags());
+        List<String> types = tags.isEmpty() ? sorted(item.types()) : List.of();
+        long id = Sender.hash(Sender.hash(0, types) + 1, tags);
+        if (!tags.isEmpty()) return new Contest(id, startOf(tags, " & "), true);
+        return new Contest(id, types.isEmpty() ? "(everything)" : "type " + startOf(types, " | "), false);
     }
 
     private static String startOf(List<String> names, String separator) {
+        if (names.size() == 1 && names.getFirst().length() <= LONGEST_NAME) return names.getFirst();
         var joined = new StringJoiner(separator);
         for (int i = 0; i < names.size() && joined.length() <= LONGEST_NAME; i++) joined.add(names.get(i));
         String text = joined.toString();
@@ -40,12 +37,9 @@ public record Contest(Query.Item item) implements Comparable<Contest> {
     /** Keeps a hash map of them quick when a client has chosen tags that share a hash. */
     @Override
     public int compareTo(Contest other) {
-        int byTags = compare(item.tags(), other.item.tags());
-        return byTags != 0 ? byTags : compare(item.types(), other.item.types());
-    }
-
-    private static int compare(List<String> one, List<String> other) {
-        return Arrays.compare(one.toArray(String[]::new), other.toArray(String[]::new));
+        if (isOverTags != other.isOverTags) return Boolean.compare(isOverTags, other.isOverTags);
+        int byName = name.compareTo(other.name);
+        return byName != 0 ? byName : Long.compare(id, other.id);
     }
 
     private static List<String> sorted(List<String> names) {

@@ -1,0 +1,103 @@
+package io.kestrel.node.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.StartupException;
+import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.Workers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ForwarderTest {
+    private final MemoryAccount memory = new MemoryAccount(64 << 20, 0);
+    private final Workers workers = Workers.start(2, new Failures(_ -> {}), _ -> {});
+    private final PeerNetwork leader = open("n1");
+    private final PeerNetwork follower = open("n2");
+    private final BlockingQueue<PendingAppend> arrived = new LinkedBlockingQueue<>();
+
+    @AfterEach
+    void stop() {
+        follower.close();
+        leader.close();
+        workers.close();
+    }
+
+    @Test
+    void theLeaderHearsThatAPatientCallerHasGoneAndOnlyThatOne() throws InterruptedException {
+        forwarderOn(leader).serve(PeerServices.APPEND, pending -> {
+            arrived.add(pending);
+            return pending.answer;
+        });
+        Forwarder forwarder = forwarderOn(follower);
+        MemoryAccount.Share connection = memory.newGroup(false).newShare();
+        Caller leaves = onTheLeader(forwarder, 1, connection);
+        Caller stays = onTheLeader(forwarder, 2, memory.newGroup(false).newShare());
+
+        connection.close();
+
+        for (Caller test = Caller.within(0, Duration.ofSeconds(60));
+                !leaves.charge().isAbandoned() && test.nanosLeft() > 0; ) Thread.sleep(1);
+        assertThat(leaves.charge().isAbandoned()).isTrue();
+        assertThat(stays.charge().isAbandoned()).isFalse();
+    }
+
+    private Caller onTheLeader(Forwarder forwarder, long client, MemoryAccount.Share connection)
+            throws InterruptedException {
+        Caller caller = Caller.within(client, Duration.ofHours(1)).holding(connection.open());
+        forwarder.forward(new PendingAppend(Group.of(Append.of(Event.of("Sold"))), caller));
+        return Objects.requireNonNull(arrived.poll(60, TimeUnit.SECONDS)).caller;
+    }
+
+    private Forwarder forwarderOn(PeerNetwork network) {
+        var following = (Consensus) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Consensus.class},
+                (_, method, _) -> switch (method.getName()) {
+                    case "term" -> 1L;
+                    case "role" -> NodeStatus.Role.FOLLOWER;
+                    case "upstream" -> leader.self();
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
+        return new Forwarder(following, network, workers, memory.newGroup(true));
+    }
+
+    private static PeerNetwork open(String id) {
+        while (true) {
+            try {
+                String address = freeAddress();
+                return PeerNetwork.open(PeerOptions.of("test", new Member(id, address, "", "", true), address));
+            } catch (StartupException _) {
+                // Another test took the port meanwhile.
+            }
+        }
+    }
+
+    private static String freeAddress() {
+        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return "127.0.0.1:" + free.getLocalPort();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
