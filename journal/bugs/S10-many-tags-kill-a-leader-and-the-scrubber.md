@@ -2,8 +2,8 @@
 
 ## How it showed
 
-Appends of 10,000 events with 64 new tags each ran a leader with 512 MiB out of heap, even one at a time. A small replica
-that had followed appends with 22 tags an event died later, when its scrubber came to one.
+Appends of 10,000 events with 64 new tags each ran a leader with 512 MiB out of heap, even one at a time. A small
+replica that had followed appends with 22 tags an event died later, when its scrubber came to one.
 
 ## Cause
 

@@ -2,8 +2,8 @@
 
 ## How it showed
 
-One count with 1,000 items of 16 tags each, against an index that answered from its files, ran a node with 512 MiB out of
-heap.
+One count with 1,000 items of 16 tags each, against an index that answered from its files, ran a node with 512 MiB out
+of heap.
 
 ## Cause
 
@@ -11,9 +11,10 @@ A union held a cursor open for every name in the query, up to 16,000, and each c
 
 ## Fix
 
-A union of more than 32 names is a `WideUnionCursor`. It marks the matches of a window of positions in a bitmap of at most
-64 KiB, and opens one item at a time to do so. An item's types are treated in the same way. An item with more tags than an
-event can have matches nothing, and opens no cursor. So a question holds fewer than a hundred cursors, whatever it names.
+A union of more than 32 names is a `WideUnionCursor`. It marks the matches of a window of positions in a bitmap of at
+most 64 KiB, and opens one item at a time to do so. An item's types are treated in the same way. An item with more tags
+than an event can have matches nothing, and opens no cursor. So a question holds fewer than a hundred cursors, whatever
+it names.
 
 ## Test
 

@@ -2,7 +2,8 @@
 
 ## How it showed
 
-A subscription's items were combinations of nine tags, and each appended event carried all nine. The node ran out of heap.
+A subscription's items were combinations of nine tags, and each appended event carried all nine. The node ran out of
+heap.
 
 ## Cause
 

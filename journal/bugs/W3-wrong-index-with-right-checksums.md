@@ -2,8 +2,8 @@
 
 ## How it showed
 
-One tag was taken out of a stopped follower's index, through RocksDB, so that every checksum stayed right. That is what a
-bit that flips in memory leaves behind. `kestrel verify` passed the node. Given the lead, it sold the seat again.
+One tag was taken out of a stopped follower's index, through RocksDB, so that every checksum stayed right. That is what
+a bit that flips in memory leaves behind. `kestrel verify` passed the node. Given the lead, it sold the seat again.
 
 ## Cause
 
@@ -31,7 +31,8 @@ its scrubber is stalled. `HandOverSimulation` audits the files as it goes.
 
 ## Cost
 
-- A pass reads the index twice, and the first one after a start reads the log twice, at the same rate as before. `verify`
-  reads both twice.
-- While an audit reads the index, files that compaction has replaced stay on the disk. It lets them go if the disk fills.
+- A pass reads the index twice, and the first one after a start reads the log twice, at the same rate as before.
+  `verify` reads both twice.
+- While an audit reads the index, files that compaction has replaced stay on the disk. It lets them go if the disk
+  fills.
 - One new peer call, `INDEX_REJECTED`. An earlier release refuses it, which is ignored.

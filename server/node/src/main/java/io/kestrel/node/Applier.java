@@ -34,6 +34,11 @@ record Applier(
     }
 
     @Override
+    public void onDurable() {
+        state.applied().onDurable();
+    }
+
+    @Override
     public void onLeaderStart(long term) {
         appends.onLeaderStart(term);
     }

@@ -58,4 +58,7 @@ public interface CommitListener {
     default long sequencingProgress() {
         return 0;
     }
+
+    /** More of the applied entries may be on the disk now, and more entries are about to arrive. */
+    default void onDurable() {}
 }

@@ -5,6 +5,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EventRecord;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.LargeEntryLock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -40,6 +41,9 @@ public final class SegmentScan {
     /** Null until a header has been found damaged. From then on, records begin only at these offsets. */
     private @Nullable NavigableSet<Long> believed;
 
+    private LongConsumer onBytesRead = _ -> {};
+    private long unreportedBytes;
+    private boolean holdsLargeRecord;
     private boolean compressed;
     private boolean fileHeaderIsDamaged;
     private boolean chainIsInterrupted;
@@ -129,10 +133,20 @@ public final class SegmentScan {
 
     private SegmentScan readThrough(long lastIndex, Path file, LongConsumer onBytesRead) throws IOException {
         // A copy in the page cache would hide damage to the disk.
-        read(() -> SegmentReader.pastTheCache(file, onBytesRead), lastIndex);
+        this.onBytesRead = onBytesRead;
+        read(() -> SegmentReader.pastTheCache(file, this::count), lastIndex);
         long next = table.lastIndex() + 1;
         if (next <= lastIndex) holes.add(new Hole(next, lastIndex, offset, Hole.OPEN));
         return this;
+    }
+
+    /** The listener may sleep to pace the scan, which it must not do while a large record fills the heap. */
+    private void count(long bytesRead) {
+        unreportedBytes += bytesRead;
+        if (holdsLargeRecord) return;
+        long bytes = unreportedBytes;
+        unreportedBytes = 0;
+        onBytesRead.accept(bytes);
     }
 
     public SegmentTable table() {
@@ -199,7 +213,8 @@ public final class SegmentScan {
             while (table.lastIndex() < lastIndex) {
                 RecordHeader header = believed == null || believed.contains(offset) ? in.headerAt(offset) : null;
                 if (header != null && header.index() == table.lastIndex() + 1 && isPlausible(header, offset)) {
-                    readRecord(in, header);
+                    if (header.payloadBytes() > LargeEntryLock.SMALL_ENTRY_BYTES) readLargeRecord(in, header);
+                    else readRecord(in, header);
                 } else if (!skipToNextHeader(in, lastIndex)) {
                     return;
                 }
@@ -207,6 +222,15 @@ public final class SegmentScan {
         } catch (NoSuchFileException e) {
             // A deleted segment is one long hole, like an empty one.
         }
+    }
+
+    private void readLargeRecord(SegmentReader in, RecordHeader header) throws IOException {
+        holdsLargeRecord = true;
+        try (var _ = LargeEntryLock.forEntryOf(header.payloadBytes())) {
+            readRecord(in, header);
+        }
+        holdsLargeRecord = false;
+        count(0);
     }
 
     private void readRecord(SegmentReader in, RecordHeader header) throws IOException {

@@ -7,6 +7,7 @@ import io.kestrel.index.memtable.LogDigest;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.node.work.ReadThrottle;
 import java.util.function.LongSupplier;
@@ -66,7 +67,7 @@ final class IndexAudit implements AutoCloseable {
     }
 
     private long step(ContentScan contents) {
-        if (contents.isOver()) return stepThroughLog(contents);
+        if (contents.isOver()) return LargeEntryLock.holding(() -> stepThroughLog(contents));
         // The scan keeps on the disk what compaction has since replaced, so it starts afresh when the disk fills up.
         if (hadRoom && !log.hasRoom() && index != null) {
             begin(index);

@@ -5,7 +5,9 @@ import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.repair.LogRepair;
 import io.kestrel.node.heal.ScrubBookmark.Place;
@@ -138,7 +140,9 @@ final class Scrubber {
         long flushed = index.flushedThrough();
         log.repair().readableFingerprint(entry).map(Fingerprint::chain).ifPresent(chain -> {
             if (chain.position() > flushed || chain.position() == log.chainAt(0).position()) return;
-            index.verifyAgainst(log.batchAt(chain.position()));
+            // The comparison would hold a large one for seconds. The audit covers it all the same.
+            if (log.batchAt(chain.position(), LargeEntryLock.SMALL_ENTRY_BYTES) instanceof Batch batch)
+                index.verifyAgainst(batch);
         });
     }
 

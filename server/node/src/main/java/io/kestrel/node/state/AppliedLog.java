@@ -79,6 +79,11 @@ public final class AppliedLog {
         return durableHead;
     }
 
+    /** Lets go of the batches that were kept only because the disk lacked them. */
+    public synchronized void onDurable() {
+        releaseDurable();
+    }
+
     /** Whether the applied log ends in this head, or has passed through it. */
     public boolean holds(ChainHead earlier) {
         return earlier.equals(head)
@@ -102,6 +107,10 @@ public final class AppliedLog {
         if (position <= forgottenThrough) return null;
         Map.Entry<Long, Batch> floor = byFirstPosition.floorEntry(position);
         return floor == null || floor.getValue().lastPosition() < position ? null : floor.getValue();
+    }
+
+    public Batch batchAt(long position) {
+        return recentBatchAt(position) instanceof Batch recent ? recent : log.batchAt(position);
     }
 
     /** Null if it would have to be read from the disk, and is larger than {@code mostBytes}. */

@@ -6,6 +6,7 @@ import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Loop;
@@ -60,8 +61,8 @@ public final class Indexer implements AutoCloseable {
 
     /** Null until the index has been found to end on a batch of this log. */
     private @Nullable BatchPrefetcher feed;
-    /** A batch that the index has taken only some slices of. */
-    private @Nullable PreparedBatch begun;
+    /** Whether the index has taken only some slices of the feed's last batch. */
+    private boolean withinBatch;
 
     public Indexer(
             Path folder,
@@ -174,23 +175,30 @@ public final class Indexer implements AutoCloseable {
             boolean caughtUp = confirmed.getAsBoolean();
             boolean ahead = applied.head().isBefore(end);
             if (ahead && !caughtUp) return AWAIT_REPLAY_NANOS;
-            if (!end.equals(origin) && !applied.holds(end)) {
+            if (!end.equals(origin) && !LargeEntryLock.holding(() -> applied.holds(end))) {
                 rebuild("it was built from another log, which differs at or before position " + end.position());
                 return Loop.AGAIN;
             }
             var batches = new AppliedBatches(applied, open.head());
-            feed = new BatchPrefetcher(batches::next, batches::isFarBehind, reader);
+            // What is read ahead would be held out of turn.
+            feed = new BatchPrefetcher(batches::next, () -> !LargeEntryLock.IS_NEEDED && batches.isFarBehind(), reader);
             indexed.publish(open.view());
         }
         if (open.damage() instanceof DamagedIndexException damage) throw damage;
         // Waiting here and not inside add keeps this loop able to stop or to rebuild.
         if (!open.hasRoom()) return AWAIT_FLUSH_NANOS;
-        if (begun == null) begun = feed.next();
-        if (begun == null) return Loop.UNTIL_SIGNALLED;
-        if (open.addSlice(begun)) {
-            begun = null;
-            indexed.publish(open.view());
-        }
+        BatchPrefetcher batches = feed;
+        return LargeEntryLock.holding(() -> addNext(open, batches));
+    }
+
+    /** A large batch is not kept while its slices are flushed, which may take long. It is read again. */
+    private long addNext(EventIndex open, BatchPrefetcher batches) {
+        PreparedBatch batch =
+                withinBatch ? PreparedBatch.asItIs(applied.batchAt(open.head().position() + 1)) : batches.next();
+        if (batch == null) return Loop.UNTIL_SIGNALLED;
+        do withinBatch = !open.addSlice(batch);
+        while (withinBatch && open.hasRoom());
+        if (!withinBatch) indexed.publish(open.view());
         return Loop.AGAIN;
     }
 
@@ -220,7 +228,7 @@ public final class Indexer implements AutoCloseable {
         if (index instanceof EventIndex open) open.close();
         index = null;
         feed = null;
-        begun = null;
+        withinBatch = false;
     }
 
     @Override

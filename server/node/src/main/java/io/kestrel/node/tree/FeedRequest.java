@@ -4,6 +4,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import java.time.Duration;
@@ -33,7 +34,13 @@ record FeedRequest(
         TreeCodec.fingerprint(last, out);
         TreeCodec.optional(out, subtree, SubtreeSummary::writeTo);
         return network.call(address, PeerNetwork.Lane.BULK, PeerServices.FEED, out.toBytes(), timeout)
-                .thenApply(FeedResponse::decode);
+                .thenApply(answer -> {
+                    try (var turn = LargeEntryLock.forEntryOf(answer.length)) {
+                        FeedResponse decoded = FeedResponse.decode(answer);
+                        turn.allowForUnwinding();
+                        return decoded;
+                    }
+                });
     }
 
     static FeedRequest decode(byte[] bytes) {

@@ -5,6 +5,9 @@ import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,8 @@ record FeedResponse(
     /** An entry's index, term, kind and length. */
     private static final int ENTRY_FIELDS_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES;
 
+    private static final int FINGERPRINT_BYTES = 6 * Long.BYTES;
+
     enum Verdict {
         /** The asker's entry is the sender's too. */
         SAME,
@@ -37,6 +42,30 @@ record FeedResponse(
         FULL,
         /** The sender is not ready, is out of date, or lies below the asker. */
         UNFIT
+    }
+
+    /**
+     * Like {@link #encode()}, but it takes the payload out of the last of {@code entries}. That waits outside the heap while the
+     * answer is allocated, so the heap never holds both.
+     */
+    byte[] encodeGivingUpLastEntry() {
+        try (Arena arena = Arena.ofConfined()) {
+            ByteBuffer payload = moveLastPayloadTo(arena);
+            byte[] rest = encode();
+            int lengthAt = rest.length - FINGERPRINT_BYTES - Integer.BYTES;
+            return ByteBuffer.allocate(rest.length + payload.remaining())
+                    .put(rest, 0, lengthAt)
+                    .putInt(payload.remaining())
+                    .put(payload)
+                    .put(rest, rest.length - FINGERPRINT_BYTES, FINGERPRINT_BYTES)
+                    .array();
+        }
+    }
+
+    private ByteBuffer moveLastPayloadTo(Arena arena) {
+        LogEntry last = entries.removeLast();
+        entries.add(new LogEntry(last.index(), last.term(), last.kind(), new byte[0]));
+        return arena.allocateFrom(ValueLayout.JAVA_BYTE, last.payload()).asByteBuffer();
     }
 
     /** The buffer is sized exactly, since a small node has no room for a second copy of a large entry. */

@@ -3,6 +3,7 @@ package io.kestrel.node.tree;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -121,6 +122,7 @@ final class Feeder implements AutoCloseable {
             Call call = arrivals.remove();
             attempt(call, () -> receive(call, nowNanos));
         }
+        if (children.underWayBytes() < mostBytesUnderWay) LargeEntryLock.onSent();
         boolean held = false;
         boolean awaitingDisk = false;
         for (Child child : children.all()) {
@@ -183,6 +185,17 @@ final class Feeder implements AutoCloseable {
         Fingerprint last = call.request.last();
         boolean entriesAreDue = tip.index() > last.index() && children.underWayBytes() < mostBytesUnderWay;
         if (!entriesAreDue && child.told == clusterView) return;
+        try (var _ = LargeEntryLock.forEntryOf(entriesAreDue ? Long.MAX_VALUE : 0)) {
+            byte[] answer = answerFor(child, last, entriesAreDue, tip, stalenessMillis);
+            child.underWayBytes = answer.length;
+            if (answer.length >= mostBytesUnderWay) LargeEntryLock.onSending();
+            call.answer.complete(answer);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private byte[] answerFor(
+            Child child, Fingerprint last, boolean entriesAreDue, Fingerprint tip, long stalenessMillis) {
         Verdict verdict = sound.getAsBoolean() ? compare(last) : Verdict.UNFIT;
         List<LogEntry> entries = new ArrayList<>();
         if (verdict == Verdict.SAME && entriesAreDue) {
@@ -196,10 +209,10 @@ final class Feeder implements AutoCloseable {
                 : source.fingerprintAt(entries.getLast().index());
         ClusterView news = child.told == clusterView ? null : clusterView;
         child.told = clusterView;
-        byte[] answer =
-                new FeedResponse(verdict, self, tip, stalenessMillis, news, List.of(), entries, through).encode();
-        child.underWayBytes = answer.length;
-        call.answer.complete(answer);
+        var answer = new FeedResponse(verdict, self, tip, stalenessMillis, news, List.of(), entries, through);
+        // An answer ends with the entry that fills it, so only the last can be large.
+        boolean isLarge = !entries.isEmpty() && entries.getLast().payload().length > LargeEntryLock.SMALL_ENTRY_BYTES;
+        return isLarge ? answer.encodeGivingUpLastEntry() : answer.encode();
     }
 
     private Verdict compare(Fingerprint theirs) {

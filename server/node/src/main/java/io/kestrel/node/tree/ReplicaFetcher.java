@@ -90,12 +90,15 @@ final class ReplicaFetcher implements AutoCloseable {
         Member parent = treePosition.parent();
         if (parent == null || treePosition.disputedIndex() != TreePosition.UNDISPUTED) return Loop.UNTIL_SIGNALLED;
         if (tail.isFull()) return AWAIT_DISK_NANOS;
+        // A small heap cannot hold the last large entry beside the next.
+        listener.onDurable();
         askForFreshHead(parent);
         long askedNanos = System.nanoTime();
         FeedResponse answer;
         try {
             awaited = request(askedNanos).send(network, parent.peerAddress(), ANSWER_LIMIT);
             answer = awaited.join();
+            awaited = new CompletableFuture<>();
         } catch (CancellationException moved) {
             return Loop.AGAIN;
         } catch (CompletionException failure) {

@@ -8,11 +8,32 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class FeedAnswerFuzzTest {
+    @Test
+    void anAnswerThatGivesUpItsLastEntryHasTheSameBytes() {
+        var tip = new Fingerprint(2, 1, ChainHead.EMPTY);
+        var entries = new ArrayList<>(List.of(
+                new LogEntry(1, 1, LogEntry.Kind.BARRIER, new byte[] {1, 2, 3}),
+                new LogEntry(2, 1, LogEntry.Kind.BATCH, new byte[] {4, 5, 6, 7})));
+        var answer = new FeedResponse(
+                FeedResponse.Verdict.SAME,
+                new Member("n1", "a:1", "b:2", "c:3", true),
+                tip,
+                5,
+                null,
+                List.of(),
+                entries,
+                tip);
+        byte[] expected = answer.encode();
+
+        assertThat(answer.encodeGivingUpLastEntry()).isEqualTo(expected);
+    }
+
     @Test
     void aMangledAnswerIsReadOrRefusedAndNothingElse() {
         var member = new Member("n1", "a:1", "b:2", "c:3", true);
