@@ -15,6 +15,7 @@ import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaFile;
+import io.kestrel.node.work.Workers;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -84,6 +85,10 @@ public final class KestrelNode implements AutoCloseable {
 
     LocalState state() {
         return runtime.state();
+    }
+
+    Workers workers() {
+        return runtime.workers();
     }
 
     /** A polite stop: hands leadership over, refuses new calls, and answers every call in progress. */

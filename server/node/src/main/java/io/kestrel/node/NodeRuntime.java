@@ -54,6 +54,7 @@ final class NodeRuntime implements AutoCloseable {
     private final Deque<AutoCloseable> parts;
     private final Consensus consensus;
     private final Healing healing;
+    private final Workers workers;
     private final LocalState state;
     private final NodeStore store;
     private final StatusCollector survey;
@@ -109,7 +110,7 @@ final class NodeRuntime implements AutoCloseable {
             consensus.resume(promise);
         ChainHead bootHead = healing.onceReadable(() -> log.chainAt(consensus.bootIndex()));
 
-        Workers workers = own(Workers.start(size.workerThreads(), new Failures(this::onDamage), config.onFatal()));
+        workers = own(Workers.start(size.workerThreads(), new Failures(this::onDamage), config.onFatal()));
         AppliedLog applied = new AppliedLog(log, bootHead, consensus::durableIndex, size.recentBytes());
         IndexedLog indexed = new IndexedLog(workers.deadlines(), workers.answers());
         Indexer indexer = own(new Indexer(
@@ -216,6 +217,10 @@ final class NodeRuntime implements AutoCloseable {
 
     LocalState state() {
         return state;
+    }
+
+    Workers workers() {
+        return workers;
     }
 
     /** A polite stop: refuses new calls, hands leadership over, and answers every call in progress. */

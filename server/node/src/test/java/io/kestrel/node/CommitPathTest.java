@@ -233,6 +233,9 @@ class CommitPathTest {
         List<CompletableFuture<AppendResult>> backlog = new ArrayList<>();
         for (int fan = 0; fan < 300; fan++) backlog.add(node.send(buy("seat:B" + fan, "fan:" + fan)));
         var modest = node.store().append(Group.of(buy("seat:A1", "fan:ada")), Caller.within(2, Duration.ofMinutes(1)));
+        // Left to race, the backlog's thread may be through all of it before the modest one's is next given a core.
+        // So it stands still after the append that it has in hand. What has left the pool by then is still ahead.
+        node.node.workers().resolves().submit(ScriptedNode.caller(), modest::join, true);
 
         node.node.state().indexer().hold(false);
 
