@@ -21,3 +21,8 @@ Both now exit with 1, "could not start", after which the unit tries again.
 ## Cost
 
 A misspelt host name makes the unit restart the node every two seconds, each time with that message.
+
+## Review
+
+With TLS and tokens, an unknown host in `--peer` or `--http` gave exit code 1, and a replica with an unknown parent kept
+running. The unit has no limit on restarts.

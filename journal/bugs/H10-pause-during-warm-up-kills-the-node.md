@@ -16,3 +16,7 @@ Both are accepted. Any other answer is still a bug that stops the start.
 ## Test
 
 `HttpWarmUpTest`.
+
+## Review
+
+By reading, no way round the fix was found.

@@ -22,3 +22,7 @@ fresh read every two seconds. After four failures in a row, each subscription th
 ## Cost
 
 While a cluster has no leader, these subscribers reconnect every few seconds.
+
+## Review
+
+By reading, no way round the fix was found.

@@ -19,3 +19,9 @@ seconds. That only makes the cut likelier to meet something that is unsynced. No
 ## Test
 
 `PlantedBugTest`, with `ACKNOWLEDGES_BEFORE_SYNC`. No test forces the miss.
+
+## Review
+
+By reading, the change is at least as strict. The cut still follows an acknowledgement at once, now of an append that was sent
+while the disks were slow. The ten seconds bound only the wait for that moment, and no check uses them. The wait draws no
+random number.

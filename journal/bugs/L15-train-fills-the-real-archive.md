@@ -18,3 +18,7 @@ cluster is the user's own, and archive.md relies on that.
 ## Test
 
 `CommandsInAShellTest.aThrowawayClusterLeavesTheRealArchiveAlone`
+
+## Review
+
+By reading, no way round the fix was found.

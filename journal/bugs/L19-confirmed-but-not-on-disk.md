@@ -27,3 +27,7 @@ place with no sync. The check read the files, and synced only its own mark.
 ## Cost
 
 `import --check` waits for a fresh copy to reach the disk. Each start of a local node takes two more syncs.
+
+## Review
+
+By reading, no way round the fix was found.

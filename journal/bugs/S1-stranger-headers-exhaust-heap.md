@@ -24,3 +24,9 @@ decodes a head only when it is whole.
 ## Cost
 
 A request with more than 128 headers is Invalid.
+
+## Review
+
+With TLS and a `metrics` token, 2,500 connections that left a head or a TLS record unfinished did no harm to a node with
+256 MiB of heap. Without TLS, [unfinished lines](unfinished-lines-exhaust-direct-memory.md) stopped it. `HeadMeterTest` is as
+strict as before: its account and the expected charge grew by the same factor.

@@ -27,3 +27,8 @@ have 64 KiB waiting for its socket without any charge.
 
 A node too small for such an answer says Unknown each time. The keys can still be looked up, or sent singly. An answer
 to a group of over 64 takes a virtual thread.
+
+## Review
+
+With 256 views reported, `/metrics` had 130 KB. A `metrics` token asked for it on 2,500 connections and read nothing. A node
+with 256 MiB of heap closed many of them, used 50 MiB of direct memory, and took appends.

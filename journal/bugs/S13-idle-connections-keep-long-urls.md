@@ -29,3 +29,7 @@ own.
 ## Cost
 
 Fewer small HTTP requests fit into a share at once.
+
+## Review
+
+By reading, no way round the fix was found.

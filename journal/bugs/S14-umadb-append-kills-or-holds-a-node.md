@@ -20,3 +20,8 @@ million look-ups. A tracking source is no longer copied for each event.
 ## Test
 
 `UmaDbCostTest`. `AnyMatchTest` compares the new matching with that of `Query`.
+
+## Review
+
+Eight writers sent appends of 1,200 to 8,000 events, each with 64 tiny metadata entries, for 25 seconds. Nodes with 60 and
+with 256 MiB of heap stayed up, though by reading an entry is charged less than it holds.

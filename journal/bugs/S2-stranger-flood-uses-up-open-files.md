@@ -25,3 +25,9 @@ The peer port takes at most a sixth of the files.
 
 In a flood, a new connection waits longer to be accepted. A node that may open fewer than 24,576 files takes fewer than
 4,096 connections from peers.
+
+## Review
+
+By reading, every path releases its count, and a paused listener is always resumed. An event loop that stalls for long
+can collect all pending connections, and so hold up new ones on both client ports until it runs again. `PreAuthLimiterTest`
+only gained a case.

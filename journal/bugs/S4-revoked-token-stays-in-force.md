@@ -27,3 +27,7 @@ and repeated entries of a list over gRPC.
 ## Cost
 
 A file `.tokens.lock` stays beside the tokens. A line of the audit log can be as long as the rule that it sets.
+
+## Review
+
+By reading, no way round the fix was found.

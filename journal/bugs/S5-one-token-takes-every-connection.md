@@ -20,3 +20,8 @@ two seconds, or once the requests that were accepted have been answered.
 ## Test
 
 `ConnectionOwnerTest`.
+
+## Review
+
+By reading it holds. A revoked token keeps a connection while a look-up waits, for up to an hour, but that connection still
+counts towards the token, so it keeps nobody else out.

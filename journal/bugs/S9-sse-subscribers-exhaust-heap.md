@@ -21,3 +21,7 @@ A stream keeps no buffer between deliveries. Generators borrow theirs from one b
 ## Cost
 
 Each chunk of an answer allocates its buffer anew. That was not measured.
+
+## Review
+
+By reading, no way round the fix was found.

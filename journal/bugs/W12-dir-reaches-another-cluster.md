@@ -24,3 +24,9 @@ original.
 
 A command no longer waits for a local cluster none of whose processes exists yet. It must be able to see them, so from
 another container use `--connect`.
+
+## Review
+
+Broken, and fixed. With one node stopped and a stranger on its ports, `backup` asked the stranger first for batches, and failed
+although its own cluster was well. `read --export` shares that code. `BatchSource` now leaves such addresses out, and
+`TwoLocalClustersTest` takes that backup. `verify`, `status`, `read` and `member remove` left the stranger alone.

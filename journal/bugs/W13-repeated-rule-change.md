@@ -21,3 +21,8 @@ A key derived from the rule itself would need no option, but then a rule could n
 ## Test
 
 `DelayedRuleChangeTest`
+
+## Review
+
+It held on a real cluster. A `set` or `remove` that changed nothing still closes its key, so its repeat after a later change
+exits with 3 and undoes nothing. Repeated and unsorted types raise no false alarm.

@@ -18,3 +18,7 @@ compatibility.md now says which failures leave the outcome open, and how to rese
 
 `UmaDbTest.anAppendWhoseConnectionBrokeIsUnavailableYetCommitsAndItsResendIsStoredOnce` shows the case and the remedy.
 As only the document changed, it passed before too.
+
+## Review
+
+By reading, `ResendKey` and `Call.settle` do what the guide now says.

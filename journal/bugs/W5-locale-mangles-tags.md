@@ -23,3 +23,7 @@ replacement character, so bytes that are invalid in the locale, or a start witho
 ## Cost
 
 A tag that really holds U+FFFD cannot be typed on the command line.
+
+## Review
+
+By reading, no way round the fix was found.

@@ -24,3 +24,15 @@ no connection that merely has a frame under way.
 ## Cost
 
 A token whose connections hold a sixth of the heap in such buffers loses some of them.
+
+## Review
+
+Two more ways round the charge were found, on a node with 256 MiB of heap.
+
+- Without TLS, 200 connections sent pings one at a time and read nothing. Each pong of 17 bytes waited in a buffer of 1 KiB, so
+  all direct memory went, and appends failed. A buffer that must wait is now cut to its contents; the attack holds 18 MiB.
+- With TLS and a `metrics` token, each connection opened thousands of calls and then ended them all in one read. Their
+  statuses took 770 KiB where 192 KiB was charged, though the node went on serving. The excess is now charged, which
+  bounds it. The worst such run still held 129 MiB, since with TLS the buffers seem to take about twice what is counted.
+
+`Http2WriterTest` has a case for each. HTTP/1.1 had [a sibling](unfinished-lines-exhaust-direct-memory.md).

@@ -40,6 +40,22 @@ class HttpHeadsTest extends GatewayTest {
         }
     }
 
+    @Test
+    void theAnswerToAHeadRequestHasNoBodyAndTheNextOneHas() throws IOException {
+        try (Socket socket =
+                rawHttp("HEAD /v1/status HTTP/1.1\r\n\r\nGET /none HTTP/1.1\r\nConnection: close\r\n\r\n")) {
+            assertThat(answersOn(socket))
+                    .startsWith("HTTP/1.1 405")
+                    .contains("\r\n\r\nHTTP/1.1 404", "not_found")
+                    .doesNotContain("method_not_allowed");
+        }
+    }
+
+    @Test
+    void aBodyMayNotHaveTwoLengths() throws IOException {
+        assertTurnedAway("POST /v1/read HTTP/1.1\r\nContent-Length: 2\r\nTransfer-Encoding: chunked\r\n\r\n");
+    }
+
     private static void awaitEmptyAnswer(Socket socket) throws IOException {
         var answer = new StringBuilder();
         while (answer.indexOf("\r\n\r\n") < 0) {

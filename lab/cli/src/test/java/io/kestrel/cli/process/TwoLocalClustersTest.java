@@ -30,6 +30,7 @@ class TwoLocalClustersTest extends RealProcessTest {
         kestrel("append", "SeatSold", "--unless", "tag=seat:A1", "--timeout", "120")
                 .endedWith(ExitCode.CONFLICT);
         assertThat(kestrel("status").out()).containsPattern("n1 .* unreachable");
+        kestrel("backup", dir.resolve("backup").toString(), "--timeout", "120").succeeded();
 
         cluster.killAll();
         assertThat(kestrel("append", "SeatSold").endedWith(ExitCode.UNAVAILABLE).err())

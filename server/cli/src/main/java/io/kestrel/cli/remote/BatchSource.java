@@ -14,6 +14,7 @@ import io.kestrel.model.UnavailableException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -39,10 +40,11 @@ public final class BatchSource implements AutoCloseable {
 
     /** Those that the operator gave come first. */
     public static List<String> addressesOf(ConnectOptions connection, NodeStatus status) {
+        Set<String> vacated = connection.vacated();
         return Stream.concat(
                         connection.addresses().stream(),
                         status.members().stream().map(Member::grpcAddress))
-                .filter(address -> !address.isEmpty())
+                .filter(address -> !address.isEmpty() && !vacated.contains(address))
                 .distinct()
                 .toList();
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Client extends ChannelInboundHandlerAdapter {
     /** Its codec's buffers and tables. */
     private static final int CONNECTION_BYTES = 16 << 10;
-    /** The charge for the connection covers so much of its unfinished frames. */
+    /** The charge for the connection covers so much of its unfinished frames or lines. */
     private static final int FREE_BUFFER_BYTES = 8 << 10;
     /** About the most that either server writes to a socket that takes no more. */
     private static final int UNWRITTEN_BYTES = 192 << 10;
@@ -73,7 +73,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
         awaitsAnswer = condition;
     }
 
-    /** Returns whether there is room for what its codec now holds of unfinished frames. If not, it must be closed. */
+    /** Returns whether there is room for what its codec now holds of unfinished frames or lines. If not, it must be closed. */
     public boolean tryHoldBuffers(long bytes) {
         long chargedBytes = bytes > FREE_BUFFER_BYTES && !removed ? bytes : 0;
         if (chargedBytes == buffers.bytes()) return true;

@@ -107,16 +107,19 @@ final class Http2Writer {
         ByteBuf full = out;
         out = null;
         if (full == null) return;
-        channel.writeAndFlush(full, channel.voidPromise());
+        channel.writeAndFlush(hasBacklog() ? trimmed(full) : full, channel.voidPromise());
         if (isClogged()) channel.config().setAutoRead(false);
         onFlushed.run();
     }
 
-    /** What waits for the socket. Once that makes the connection unwritable, its {@code Client} pays instead. */
+    /**
+     * What waits for the socket. Once that makes the connection unwritable, its {@code Client} pays instead, but only as far as
+     * the point where reading stops. Thousands of calls that have been read can still end after that, each with its status.
+     */
     long unchargedBytes() {
         return channel.isWritable()
                 ? channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable()
-                : 0;
+                : Math.max(0, channel.bytesBeforeWritable() - MOST_UNWRITTEN_BYTES);
     }
 
     boolean isClogged() {
@@ -126,6 +129,18 @@ final class Http2Writer {
     void closeWhenWritten() {
         flush();
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private boolean hasBacklog() {
+        return !channel.isWritable() || unchargedBytes() > 0;
+    }
+
+    /** What waits for the socket is counted by its bytes, so it must not keep a buffer that is many times as large. */
+    private ByteBuf trimmed(ByteBuf frames) {
+        if (frames.capacity() <= 2 * frames.readableBytes()) return frames;
+        ByteBuf exact = channel.alloc().ioBuffer(frames.readableBytes()).writeBytes(frames);
+        frames.release();
+        return exact;
     }
 
     private ByteBuf frame(byte type, int flags, int stream, int length) {

@@ -17,6 +17,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 /** One HTTP connection, on its event loop. It serves a request at a time, and reads no further while another waits. */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final long MOST_DISCARDED_BYTES = 8L * Upload.LARGEST_BODY_BYTES;
+    /** The connection closes after so many requests that were sent ahead of their answers. */
+    private static final int MOST_PIPELINED = 128;
+
     private static final Duration RETRY_AFTER = Duration.ofMillis(100);
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
@@ -53,6 +57,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private @Nullable Call call;
     private boolean answering;
+    private boolean answersHead;
     /** Whether the end of the answer waits only for the client to read it. */
     private volatile boolean written;
 
@@ -71,6 +76,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     HeadMeter headMeter() {
         return headMeter;
+    }
+
+    /** Whether the request that is being answered is a HEAD. */
+    boolean answersHead() {
+        return answersHead;
     }
 
     @Override
@@ -97,6 +107,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (last != null || part instanceof LastHttpContent) {
             arriving = null;
             waiting.add(upload);
+            if (waiting.size() >= MOST_PIPELINED) last = upload;
             serveNext(false);
         }
     }
@@ -170,6 +181,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         channel.config().setAutoRead(waiting.isEmpty());
         if (next == null) return;
         answering = true;
+        answersHead = next.head().method().equals(HttpMethod.HEAD);
         written = false;
 
         // A busy loop is late to its sockets too, so a wait begins when the kernel has the request.

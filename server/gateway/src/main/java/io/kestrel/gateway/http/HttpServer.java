@@ -12,7 +12,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -83,7 +82,8 @@ public final class HttpServer implements AutoCloseable {
                         client,
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
                         meter,
-                        new HttpServerCodec(limits),
+                        new RequestDecoder(limits, client),
+                        new ResponseEncoder(connection::answersHead),
                         connection);
     }
 
