@@ -18,3 +18,7 @@ still meet that hang; it has not been seen there, and nothing was done about it 
 ## Test
 
 `ArchiveSourceTest` and `PrefetcherTest`.
+
+## Review
+
+By reading, nothing was found against the fix.

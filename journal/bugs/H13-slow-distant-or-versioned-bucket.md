@@ -20,3 +20,7 @@ one, as progress. A listing follows the token, and a running voter lists the mar
 ## Test
 
 `S3StoreTest`, and `ArchiveCatchUpTest.aDistantArchiveRepairsToo`. Empty pages were shown only with a stand-in bucket.
+
+## Review
+
+By reading, nothing was found against the fix.

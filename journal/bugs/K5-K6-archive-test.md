@@ -19,3 +19,8 @@ other call.
 
 `ArchiveTest.aLeaderThatIsLeftAloneUploadsWhatWasCommittedAndNoMore`, and
 `NodeHttpTest.aFirstScrapeMayTakeLongerThanAProbe`.
+
+## Review
+
+By reading, the test of a leader that is left alone is stricter than before: it cannot skip itself, and it still
+requires that the restore holds exactly what was committed.

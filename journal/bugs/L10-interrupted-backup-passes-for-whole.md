@@ -24,3 +24,10 @@ A mark of "running" would have done too. This way needs no new object, and also 
 ## Cost
 
 `--check` and a plain `restore` fail while a run is storing segments in the same place.
+
+## Review
+
+It held. A backup by `a69ddc4f` was checked and continued, and that build continued it again. By reading: a later run
+that is cut off leaves segments beyond the mark, a copy that breaks off in `log/` falls short of the mark, and one
+without `ends/` has none, so each is refused. A later run that has stored nothing leaves the earlier backup, with its
+own date.

@@ -21,3 +21,8 @@ had three intervals ago, or six for the leader. `KestrelArchiveBehind` goes by t
 ## Cost
 
 While an archive catches up, as in the first upload of a long log, all voters upload at once, the leader too.
+
+## Review
+
+By reading, the lag is now bounded. But a follower that stays less than three intervals behind is never relieved, so a
+loss of every voter can then cost up to those three intervals and the one in which the next voter looks.

@@ -23,3 +23,7 @@ unless the archive has a mark of its end. `--check` and a plain `restore` refuse
 ## Cost
 
 An idle voter makes two listings in every interval.
+
+## Review
+
+By reading, nothing was found against the fix.

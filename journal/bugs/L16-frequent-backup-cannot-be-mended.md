@@ -19,3 +19,7 @@ segment for ever. Repairs use the same listing.
 
 `IncompleteArchiveTest.aGapIsFilledByOneSegmentThatReachesBeyondAWholeListing`, and
 `anUploaderAndARepairGoOnFromSuchASegmentToo`.
+
+## Review
+
+By reading, the listing holds. A run that fills a gap could store a foreign segment: see the review of L9.

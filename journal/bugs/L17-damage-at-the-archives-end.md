@@ -20,3 +20,7 @@ damaged, those before it still go up.
 
 `IncompleteArchiveTest.damageToTheLastArchivedEntryStopsNeitherTheArchiveNorItsOwnRepair`, for every kind of entry, and
 `damageDoesNotHideAFork`.
+
+## Review
+
+By reading, nothing was found against the fix.

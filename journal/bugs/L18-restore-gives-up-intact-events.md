@@ -16,3 +16,7 @@ position for `--through`.
 ## Test
 
 `IncompleteArchiveTest.aDamagedBlockCostsNoEntryBeforeIt`.
+
+## Review
+
+By reading, nothing was found against the fix.

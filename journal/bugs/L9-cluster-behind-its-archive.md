@@ -40,3 +40,31 @@ log in `IncompleteArchiveTest`.
 A voter with an archive is ready three listings later, or up to ten seconds later if the archive does not answer.
 `behind-archive` is a new file, and `ARCHIVE_END` a new call between voters. `a69ddc4f` ignores the one and refuses the
 other, so a voter of that build goes on serving.
+
+## Review
+
+Three holes were found, and closed. Each test was seen to fail without its fix.
+
+- **One damaged note stopped a healthy cluster.** `behind-archive` stayed after an accepted loss. Once damaged, it was
+  read as a proof that reaches beyond any log, and shown to the others, where each leader in turn believed it. Now the
+  note of an earlier history is deleted, and a damaged one binds only its own voter.
+  `BehindTheArchiveTest.aDamagedNoteStopsOnlyItsOwnVoter`.
+- **A follower missed the loss, and a seat was sold twice,** if it alone reached the archive and the cluster had gone on
+  to later positions in fewer entries. It took itself for lagging. Now a log whose events are beyond the archive's, at a
+  lower index, is a fork. `IncompleteArchiveTest.aLogWithFewerEntriesButLaterEventsIsAFork`.
+- **A backup stored a rolled-back cluster's entries in a gap,** if its last entry lay more than a segment further on.
+  Now a run first asks the cluster for what follows that entry.
+  `BackupTest.aClusterThatWasRolledBackStoresNothingInTheGapOfALongBackup`.
+
+These held on real processes: three voters that were rolled back and accepted the loss, also with one of `a69ddc4f`
+among them; and a move from `a69ddc4f` and back under load, after which both builds checked and restored the archive. A
+copy of the disks that is started with the cluster's own archive does stop the cluster, since nothing tells it from the
+right disks. The guide now gives the way out, which was tried. A bucket that lists late can only hide entries, by
+reading.
+
+No false proof came of 41 freezes, kills, reboots, emptied disks and handovers under load, with a folder that was listed
+every 100 ms.
+
+`ArchiveTest.aClusterThatHasFallenBehindItsArchiveSaysSo` used to require the second sale, and now forbids serving, so
+it is stricter. `ArchivedLogTest.anotherHistoryOrAnotherLogIsNeverAdded` keeps its assertions. Its fork is shorter at
+first only because a longer one is now refused a step earlier.

@@ -40,6 +40,22 @@ public final class BatchAppender {
         return head;
     }
 
+    /** Whether what is added is to fill a gap. Call {@link #requireGoesOnFromTheLast} first. */
+    public boolean hasGap() {
+        return saved.index() < lastStored.index();
+    }
+
+    /**
+     * Segments are stored on the way to the last entry, so the cluster must be known to have that entry before.
+     *
+     * @param following what the cluster has after {@link #lastStored}
+     */
+    public void requireGoesOnFromTheLast(List<Batch> following, String clusterHash) {
+        ChainHead last = lastStored.chain();
+        if (!(following.isEmpty() ? last.hash().toString().equals(clusterHash) : last.accepts(following.getFirst())))
+            throw diverged();
+    }
+
     /** For when the cluster has nothing more to give: it must then end in the very batch that the archive ends with. */
     public void requireEndsWith(String clusterHash) {
         if (!head.hash().toString().equals(clusterHash)) throw diverged();

@@ -14,7 +14,11 @@ import java.util.Set;
 public record LogComparison(CommittedEntries log) {
     /** False if the log has not come so far, or is too damaged there to tell. */
     public boolean isOwn(Fingerprint archived) {
-        if (archived.index() > log.lastIndex()) return false;
+        long lastIndex = log.lastIndex();
+        if (archived.index() > lastIndex) {
+            if (hasOvertaken(archived, lastIndex)) throw new ForkedArchiveException(archived);
+            return false;
+        }
         if (archived.index() == 0) return true;
         try {
             if (log.fingerprintAt(archived.index()).equals(archived)) return true;
@@ -41,6 +45,17 @@ public record LogComparison(CommittedEntries log) {
             followed.add(segment.before());
         }
         return own;
+    }
+
+    /** A log that only lags cannot have later events in fewer entries. One that has gone on in larger batches can. */
+    private boolean hasOvertaken(Fingerprint archived, long lastIndex) {
+        try {
+            if (!archived.chain().isBefore(log.fingerprintAt(lastIndex).chain())) return false;
+            log.entry(lastIndex);
+            return true;
+        } catch (DamagedLogException _) {
+            return false;
+        }
     }
 
     /**

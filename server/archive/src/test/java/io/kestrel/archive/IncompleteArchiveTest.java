@@ -36,6 +36,21 @@ class IncompleteArchiveTest {
     }
 
     @Test
+    void aLogWithFewerEntriesButLaterEventsIsAFork() {
+        Fingerprint archived = log.grow(20).fingerprintAt(20);
+        MemoryLog fork = log.forkAfter(4, "SeatHeld");
+        var comparison = new LogComparison(fork);
+        assertThat(comparison.isOwn(archived)).as("it may only lag").isFalse();
+        assertThat(new LogComparison(log.forkAfter(18, "SeatSold")).isOwn(log.fingerprintAt(19)))
+                .as("it lags by an entry that is no batch")
+                .isFalse();
+
+        fork.growByABatchOf(100);
+
+        assertThatThrownBy(() -> comparison.isOwn(archived)).isInstanceOf(ForkedArchiveException.class);
+    }
+
+    @Test
     void aBackupWithAGapIsNotMendedFromAClusterThatWasRolledBack() throws IOException {
         backUp(log.grow(30), 1).finish();
         store.objects.remove(store.keysWith("/log/").get(2));

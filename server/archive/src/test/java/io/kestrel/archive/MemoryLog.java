@@ -11,6 +11,7 @@ import io.kestrel.log.segment.LogRecord;
 import io.kestrel.model.Event;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +51,14 @@ final class MemoryLog implements CommittedEntries {
             records.add(LogRecord.following(head, entry, 0));
         }
         return this;
+    }
+
+    void growByABatchOf(int events) {
+        int index = records.size() + 1;
+        ChainHead head = fingerprintAt(index - 1).chain();
+        var append = EncodedAppend.of("key-" + index, Collections.nCopies(events, Event.of(type)));
+        byte[] batch = Batch.seal(head, 1, index, List.of(append)).bytes();
+        records.add(LogRecord.following(head, new LogEntry(index, 1, LogEntry.Kind.BATCH, batch), 0));
     }
 
     long bytesAfter(int index) {

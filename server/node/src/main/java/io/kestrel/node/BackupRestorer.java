@@ -25,8 +25,8 @@ import java.util.stream.Stream;
  */
 public final class BackupRestorer implements AutoCloseable {
 
-    /** A node keeps a segment's offsets on its heap, so segments get the size that a node with this heap would give them. */
-    private static final LogOptions LOG_OPTIONS = NodeSize.forThisProcess().log();
+    private static final LogOptions LOG_OPTIONS =
+            NodeSize.forThisProcess().log().forAnyNode();
 
     private static final int BYTES_PER_SYNC = Math.min(8 << 20, LOG_OPTIONS.segmentBytes() / 4);
     private static final Set<String> HARMLESS = Set.of("lock", "lost+found");

@@ -12,6 +12,8 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
@@ -211,6 +213,32 @@ class BackupTest extends SecureProcessTest {
         CommandRun.of("backup", backup(), "--check").succeeded();
     }
 
+    /** Both go on for more than a segment, so a run would store one before it came to the backup's last entry. */
+    @Test
+    void aClusterThatWasRolledBackStoresNothingInTheGapOfALongBackup() throws IOException {
+        start(1);
+        LocalNode node = first();
+        committed(client().append(sale("A1", "ada")));
+        backUp();
+        Path lost = ArchiveFixture.filesIn(Path.of(backup()), "/log/0").getFirst();
+        node.stop();
+        Folders.copy(node.dataDir(), dir.resolve("snapshot"));
+        node.start();
+        appendMebibytes("Poster", 36);
+        backUp();
+        Files.delete(lost);
+        List<Path> kept = ArchiveFixture.filesIn(Path.of(backup()), "");
+
+        cluster.killAllAndLoseSeals();
+        node.wipe();
+        Folders.copy(dir.resolve("snapshot"), node.dataDir());
+        node.start();
+        appendMebibytes("Banner", 37);
+
+        assertThat(kestrel("backup", backup()).endedWith(ExitCode.FAILED).err()).contains("not those in the backup");
+        assertThat(ArchiveFixture.filesIn(Path.of(backup()), "")).containsExactlyInAnyOrderElementsOf(kept);
+    }
+
     @Test
     void onlyAnAdminMayTakeABackup() {
         startSecure(1);
@@ -230,6 +258,13 @@ class BackupTest extends SecureProcessTest {
         assertThat(backUpWith.apply(Grant.READ).endedWith(ExitCode.INVALID).err())
                 .contains("admin");
         assertThat(backUpWith.apply(Grant.ADMIN).succeeded().out()).contains("holds 1 events");
+    }
+
+    private void appendMebibytes(String type, int count) {
+        cluster.awaitReady();
+        KestrelClient client = client();
+        Event large = Event.of(type).withData(Data.wrap(new byte[1 << 20]));
+        for (int i = 0; i < count; i++) committed(client.append(Append.of(large)));
     }
 
     private String backup() {

@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /** Every disk goes back to a snapshot, and only the archive knows what came after it. */
@@ -43,6 +45,7 @@ class BehindTheArchiveTest extends ArchiveFixture {
 
         kestrel("member", "vouch", node.id(), "--accept-loss").succeeded();
         assertThat(node.awaitReady().history()).isNotEqualTo(old);
+        assertThat(noteOf(node)).as("a note that could only rot").doesNotExist();
         committed(client().append(sale("A1", "bo")));
         awaitWarning(node, "is a backup of history " + old);
         assertThat(filesIn(archiveFolder(), "")).containsExactlyInAnyOrderElementsOf(archived);
@@ -75,6 +78,34 @@ class BehindTheArchiveTest extends ArchiveFixture {
                         .get("head")
                         .asInt())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void aDamagedNoteStopsOnlyItsOwnVoter() throws IOException {
+        start(3);
+        LocalNode node = cluster.node("n3");
+        node.stop();
+        Files.writeString(noteOf(node), "rotten");
+        node.start();
+        node.await("its refusal", status -> String.valueOf(status.waitingFor()).contains("behind-archive is damaged"));
+
+        // A proof is shown twice a second.
+        long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+        while (System.nanoTime() - endNanos < 0) {
+            for (LocalNode other : cluster.allBut(node))
+                assertThat(noteOf(other)).doesNotExist();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+        }
+        committed(client().append(sale("A1", "ada")));
+
+        node.stop();
+        Files.delete(noteOf(node));
+        node.start();
+        node.awaitReady();
+    }
+
+    private static Path noteOf(LocalNode node) {
+        return node.dataDir().resolve("behind-archive");
     }
 
     private static boolean namesTheLoss(NodeStatus status) {

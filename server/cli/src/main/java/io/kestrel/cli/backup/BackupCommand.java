@@ -144,6 +144,10 @@ public final class BackupCommand implements Runnable {
                                     + "If the cluster has lost data, keep this backup and choose another place for new ones.")
                             .formatted(had, target));
         }
+        if (appender.hasGap()) {
+            BatchSource.Page rest = source.after(appender.lastStored().chain(), false, !any);
+            appender.requireGoesOnFromTheLast(rest.batches(), rest.headHash());
+        }
         job.begin("copying", target);
         // Closed keys and rule changes may follow the last event, so it goes on to the next event or to a fresh head.
         for (boolean complete = false; !complete && appender.head().position() <= target; ) {

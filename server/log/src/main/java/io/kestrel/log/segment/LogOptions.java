@@ -8,6 +8,7 @@ import java.time.Duration;
  * Sizes of a {@code SegmentLog}. All but {@code origin} may change between starts.
  *
  * @param segmentBytes a segment ends with the entry that takes it to this size
+ * @param segmentOffsets or that takes it to this many events and entries together, whose offsets a node must hold on its heap
  * @param openFiles how many files are kept open for reading
  * @param prepareBytes how far the tail is filled with zeros ahead of small writes; 0 for not at all
  * @param reserveBytes disk space held back, and given up when the disk is full so that elections can go on
@@ -16,6 +17,7 @@ import java.time.Duration;
  */
 public record LogOptions(
         int segmentBytes,
+        int segmentOffsets,
         int openFiles,
         int prepareBytes,
         int reserveBytes,
@@ -42,6 +44,8 @@ public record LogOptions(
     }
 
     private static final int MAX_SEGMENT_BYTES = 1 << 30;
+    /** A few mebibytes of heap. */
+    private static final int OFFSETS_FOR_ANY_NODE = 1 << 18;
 
     public LogOptions {
         if (segmentBytes < 1 || segmentBytes > MAX_SEGMENT_BYTES) {
@@ -53,6 +57,7 @@ public record LogOptions(
     public static LogOptions defaults() {
         return new LogOptions(
                 128 << 20,
+                Integer.MAX_VALUE,
                 1024,
                 256 << 10,
                 4 << 20,
@@ -66,6 +71,7 @@ public record LogOptions(
     public static LogOptions tiny() {
         return new LogOptions(
                 4096,
+                Integer.MAX_VALUE,
                 8,
                 1024,
                 4096,
@@ -77,34 +83,96 @@ public record LogOptions(
 
     public LogOptions withSegmentBytes(int bytes) {
         return new LogOptions(
-                bytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, compression, origin);
+                bytes,
+                segmentOffsets,
+                openFiles,
+                prepareBytes,
+                reserveBytes,
+                minFreeBytes,
+                scrubbing,
+                compression,
+                origin);
+    }
+
+    /** For a log that is written for a node whose heap is not known, and may be the smallest. */
+    public LogOptions forAnyNode() {
+        return new LogOptions(
+                segmentBytes,
+                OFFSETS_FOR_ANY_NODE,
+                openFiles,
+                prepareBytes,
+                reserveBytes,
+                minFreeBytes,
+                scrubbing,
+                compression,
+                origin);
     }
 
     public LogOptions withOpenFiles(int files) {
         return new LogOptions(
-                segmentBytes, files, prepareBytes, reserveBytes, minFreeBytes, scrubbing, compression, origin);
+                segmentBytes,
+                segmentOffsets,
+                files,
+                prepareBytes,
+                reserveBytes,
+                minFreeBytes,
+                scrubbing,
+                compression,
+                origin);
     }
 
     public LogOptions withPrepareBytes(int bytes) {
         return new LogOptions(
-                segmentBytes, openFiles, bytes, reserveBytes, minFreeBytes, scrubbing, compression, origin);
+                segmentBytes,
+                segmentOffsets,
+                openFiles,
+                bytes,
+                reserveBytes,
+                minFreeBytes,
+                scrubbing,
+                compression,
+                origin);
     }
 
     public LogOptions withScrubbing(long bytesPerSecond, Duration rest) {
         var pace = new Scrubbing(bytesPerSecond, rest);
         return new LogOptions(
-                segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, pace, compression, origin);
+                segmentBytes,
+                segmentOffsets,
+                openFiles,
+                prepareBytes,
+                reserveBytes,
+                minFreeBytes,
+                pace,
+                compression,
+                origin);
     }
 
     public LogOptions withCompression(Compression when) {
         return new LogOptions(
-                segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, when, origin);
+                segmentBytes,
+                segmentOffsets,
+                openFiles,
+                prepareBytes,
+                reserveBytes,
+                minFreeBytes,
+                scrubbing,
+                when,
+                origin);
     }
 
     /** The first event will be at {@code position + 1}. */
     public LogOptions startingAfter(long position) {
         var start = new ChainHead(position, ChainHash.ZERO, 0);
         return new LogOptions(
-                segmentBytes, openFiles, prepareBytes, reserveBytes, minFreeBytes, scrubbing, compression, start);
+                segmentBytes,
+                segmentOffsets,
+                openFiles,
+                prepareBytes,
+                reserveBytes,
+                minFreeBytes,
+                scrubbing,
+                compression,
+                start);
     }
 }

@@ -69,10 +69,12 @@ public final class LogWriter implements Closeable {
         guarded(() -> {
             if (tailWasRepaired.getAndSet(false)) tail.switchTo(tailPath(), tail.endOffset());
             for (int from = 0, to; from < records.size(); from = to) {
-                if (tail.endOffset() >= options.segmentBytes()) startSegment();
+                if (isSegmentFull(tail.endOffset(), catalog.tip())) startSegment();
                 long end = tail.endOffset();
-                for (to = from; to < records.size() && end < options.segmentBytes(); to++) {
+                Fingerprint last = catalog.tip();
+                for (to = from; to < records.size() && !isSegmentFull(end, last); to++) {
                     end += records.get(to).header().recordBytes();
+                    last = records.get(to).header().fingerprint();
                 }
                 writeAndSync(records.subList(from, to));
             }
@@ -152,6 +154,13 @@ public final class LogWriter implements Closeable {
             for (boolean again = false; !mark.settle(); again = true) awaitRoom(again);
         }
         catalog.advanceTo(last);
+    }
+
+    private boolean isSegmentFull(long bytes, Fingerprint last) {
+        Segment segment = catalog.tail().segment();
+        long entries = last.index() - segment.firstIndex() + 1;
+        long events = last.chain().position() - segment.firstPosition() + 1;
+        return bytes >= options.segmentBytes() || entries + events >= options.segmentOffsets();
     }
 
     private void startSegment() throws IOException {

@@ -34,6 +34,10 @@ public final class ArchiveVerdict {
     }
 
     static String describe(ArchiveEnd lost) {
+        if (lost.equals(LossNote.UNREADABLE)) {
+            return "its file behind-archive is damaged, so it neither serves nor votes. If the other voters serve, stop it, "
+                    + "delete that file and start it again. If not, see docs/archive.md.";
+        }
         long position = lost.lastListed().chain().position();
         return ("its archive shows that this cluster has lost what it had committed%s, as when every disk is rolled back. "
                         + "It neither serves nor votes. Restore from the archive, or give that up with "

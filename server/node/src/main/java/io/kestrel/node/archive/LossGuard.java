@@ -138,17 +138,20 @@ public final class LossGuard implements AutoCloseable {
     }
 
     private void actOn(UUID history, ArchiveEnd proof) {
-        for (Member voter : consensus.members()) {
-            if (voter.id().equals(self) || voter.peerAddress().isEmpty()) continue;
-            var _ = network.call(
-                    voter.peerAddress(), PeerServices.ARCHIVE_END, LossNote.encode(history, proof), BETWEEN_TELLINGS);
-        }
+        if (!proof.equals(LossNote.UNREADABLE)) showToTheOthers(LossNote.encode(history, proof));
         if (!startedWithProof) {
             restart.run();
         } else if (judge.isMadeGood(proof)) {
             LOG.warn("{} has got back what the archive showed to be lost, and takes part again.", self);
             verdict.onLossMadeGood();
             restart.run();
+        }
+    }
+
+    private void showToTheOthers(byte[] proof) {
+        for (Member voter : consensus.members()) {
+            if (voter.id().equals(self) || voter.peerAddress().isEmpty()) continue;
+            var _ = network.call(voter.peerAddress(), PeerServices.ARCHIVE_END, proof, BETWEEN_TELLINGS);
         }
     }
 }

@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class LossNote {
     static final int BYTES = 2 * Long.BYTES + ArchiveEnd.BYTES;
 
+    /** Stands for a note that was damaged. No log ever comes so far, so it binds this voter, and is no proof for any other. */
+    static final ArchiveEnd UNREADABLE = new ArchiveEnd(ArchiveReader.START, Long.MAX_VALUE);
+
     private static final int FORMAT_VERSION = 1;
-    /** No log ever comes so far, so only a new history ends it. */
-    private static final ArchiveEnd UNREADABLE = new ArchiveEnd(ArchiveReader.START, Long.MAX_VALUE);
 
     private final Path path;
     private final CheckedFile file;
@@ -32,19 +33,24 @@ final class LossNote {
         file = new CheckedFile(path, FORMAT_VERSION);
     }
 
-    /** Null unless a loss was proved in this very history. */
+    /** Null unless a loss was proved in this very history. The note of an earlier one goes, since it could only be damaged. */
     @Nullable
     ArchiveEnd read(UUID history) {
         try {
-            return file.read()
-                    .map(ByteBuffer::wrap)
-                    .filter(in -> new UUID(in.getLong(), in.getLong()).equals(history))
-                    .map(ArchiveEnd::readFrom)
-                    .orElse(null);
+            if (!(file.read().orElse(null) instanceof byte[] content)) return null;
+            if (content.length != BYTES) return replaceDamaged(history);
+            var in = ByteBuffer.wrap(content);
+            if (new UUID(in.getLong(), in.getLong()).equals(history)) return ArchiveEnd.readFrom(in);
         } catch (DamagedFileException _) {
-            write(history, UNREADABLE);
-            return UNREADABLE;
+            return replaceDamaged(history);
         }
+        remove();
+        return null;
+    }
+
+    private ArchiveEnd replaceDamaged(UUID history) {
+        write(history, UNREADABLE);
+        return UNREADABLE;
     }
 
     void write(UUID history, ArchiveEnd proof) {

@@ -24,8 +24,8 @@ public record ImportOptions(LogOptions log, IndexOptions index, int bytesPerSync
                 .withCompactionBytesPerSecond(1024 * MIB)
                 .withFlushAge(Duration.ofMinutes(1))
                 .withMostTagFilterBytes(0);
-        // Segments get the size that a node with this heap would give them.
-        return new ImportOptions(NodeSize.forThisProcess().log(), index, Math.clamp(heapBytes / 64, 1 << 20, 16 << 20));
+        return new ImportOptions(
+                NodeSize.forThisProcess().log().forAnyNode(), index, Math.clamp(heapBytes / 64, 1 << 20, 16 << 20));
     }
 
     /** For tests: a few thousand events cross every boundary. */
