@@ -26,3 +26,8 @@ on the same connection, and ends the request after three misses in a row. A chan
 ## Cost
 
 `verify` reports a node as not checked if that node answers no status call for 15 seconds.
+
+## Review
+
+By reading only: "stalled" from a follower is used to refuse a newcomer and by `StaleRosterDetector`, and not in
+elections or commits. Damage counts only once it has hindered the node for as long as a stall. Nothing was found.

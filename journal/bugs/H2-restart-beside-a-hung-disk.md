@@ -36,3 +36,14 @@ run on JRaft, with a hung disk and with a full one.
 ## Cost
 
 One election, if the only other follower takes over an election timeout to store a restarted voter's barrier.
+
+## Review
+
+`aRestartBesideASickDiskCostsOneElection` took 1.84 s instead of under one on seeds 21 and 29, and had been given a wait
+of 1.3 s between the kill and the start. The fault was the simulation's: it let a call to a killed process time out,
+where `OutboundConnection` fails it when the socket closes. But the wait also dropped the immediate restart from the
+test. That case is back, with its limit and 30 seeds, on a network that fails such calls, and passes. The slow restart
+is a test of its own.
+
+By reading: no rule of who counts has changed, and the leader resigns only when a majority holds the entry and a new
+roster would commit it.

@@ -25,3 +25,8 @@ A disk that fails between that barrier and the change still stops commits, as it
 ## Cost
 
 A removal takes one more commit, and is refused while a voter that it needs is far behind.
+
+## Review
+
+By reading only: the barrier's result is ignored once the change has ended, a dead voter can still be removed, and a
+leader that is asked to remove itself hands over to one that makes the same check. Nothing was found.

@@ -18,3 +18,7 @@ The digest is a sum. So a change takes away the hash of the rule that it replace
 ## Test
 
 `ManyRulesTest.aChangeCostsNoMoreForThereBeingMany`, which measures work in bytes allocated, and checks the digest.
+
+## Review
+
+By reading only: adding, replacing and removing a rule, even within one batch, give the sum that `LogDigest` gives.

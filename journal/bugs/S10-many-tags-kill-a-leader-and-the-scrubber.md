@@ -26,3 +26,7 @@ replica that had followed appends with 22 tags an event died later, when its scr
 ## Cost
 
 Appends that were resolved just before such a large one was indexed are resolved again.
+
+## Review
+
+By reading only: the window forgets a slice only once the index has all of it. Nothing was found.

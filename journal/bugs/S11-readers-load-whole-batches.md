@@ -21,3 +21,7 @@ events one by one.
 ## Cost
 
 The events of a batch of over 512 KiB on a small node, or over 4 MiB on a large one, take a read each.
+
+## Review
+
+By reading only. Nothing was found.

@@ -18,3 +18,7 @@ too.
 ## Test
 
 `EventPackTest.itKeepsLittleMoreThanItUsesWhenItsFirstEventIsTheLargest`.
+
+## Review
+
+By reading only. Nothing was found.

@@ -24,3 +24,8 @@ it names.
 
 A wide query looks an item's names up again for each window in which the item has a match. Windows double in size, up to
 half a million positions.
+
+## Review
+
+By reading only: `WideUnionCursor` misses no match in either direction or under an intersection, and an item's tags are
+distinct, so one with over 64 can match nothing. Nothing was found.

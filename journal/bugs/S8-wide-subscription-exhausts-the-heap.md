@@ -22,3 +22,8 @@ fit gives up all of its own, and is marked. Every subscriber with a marked item 
 ## Cost
 
 In such a round, an ordinary subscriber may be sent to the index too.
+
+## Review
+
+By reading only: an item that loses its matches stays among those that matched, and its subscriber is woken before the
+round counts as delivered. Nothing was found.

@@ -18,6 +18,7 @@ If its own clock is over a second from the median, it stamps with the median, an
 nothing until it has read a majority's clocks, or has asked them once in vain, as when they run an earlier release.
 
 Two clocks that disagree cannot show which is right. The earlier is taken, because its harm ends with the fault.
+The exception is one that is over a minute behind the log.
 
 ## Test
 
@@ -28,3 +29,13 @@ Two clocks that disagree cannot show which is right. The earlier is taken, becau
 A new peer call, `CLOCK`. Earlier builds refuse it, and then take no part in the median. A leader that has only just
 started may wait for one round of readings before its first batch, which takes half a second if a voter is silent. When
 most clocks jump together, timestamps follow with the next round.
+
+## Review
+
+The fix gave a follower's clock a say that it never had. With one voter dead since the leader's start, a follower that
+was 400 days behind made timestamps stand still under a leader whose clock was right. The log's newest timestamp now
+settles such a tie. `LeaderClockTest.aFollowerThatIsBehindBesideADeadVoterDoesNotStopTheTime` failed without that.
+
+By reading: `Batch.seal` never lets a timestamp decrease, and a commit waits for at most one round of readings after its
+node is confirmed. `UnfitLeaderTest.everyNodeWarnsOfTimestampsThatAreAheadOfItsClock` now sells until the jump is
+believed. It requires the same warning of every node, and is as strict.

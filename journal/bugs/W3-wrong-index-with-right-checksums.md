@@ -36,3 +36,17 @@ its scrubber is stalled. `HandOverSimulation` audits the files as it goes.
 - While an audit reads the index, files that compaction has replaced stay on the disk. It lets them go if the disk
   fills.
 - One new peer call, `INDEX_REJECTED`. An earlier release refuses it, which is ignored.
+
+## Review
+
+A sound index could be condemned for ever. A leader whose index has lost a key may commit that key again, and no index
+has the digest of such a log, so every node rebuilt its own after every audit. Now an index that was made afresh, and
+misses the digest by exactly as much as the one before it, is kept and reported (`KnownMismatches`). The sample leaves a
+key that leads to a later append to the audit. `WrongIndexTest.aKeyThatWasCommittedTwiceDoesNotHaveItRebuiltForEver`
+shows it; without this, three passes made three rebuilds. Such a log still costs one rebuild after each start, and its
+index cannot be copied.
+
+By reading: the audit's iterator pins one state of the files, and a reopened store ends it with no verdict. A Bloom
+filter that is wrong with a right checksum is still found only by the sample.
+`CopiedIndexFilesTest.anIndexThatLacksOneSeat…` and `ArchiveRestoreTest.aCheckpointThatLacksOneSeat…` keep every
+assertion. They stall the scrubber, which would otherwise mend the index before it is copied, and are as strict.

@@ -17,9 +17,19 @@ among themselves. One whose history was begun from the replica's is enough. One 
 since its machine may now serve another cluster. The verdict stands when that voter goes away again. Only a parent that
 hears from a leader of the replica's own history undoes it.
 
-A restore records no parent, and a history records only its last one. So after a restore, or two accepted losses that
-the replica saw nothing of, it still takes a majority of the known addresses.
+A restore records no parent, and a history records only its last one. But both keep the hash chain. So it is also enough
+that one of the replica's own voters now has another history whose log begins with the same batch (`FirstBatch`).
 
 ## Test
 
-`GivenUpHistoryTest`, with whole nodes. Its second case is the machine that serves another cluster.
+`GivenUpHistoryTest`, with whole nodes. Two of its cases are a machine that serves another cluster.
+
+## Cost
+
+A new peer call, `FIRST_BATCH`. An earlier release refuses it, and then counts only towards the majority.
+
+## Review
+
+The first fix left restores out: with one known address of three restored from a backup, the replica stayed ready with
+the lost sale. `itStopsServingIfThatHistoryWasRestoredFromItsOwn` failed until `FirstBatch` was added. A replica that
+can reach no voter of the new history still cannot know.

@@ -64,7 +64,12 @@ final class BatchCheck implements Batch.Visitor {
 
     private @Nullable String disagreement(IndexView view, long after, long through) {
         for (var key : keys.entrySet()) {
-            if (!key.getValue().equals(view.lookUp(key.getKey())))
+            KeyState found = view.lookUp(key.getKey());
+            // A log may hold a key twice, and the index keeps the later. Whether this log does is for the audit to
+            // find.
+            boolean isLater = found instanceof KeyRange range
+                    && range.first() > key.getValue().last();
+            if (!key.getValue().equals(found) && !isLater)
                 return "the key of position " + key.getValue().first();
         }
         for (var match : matches.entrySet()) {

@@ -28,7 +28,7 @@ public final class ClosedIndexCheck {
         problems = new ArrayList<>(IndexScrubber.damagedFilesIn(folder));
         if (!problems.isEmpty() || !Files.exists(folder.resolve("CURRENT"))) return;
         try (var store = RocksStore.readOnly(folder, IndexOptions.SMALL);
-                ContentScan scan = ContentScan.of(store)) {
+                ContentScan scan = ContentScan.of(store, _ -> false)) {
             while (scan != null && !scan.isOver()) scan.step();
             contents = scan;
         } catch (DamagedIndexException damage) {

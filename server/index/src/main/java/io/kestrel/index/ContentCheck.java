@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,15 +74,16 @@ public final class ContentCheck {
             requireThat(claimed.equals(OptionalLong.of(digest)), "its source computed another digest from the log");
             var whole = new ContentCheck(checkpoint, files.typeCodes(checkpoint.typeCodesAssigned()));
             whole.scan(store, 2 * options.threads() - 1, onProgress);
-            whole.requireDigest(digest);
+            whole.requireDigest(digest, _ -> false);
         }
     }
 
-    /** Once every entry has been added. */
-    void requireDigest(long ofLog) {
-        requireThat(digest == ofLog, "its postings, keys or rules are not those of the log");
+    /** Once every entry has been added. See {@link EventIndex#scanContents(LongPredicate)}. */
+    void requireDigest(long ofLog, LongPredicate isTheLogsFault) {
+        boolean excused = digest != ofLog && isTheLogsFault.test(ofLog - digest);
+        requireThat(excused || digest == ofLog, "its postings, keys or rules are not those of the log");
         requireThat(looseEnds == 0, "a block's counts do not follow from the blocks before it");
-        requireThat(closedKeys == checkpoint.closedKeys(), "its count of closed keys is wrong");
+        requireThat(excused || closedKeys == checkpoint.closedKeys(), "its count of closed keys is wrong");
         requireThat(codedTypes == checkpoint.typeCodesAssigned(), "it has a code for a type with no events");
     }
 

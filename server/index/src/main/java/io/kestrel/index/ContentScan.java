@@ -9,6 +9,7 @@ import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.log.batch.ChainHead;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,16 @@ public final class ContentScan implements AutoCloseable {
     private final ChainHead head;
     private final OptionalLong storedDigest;
     private final ContentCheck contents;
+    private final LongPredicate isTheLogsFault;
     /** Null once all has been read. */
     private byte @Nullable [] nextKey = {};
 
-    private ContentScan(IndexStore database, IndexStore.Snapshot snapshot, IndexCheckpoint checkpoint) {
+    private ContentScan(
+            IndexStore database,
+            IndexStore.Snapshot snapshot,
+            IndexCheckpoint checkpoint,
+            LongPredicate isTheLogsFault) {
+        this.isTheLogsFault = isTheLogsFault;
         this.database = database;
         this.snapshot = snapshot;
         head = checkpoint.head();
@@ -36,12 +43,13 @@ public final class ContentScan implements AutoCloseable {
     }
 
     /** Null if nothing has been flushed. */
-    static @Nullable ContentScan of(IndexStore database) {
+    static @Nullable ContentScan of(IndexStore database, LongPredicate isTheLogsFault) {
         IndexStore.Snapshot snapshot = database.snapshot();
         ContentScan scan = null;
         try {
             byte[] checkpoint = read(snapshot, IndexCheckpoint.key());
-            if (checkpoint.length > 0) scan = new ContentScan(database, snapshot, IndexCheckpoint.decode(checkpoint));
+            if (checkpoint.length > 0)
+                scan = new ContentScan(database, snapshot, IndexCheckpoint.decode(checkpoint), isTheLogsFault);
             return scan;
         } catch (DamagedIndexException damage) {
             throw database.remember(damage);
@@ -93,7 +101,7 @@ public final class ContentScan implements AutoCloseable {
      */
     public void requireDigest(long ofLog) {
         try {
-            contents.requireDigest(ofLog);
+            contents.requireDigest(ofLog, isTheLogsFault);
         } catch (DamagedIndexException damage) {
             throw database.remember(damage);
         }

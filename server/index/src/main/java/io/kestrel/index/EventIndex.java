@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -283,7 +284,12 @@ public final class EventIndex implements AutoCloseable {
 
     /** Begins to read all that the files hold, to hold it against the log. Null if they hold nothing. */
     public @Nullable ContentScan scanContents() {
-        return ContentScan.of(database);
+        return scanContents(_ -> false);
+    }
+
+    /** @param isTheLogsFault is told by how much the index misses the log's digest, if it does, and may excuse that */
+    public @Nullable ContentScan scanContents(LongPredicate isTheLogsFault) {
+        return ContentScan.of(database, isTheLogsFault);
     }
 
     /**

@@ -128,7 +128,7 @@ final class NodeRuntime implements AutoCloseable {
         state = new LocalState(log, applied, indexer, indexed, readiness);
 
         ReadIndex readIndex = new ReadIndex(config.id(), consensus, network, applied, workers.deadlines());
-        ClusterClock clock = own(new ClusterClock(config.clock(), consensus, network, config.onFatal()));
+        ClusterClock clock = own(new ClusterClock(config.clock(), applied, consensus, network, config.onFatal()));
         Appends appends = own(new Appends(size.commit(), clock, consensus, network, state, readIndex, workers, memory));
         Reads reads = new Reads(readiness, applied, indexed, readIndex, workers.reads(), workers.failures());
         Subscriptions subscriptions = own(new Subscriptions(

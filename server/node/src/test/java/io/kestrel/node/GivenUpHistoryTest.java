@@ -4,6 +4,8 @@ import static io.kestrel.node.ScriptedNode.await;
 import static io.kestrel.node.WholeNodes.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.batch.Batch;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +43,36 @@ class GivenUpHistoryTest {
 
             nodes.stop("n3");
             assertStays(nodes, false);
+        }
+    }
+
+    @Test
+    void itStopsServingIfThatHistoryWasRestoredFromItsOwn() throws IOException {
+        try (var nodes = withReplica()) {
+            List<Batch> backup = List.of(nodes.node("r4").state().applied().batchAt(1));
+            nodes.sellThrough("n1", "seat:lost");
+            await(() -> nodes.status("r4").head().value() == 2);
+            VOTERS.forEach(nodes::stop);
+
+            nodes.restoreAt("n3", backup);
+            nodes.sellThrough("n3", "seat:new");
+
+            await(() -> !nodes.status("r4").ready());
+            assertThat(nodes.status("r4").waitingFor())
+                    .contains(
+                            "its voters now have history " + nodes.status("n3").history());
+        }
+    }
+
+    @Test
+    void itGoesOnIfThatOtherClusterHasEventsToo() {
+        try (var nodes = withReplica()) {
+            VOTERS.forEach(nodes::stop);
+
+            nodes.foundAnotherClusterAt("n3");
+            nodes.sellThrough("n3", "seat:kept");
+
+            assertStays(nodes, true);
         }
     }
 

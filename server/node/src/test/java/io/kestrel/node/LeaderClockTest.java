@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,15 +43,38 @@ class LeaderClockTest {
             nodes.stop("n1");
             nodes.clockErrors.put("n1", Duration.ofDays(400));
             nodes.start("n1");
-            await(() -> nodes.leader().equals("n1")
-                    || nodes.node("n2")
-                            .administration()
-                            .transferLeadership("n1")
-                            .handle((_, failure) -> failure == null)
-                            .join());
+            lead(nodes, "n1");
 
             assertStampedRightly(nodes, "n1");
         }
+    }
+
+    @Test
+    void aFollowerThatIsBehindBesideADeadVoterDoesNotStopTheTime() {
+        try (var nodes = new WholeNodes(directory)) {
+            nodes.found();
+            nodes.sellThrough("n1", "seat:B1");
+            nodes.stop("n3");
+            nodes.stop("n1");
+            nodes.clockErrors.put("n2", Duration.ofDays(-400));
+            nodes.start("n1");
+            lead(nodes, "n1");
+            long later = System.currentTimeMillis() + 1;
+
+            await(() -> {
+                nodes.sellThrough("n1", "seat:" + UUID.randomUUID());
+                return nodes.node("n1").state().applied().head().timestampMillis() > later;
+            });
+        }
+    }
+
+    private static void lead(WholeNodes nodes, String id) {
+        await(() -> nodes.leader().equals(id)
+                || nodes.node("n2")
+                        .administration()
+                        .transferLeadership(id)
+                        .handle((_, failure) -> failure == null)
+                        .join());
     }
 
     private static void assertStampedRightly(WholeNodes nodes, String id) {

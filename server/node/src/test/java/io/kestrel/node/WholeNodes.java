@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.seal.SealDirectory;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
@@ -79,7 +80,21 @@ final class WholeNodes implements AutoCloseable {
 
     /** At this voter's address, with its id and the cluster's name. */
     void foundAnotherClusterAt(String id) {
-        running.put(id, KestrelNode.start(config(id, address(id), true, newFolder(), Map.of(id, address(id)))));
+        foundAlone(id, newFolder());
+    }
+
+    /** The same, from a backup. */
+    void restoreAt(String id, List<Batch> backup) throws IOException {
+        Path folder = newFolder();
+        try (BackupRestorer restorer = BackupRestorer.begin(folder)) {
+            backup.forEach(restorer::add);
+            restorer.finish();
+        }
+        foundAlone(id, folder);
+    }
+
+    private void foundAlone(String id, Path folder) {
+        running.put(id, KestrelNode.start(config(id, address(id), true, folder, Map.of(id, address(id)))));
         node(id).administration().found().join();
         await(() -> status(id).ready());
     }

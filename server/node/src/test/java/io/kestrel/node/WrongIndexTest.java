@@ -2,22 +2,28 @@ package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Verification;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.heal.FolderCheck;
+import io.kestrel.node.state.AppliedLog;
+import io.kestrel.node.state.Indexer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -66,6 +72,31 @@ class WrongIndexTest {
         assertThat(FolderCheck.of(folder, _ -> {}).problems())
                 .anyMatch(problem -> problem.contains("not those of the log"));
         assertThat(indexFiles()).isEqualTo(before);
+    }
+
+    /** No index can agree with such a log. */
+    @Test
+    void aKeyThatWasCommittedTwiceDoesNotHaveItRebuiltForEver() {
+        try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
+            Event sale = Event.of("Sold", "seat:B1");
+            node.commit(Append.of(sale).withKey("twice"));
+            AppliedLog applied = node.node.state().applied();
+            node.consensus.commit(Batch.seal(applied.head(), 1, 0, List.of(EncodedAppend.of("twice", List.of(sale))))
+                    .bytes());
+        }
+        try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
+            Indexer indexer = node.node.state().indexer();
+            for (int seat = 1; seat <= 200; seat++) node.commit(Append.of(Event.of("Sold", "seat:A" + seat)));
+            ScriptedNode.await(() -> indexer.index() instanceof EventIndex index && index.flushedThrough() == 202);
+            assertThat(verify(node).toString()).contains("not those of the log");
+            ScriptedNode.await(() -> indexer.rebuilds() > 0);
+
+            ScriptedNode.await(() -> node.store().status().ready()
+                    && indexer.index() instanceof EventIndex index
+                    && index.flushedThrough() >= 2
+                    && !verify(node).toString().contains("index"));
+            assertThat(node.store().status().details().toString()).contains("holds an idempotency key twice");
+        }
     }
 
     private void makeIndexWith(Fault fault) {

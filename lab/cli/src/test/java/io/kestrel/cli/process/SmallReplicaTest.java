@@ -86,9 +86,12 @@ class SmallReplicaTest extends RealProcessTest {
         expectToFail(this::assertAllFollow);
     }
 
+    /** A heap that is too full may be collected in vain for minutes before the process gives up. */
     private static void expectToFail(Runnable check) {
         assertThatThrownBy(check::run, "this bug is fixed; make its test an ordinary one")
-                .hasMessageContaining("the replicas that have died");
+                .satisfiesAnyOf(
+                        failure -> assertThat(failure).hasMessageContaining("the replicas that have died"),
+                        failure -> assertThat(failure).hasMessageContaining("to catch up"));
     }
 
     /** The voter feeds one replica, and that one the others. */

@@ -19,6 +19,23 @@ class HungDiskScenariosTest {
     @ParameterizedTest
     @CsvSource({"DISK_STALLED, 0", "DISK_STALLED, 3000", "DISK_FULL, 0", "DISK_FULL, 3000"})
     void aRestartBesideASickDiskCostsOneElection(Ailment ailment, long sickForMillis) {
+        Seeds.of(30).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 3);
+            cluster.network.failsCallsOnClosing = true;
+            List<Machine> followers = cluster.followers();
+            ailment.strike(followers.getFirst(), cluster);
+            cluster.runFor(sickForMillis);
+
+            restart(followers.getLast());
+
+            assertThat(cluster.longestGapMillis(10_000)).as(cluster::describe).isLessThan(1000);
+            assertThat(cluster.countNotes("gives up")).as(cluster::describe).isOne();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DISK_STALLED, 0", "DISK_STALLED, 3000", "DISK_FULL, 0", "DISK_FULL, 3000"})
+    void soDoesOneThatTakesAWhile(Ailment ailment, long sickForMillis) {
         Seeds.of(10).forEach(seed -> {
             var cluster = SimulatedCluster.of(seed, 3);
             List<Machine> followers = cluster.followers();
@@ -26,7 +43,6 @@ class HungDiskScenariosTest {
             cluster.runFor(sickForMillis);
 
             followers.getLast().kill();
-            // The simulated network lets a call to a dying process time out. That wait is not what is measured here.
             cluster.runFor(1300);
             followers.getLast().start();
 

@@ -1,5 +1,7 @@
 package io.kestrel.consensus.simulation;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +14,12 @@ final class Network {
     /** The share of messages that are lost, and also of those that come up to a second late. */
     double unreliability;
 
+    /** As a kernel has it. Otherwise a call that a process never answered times out, which is the harder case. */
+    boolean failsCallsOnClosing;
+
+    private record Call(NodeProcess caller, Machine target, Runnable fail) {}
+
+    private final Deque<Call> recentCalls = new ArrayDeque<>();
     private final SimulatedCluster cluster;
     private final Set<List<String>> cuts = new HashSet<>();
 
@@ -54,7 +62,12 @@ final class Network {
             onAnswer.accept(answer);
         });
         Consumer<@Nullable T> reply = answer -> send(target, caller.machine, () -> once.accept(answer));
-        cluster.time.after(2 * cluster.electionTimeoutNanos, () -> once.accept(null));
+        var call = new Call(caller, target, () -> once.accept(null));
+        recentCalls.add(call);
+        cluster.time.after(2 * cluster.electionTimeoutNanos, () -> {
+            recentCalls.remove(call);
+            call.fail.run();
+        });
         send(caller.machine, target, () -> {
             if (target.process instanceof NodeProcess callee) callee.run(() -> handler.accept(callee, reply));
             else reply.accept(null);
@@ -63,7 +76,11 @@ final class Network {
 
     void closeConnectionsOf(Machine dead) {
         for (Machine other : cluster.others(dead)) {
+            List<Call> broken = recentCalls.stream()
+                    .filter(call -> call.target.equals(dead) && call.caller.machine.equals(other))
+                    .toList();
             send(dead, other, () -> {
+                if (failsCallsOnClosing) broken.forEach(call -> call.fail.run());
                 if (other.process instanceof NodeProcess told) told.run(() -> told.core.onDisconnected(dead.id));
             });
         }

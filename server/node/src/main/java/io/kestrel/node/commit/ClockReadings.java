@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -14,6 +15,9 @@ final class ClockReadings {
     /** Within this, the node's own clock is better than a reading that has crossed the network. */
     private static final long TOLERATED_MILLIS = 1000;
 
+    /** No clock that is about right is so far behind a time that was stamped earlier. */
+    private static final long MOST_BEHIND_THE_LOG_MILLIS = 60_000;
+
     private record Reading(long millis, long atNanos) {
         long millisAt(long nowNanos) {
             return millis + TimeUnit.NANOSECONDS.toMillis(nowNanos - atNanos);
@@ -21,6 +25,12 @@ final class ClockReadings {
     }
 
     private final Map<String, Reading> readings = new ConcurrentHashMap<>();
+    private final LongSupplier loggedMillis;
+
+    /** @param loggedMillis the log's newest timestamp */
+    ClockReadings(LongSupplier loggedMillis) {
+        this.loggedMillis = loggedMillis;
+    }
 
     void add(String voter, long millis, long atNanos) {
         readings.put(voter, new Reading(millis, atNanos));
@@ -37,6 +47,7 @@ final class ClockReadings {
     /**
      * This node's own time if that is near the median of all the clocks, and otherwise the median. Of two in the middle it
      * takes the earlier: a time that is too early does harm only while it lasts, and one that is too late until it has come.
+     * But not if the log shows that one to be wrong, for timestamps would then stand still.
      */
     long correct(long ownMillis, long nowNanos) {
         long[] times = LongStream.concat(
@@ -44,7 +55,10 @@ final class ClockReadings {
                         readings.values().stream().mapToLong(reading -> reading.millisAt(nowNanos)))
                 .sorted()
                 .toArray();
-        long median = times[(times.length - 1) / 2];
+        long earlier = times[(times.length - 1) / 2];
+        long later = times[times.length / 2];
+        long least = loggedMillis.getAsLong() - MOST_BEHIND_THE_LOG_MILLIS;
+        long median = earlier < least && later >= least ? later : earlier;
         return Math.abs(ownMillis - median) <= TOLERATED_MILLIS ? ownMillis : median;
     }
 }

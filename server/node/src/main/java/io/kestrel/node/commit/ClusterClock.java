@@ -6,6 +6,7 @@ import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Loop;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -28,14 +29,20 @@ public final class ClusterClock implements AutoCloseable {
     private final InstantSource own;
     private final Consensus consensus;
     private final PeerNetwork network;
-    private final ClockReadings readings = new ClockReadings();
+    private final ClockReadings readings;
     private final Loop loop;
     private volatile boolean compared;
 
-    public ClusterClock(InstantSource own, Consensus consensus, PeerNetwork network, Consumer<Throwable> onFatal) {
+    public ClusterClock(
+            InstantSource own,
+            AppliedLog applied,
+            Consensus consensus,
+            PeerNetwork network,
+            Consumer<Throwable> onFatal) {
         this.own = own;
         this.consensus = consensus;
         this.network = network;
+        readings = new ClockReadings(() -> applied.head().timestampMillis());
         loop = new Loop("clock", this::round, onFatal);
     }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexAudit implements AutoCloseable {
     private final SegmentLog log;
     private final LongSupplier durableIndex;
+    private final KnownMismatches mismatches;
     private LogDigest digest = new LogDigest();
     private ChainHead digested;
 
@@ -33,7 +34,8 @@ final class IndexAudit implements AutoCloseable {
     private boolean hadRoom;
 
     /** @param durableIndex the last entry that is both committed and in {@code log} */
-    IndexAudit(SegmentLog log, LongSupplier durableIndex) {
+    IndexAudit(SegmentLog log, LongSupplier durableIndex, KnownMismatches mismatches) {
+        this.mismatches = mismatches;
         this.log = log;
         this.durableIndex = durableIndex;
         digested = log.chainAt(0);
@@ -62,7 +64,7 @@ final class IndexAudit implements AutoCloseable {
         close();
         index = open;
         hadRoom = log.hasRoom();
-        scan = open.scanContents();
+        scan = open.scanContents(mismatch -> mismatches.isTheLogs(mismatch, open));
         if (scan != null && scan.head().isBefore(digested)) forgetLog();
     }
 

@@ -32,6 +32,7 @@ final class Scrubber {
     private final Indexer indexer;
     private final OutlineVerifier outlines;
     private final Incidents incidents;
+    private final KnownMismatches mismatches;
     /** For the passes in the background. */
     private final IndexAudit audit;
 
@@ -41,7 +42,8 @@ final class Scrubber {
         this.consensus = consensus;
         this.indexer = indexer;
         this.incidents = incidents;
-        audit = new IndexAudit(log, consensus::durableIndex);
+        mismatches = new KnownMismatches(incidents);
+        audit = new IndexAudit(log, consensus::durableIndex, mismatches);
     }
 
     /** One pass over every checksum. Returns what it found wrong. */
@@ -58,7 +60,7 @@ final class Scrubber {
 
     /** Holds the index against the whole log, adding to {@code found}. Returns false if something got in the way. */
     boolean auditIndex(ReadThrottle throttle, List<String> found) {
-        try (var afresh = new IndexAudit(log, consensus::durableIndex)) {
+        try (var afresh = new IndexAudit(log, consensus::durableIndex, mismatches)) {
             return advance(afresh, Long.MAX_VALUE, throttle, found);
         }
     }

@@ -43,6 +43,7 @@ final class ParentSearch implements AutoCloseable {
 
     private final PeerNetwork network;
     private final ReplicaFile file;
+    private final FirstBatch firstBatch;
     private final TreePosition treePosition;
     private final Feeder feeder;
     private final DivergenceResolver divergenceResolver;
@@ -62,12 +63,14 @@ final class ParentSearch implements AutoCloseable {
     ParentSearch(
             PeerNetwork network,
             ReplicaFile file,
+            FirstBatch firstBatch,
             TreePosition treePosition,
             Feeder feeder,
             DivergenceResolver divergenceResolver,
             Consumer<Throwable> onFatal) {
         this.network = network;
         this.file = file;
+        this.firstBatch = firstBatch;
         this.treePosition = treePosition;
         this.feeder = feeder;
         this.divergenceResolver = divergenceResolver;
@@ -118,7 +121,7 @@ final class ParentSearch implements AutoCloseable {
         searchAtNanos = System.nanoTime() + jittered(FIRST_RETRY_MILLIS);
         boolean moved = search(everyLead(), Integer.MAX_VALUE);
         // The voter that showed it may go away again. Only a parent that hears from a leader of this history undoes it.
-        if (superseded == null) superseded = file.whySuperseded(network);
+        if (superseded == null) superseded = file.whySuperseded(network, firstBatch);
         return moved ? Loop.AGAIN : retryLater();
     }
 

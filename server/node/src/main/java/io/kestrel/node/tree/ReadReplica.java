@@ -75,7 +75,8 @@ public final class ReadReplica implements Consensus {
         Feeder below = Objects.requireNonNull(feeder, "a read replica starts after its tree");
         var fetcher = new ReplicaFetcher(
                 network, tail, treePosition, below, listener, config.tree().pace(), config.onFatal());
-        var search = new ParentSearch(network, file, treePosition, below, divergenceResolver, config.onFatal());
+        var search = new ParentSearch(
+                network, file, new FirstBatch(network, log), treePosition, below, divergenceResolver, config.onFatal());
         treePosition.onChange(() -> {
             fetcher.onPlaceChanged();
             search.onPlaceChanged();

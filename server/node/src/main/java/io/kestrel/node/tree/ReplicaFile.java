@@ -107,19 +107,23 @@ public final class ReplicaFile {
     }
 
     /**
-     * Why this replica must not serve, if one voter has shown a history that was begun from this one, or a majority of those
-     * that it last knew have shown any other. Fewer may be machines that now serve another cluster. It may wait for a voter.
+     * Why this replica must not serve, if one voter has shown a history that was begun or restored from this one, or a majority
+     * of those that it last knew have shown any other. Fewer may be machines that now serve another cluster. It may wait for a
+     * voter.
      */
     @Nullable
-    String whySuperseded(PeerNetwork network) {
+    String whySuperseded(PeerNetwork network, FirstBatch firstBatch) {
         if (!(content instanceof Content known)) return null;
         Predicate<String> differs =
                 address -> network.historyAt(address) instanceof UUID theirs && !theirs.equals(known.history);
         boolean outvoted = known.voters.stream().filter(differs).count() > known.voters.size() / 2;
+        // A shared first batch does not say which history is the later. But a voter of this one has moved on from it.
+        Predicate<String> followsThis = address -> Descent.isShownAt(address, known.history, network, ASK_LIMIT)
+                || (known.voters.contains(address) && firstBatch.isSharedWith(address, ASK_LIMIT));
         return (outvoted ? known.voters : contacts())
                 .stream()
                         .filter(differs)
-                        .filter(address -> outvoted || Descent.isShownAt(address, known.history, network, ASK_LIMIT))
+                        .filter(address -> outvoted || followsThis.test(address))
                         .findFirst()
                         .map(address ->
                                 "it holds history %s, but its voters now have history %s. If a backup was restored or a loss accepted, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."

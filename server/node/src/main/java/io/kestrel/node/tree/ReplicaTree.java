@@ -45,6 +45,7 @@ public final class ReplicaTree implements AutoCloseable {
                 config.onFatal());
         if (consensus instanceof ReadReplica replica) replica.passOnThrough(feeder);
         if (source instanceof VoterFeedSource root) root.serveSummary(feeder::subtree);
+        if (self.voter()) new FirstBatch(network, state.log()).serve();
         feeder.start();
         network.serve(PeerServices.FEED, request -> feeder.answer(FeedRequest.decode(request)));
     }

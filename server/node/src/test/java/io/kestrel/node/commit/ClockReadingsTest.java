@@ -10,7 +10,8 @@ class ClockReadingsTest {
     private static final long NOON = TimeUnit.HOURS.toMillis(12);
     private static final long HOUR = TimeUnit.HOURS.toMillis(1);
 
-    private final ClockReadings readings = new ClockReadings();
+    private long loggedMillis;
+    private final ClockReadings readings = new ClockReadings(() -> loggedMillis);
 
     @Test
     void aClockThatIsNearTheOthersIsUsedAsItIs() {
@@ -40,6 +41,16 @@ class ClockReadingsTest {
 
         assertThat(readings.correct(NOON + HOUR, 0)).isEqualTo(NOON);
         assertThat(readings.correct(NOON - HOUR, 0)).isEqualTo(NOON - HOUR);
+    }
+
+    @Test
+    void unlessTheLogShowsThatItIsWrong() {
+        loggedMillis = NOON - 5;
+        readings.add("n2", NOON - HOUR, 0);
+        assertThat(readings.correct(NOON, 0)).isEqualTo(NOON);
+
+        readings.add("n2", NOON - 10_000, 0);
+        assertThat(readings.correct(NOON + HOUR, 0)).isEqualTo(NOON - 10_000);
     }
 
     @Test
