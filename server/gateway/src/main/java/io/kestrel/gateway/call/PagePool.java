@@ -66,7 +66,7 @@ final class PagePool {
         }
         try {
             for (int tries = 0; tries < STUCK_NANOS / RETRY_NANOS; tries++) {
-                if (page.tryGrow(LARGEST_PAGE_BYTES)) return true;
+                if (page.tryGrow(LARGEST_PAGE_BYTES) || tryTakeLastResort(page)) return true;
                 cutOffTheSlowest();
                 LockSupport.parkNanos(RETRY_NANOS);
             }
@@ -74,6 +74,16 @@ final class PagePool {
         } finally {
             firstInLine.unlock();
         }
+    }
+
+    /**
+     * On a small node one token's requests and streams can leave too little for a page, and cutting readers off would not make
+     * room. So the first in line reads whatever the other groups hold, unless the pool has a page's worth already.
+     */
+    private boolean tryTakeLastResort(Charge page) {
+        if (group.heldBytes() >= LARGEST_PAGE_BYTES) return false;
+        page.resize(LARGEST_PAGE_BYTES);
+        return true;
     }
 
     @SuppressWarnings("ThreadPriorityCheck") // Yielding is how a virtual thread gives up its carrier.

@@ -52,6 +52,10 @@ public final class MemoryAccount {
             return new Share(this);
         }
 
+        public long heldBytes() {
+            return heldBytes.get();
+        }
+
         /** The most that it could add, and still hold no more than the account has free. */
         private long roomBytes() {
             return (totalBytes - sharedBytes.get() - heldBytes.get()) / 2;
