@@ -14,6 +14,9 @@ import io.kestrel.model.Query;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -151,6 +154,25 @@ class ReadCostTest {
         assertThat(view.find(refunds, 0, ALL, true, 10)).containsExactly(EVENTS, EVENTS - 1, 1);
 
         assertThat(index.fileReads()).isLessThan(100);
+    }
+
+    @Test
+    void aWalkOverATypeThatIsNotQuiteSoRareCostsNoMoreThanReadingEveryBlock(@TempDir Path own) {
+        int refunds = 200;
+        List<Event> hundred = new ArrayList<>(Collections.nCopies(99, Event.of("Sold", "show:1")));
+        hundred.add(Event.of("Refunded", "show:1"));
+        var history = new History(ChainHead.EMPTY);
+        try (var written = EventIndex.open(own, IndexOptions.TINY, () -> ALL)) {
+            for (int n = 0; n < refunds; n++) written.add(history.append("key-" + n, hundred.toArray(Event[]::new)));
+        }
+        int blocks = refunds * hundred.size() / IndexOptions.TINY.blockPostings();
+
+        try (var cold = EventIndex.open(own, IndexOptions.TINY, () -> ALL)) {
+            assertThat(cold.view().find(Query.typeAndTags("Refunded", "show:1"), 0, ALL, false, 1000))
+                    .hasSize(refunds);
+
+            assertThat(cold.fileReads()).isLessThan(blocks + 100);
+        }
     }
 
     @Test

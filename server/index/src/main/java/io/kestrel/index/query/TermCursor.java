@@ -7,7 +7,13 @@ import io.kestrel.index.encoding.TypeFilter;
 /** Walks one term's postings of some types, loading a run only when it gets there. */
 final class TermCursor implements Cursor {
     /** After this many blocks without a posting of the wanted types, a search by counts is likely to be quicker. */
-    private static final int PATIENCE_BLOCKS = 8;
+    private static final int FIRST_PATIENCE_BLOCKS = 8;
+
+    /**
+     * A search takes about as long as stepping through this many. One is cheap, but a walk that made one for each match took ten
+     * times as long as reading every block. So each search doubles the patience, up to this.
+     */
+    private static final int MOST_PATIENCE_BLOCKS = 128;
 
     private static final int STEPS_BETWEEN_TIME_CHECKS = 256;
     /** What it costs to find the postings around a position in the files, and in a memtable. */
@@ -26,6 +32,7 @@ final class TermCursor implements Cursor {
 
     private long found = Long.MIN_VALUE;
     private int steps;
+    private int patienceBlocks = FIRST_PATIENCE_BLOCKS;
 
     TermCursor(TermHistory history, TypeFilter types, Walk walk) {
         this.history = history;
@@ -43,7 +50,9 @@ final class TermCursor implements Cursor {
         countStep();
         int blocksInVain = 0;
         for (long step = target; step <= walk.lastStep(); step = runLastStep + 1) {
-            if (blocksInVain == PATIENCE_BLOCKS) {
+            if (blocksInVain == patienceBlocks) {
+                blocksInVain = 0;
+                patienceBlocks = Math.min(2 * patienceBlocks, MOST_PATIENCE_BLOCKS);
                 step = bisect(step);
                 if (step == END) break;
             }
@@ -104,6 +113,7 @@ final class TermCursor implements Cursor {
     }
 
     private boolean anyBetween(long firstStep, long lastStep) {
+        TimeLimit.spend(2 * BLOCK_STEPS);
         long count = walk.backwards()
                 ? history.count(types, -lastStep - 1, -firstStep)
                 : history.count(types, firstStep - 1, lastStep);
