@@ -36,7 +36,7 @@ in a clause. A timeout must still be long enough for that.
 for room, and `LongWalksTest` the turns.
 
 The case of 24 appends above now settles. The independent check was run only while the machine's load was 100 to 260 on
-32 cores, and it has **not passed**. It allows 60 s after its load for every call to settle:
+32 cores, and with this fix alone it did not pass. It allows 60 s after its load for every call to settle:
 
 | Schedule | Not settled | |
 |---|--:|---|
@@ -44,10 +44,8 @@ The case of 24 appends above now settles. The independent check was run only whi
 | X2, three voters | 192, and 27 in a second run | The first run also did not heal within 90 s. |
 | X2, five voters | 107, and 0 in a second run | Some appends were answered over a second late in both. |
 
-In the two failed records that were read, the backlog from the outages drained steadily, at four or five appends a
-second, until the time was up. In one of them 253 of 280 had settled by then. So nothing stood still, but costly conditions
-have one core there, and over half of the attempts still ran out of time. Whether that is enough on a machine that is not
-oversubscribed has not been measured.
+Nothing stood still there, but the backlog from the outages drained at only two to five appends a second. That was
+[a bug of its own](rare-type-walk-searches-for-each-match.md), in the index.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # S16. One client's costly appends locked others out
 
-These are the two parts of S16 that lie on the commit path. The room for pages is the gateway's.
+These are the two parts of S16 that lie on the commit path. The room for pages is [the gateway's](S16-one-token-hangs-every-read.md).
 
 ## How it showed
 
