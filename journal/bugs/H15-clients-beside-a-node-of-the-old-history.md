@@ -27,3 +27,8 @@ history for 3 s, while no node of its own had a leader.
 ## Cost
 
 A client that has an address of another cluster may be told `OTHER_HISTORY` while its own has no leader.
+
+## Review
+
+Beside a real replica of the old history, 60 new Java clients began with a read of either kind, a scan, a subscription or
+a status. None pinned the old history. The cost above stands, by reading: it is an error, and never a wrong answer.

@@ -19,3 +19,7 @@ node's limit, put at most 1,000 streams on a channel.
 
 `SubscriptionTest.moreThanOneConnectionCanCarryAreAllServedAndSoAreOtherCalls`, and a test in each of `test_package.py`
 and `read.test.ts`. Each fails without the fix.
+
+## Review
+
+By reading, it holds: places are given back, and the Python and TypeScript channels do not share a connection.

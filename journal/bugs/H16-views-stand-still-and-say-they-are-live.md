@@ -29,3 +29,8 @@ Nobody takes over from a handler that hangs: it cannot be told from a slow one, 
 
 One more query at each renewal of the lease. The label has changed, so while instances of both builds run, neither ends
 a frozen transaction of the other.
+
+## Review
+
+By reading, it holds. `aRetryFreesATag...` now gives its retry a lease of its own, and asserts what it did, so it is as
+strict.

@@ -22,3 +22,7 @@ client.
 
 A scan whose timeout is under 3 s no longer outlasts a silent node, and one under a second may not outlast a long
 search.
+
+## Review
+
+By reading, it holds: a wait that has timed out takes no page, so none is lost.

@@ -19,3 +19,7 @@ a history: only a partition's first claim does.
 
 `ViewFailureBehaviour.aRetryByAClientThatHasYetToHearOfANewHistoryAppliesNothingOfIt`, on H2 and PostgreSQL. It fails
 without the fix.
+
+## Review
+
+By reading, it holds: only a first claim writes a history, and the retry compares under the checkpoint's lock.

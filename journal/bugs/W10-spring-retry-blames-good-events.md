@@ -22,3 +22,7 @@ caller's connection lost: other libraries bind sessions of their own to the thre
 ## Cost
 
 The handler no longer sees the thread-local values of whoever calls `retryParked`.
+
+## Review
+
+By reading, it holds.

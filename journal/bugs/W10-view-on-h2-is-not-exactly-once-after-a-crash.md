@@ -17,8 +17,12 @@ the log. Any other is refused, since a rebuild would repeat what its handler has
 an H2 server, which could crash unnoticed, is always refused. A file of an earlier build is trusted if it holds no
 lease.
 
-The file itself can still be torn: whoever reads it between a crash and `start` may see wrong rows. Preventing that
-needs H2's private locks. Refusing every H2 file lost, since it stops views that have never crashed.
+The file itself can still be torn, so each SQL view fails unless the file is marked or in use, and its version has a
+checkpoint. Who uses the file is in a table that H2 keeps only in memory. So an instance also notices that H2 has closed
+and recovered the file under it, and stops. Refusing every H2 file lost, since it stops views that have never crashed.
+
+**Still open:** after a crash, a reader of a version's own table (`seats_v1`), or of a table that the view does not
+declare, may see a part of a transaction. The first lasts until the rebuild, and the second until someone mends it.
 
 ## Test
 
@@ -27,5 +31,23 @@ waits for the rebuilt view's first rows, where it expected them at once.
 
 ## Cost
 
-After a crash, or an exit that did not close it, a view on an H2 file is rebuilt or refused. The file gains two small
-tables. H2 in memory and PostgreSQL are as they were.
+After a crash, or an exit that did not close it, a view on an H2 file is rebuilt or refused. Its readers get errors
+until then. The file gains three small tables, and its views keep one connection of their pool, since a close by the
+last connection would look like a failure. Each piece of work makes one more small query.
+
+## Review
+
+The first fix left readers unguarded until `start`, and missed H2's closing its file in a living process. Both are now
+fixed, as above, and have tests in `H2FileTest`. What is open has one there that is expected to fail.
+
+We tried to make H2's recovery atomic. With `WRITE_DELAY=0`, and one piece of the view's work at a time, 1,203 crashes
+tore nothing. But once the application also updated a table of its own, crash 184 tore the view: any session's commit
+saves all tables. So that would hold only for a file that nobody else writes to, which a view cannot know. Holding H2's
+private lock for saves was not tried: a handler that hung would keep the application's own commits from the disk.
+
+The first reproduction reads the crashed file, and cannot tell an error from a failure to set up. Its successor has the
+same crashes, allows only right rows or that one error, and then starts the view on each torn copy.
+
+`ViewFaultsTest.onAnEmbeddedDatabaseWhoseProcessIsKilled` had become less strict, since a rebuild hid whatever the kills
+had left. Its old demand, that those rows are right, is one that H2 cannot meet. It now also requires that no reader
+gets them.

@@ -24,3 +24,7 @@ fix.
 
 A handler that uses both pays a round trip for each `update`. One that uses only `update` keeps its batches, under
 Spring too.
+
+## Review
+
+By reading, it holds: every way to a statement of the handler's own passes the connection's guard.

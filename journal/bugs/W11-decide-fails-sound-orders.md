@@ -26,3 +26,7 @@ Four tests of `DecideFaultsTest`, each of which fails without the fix. Every cli
 ## Cost
 
 Logic that throws costs one more read, and is Refused while no fresh read can be had.
+
+## Review
+
+By reading, it holds, but for checked exceptions, which are in the review of W4.

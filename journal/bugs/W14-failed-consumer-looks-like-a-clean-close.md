@@ -18,3 +18,9 @@ iterators, and call no consumer.
 
 `SubscriptionTest.aConsumerThatThrowsACancellationHasFailedAndOnlyACloseIsClean` and
 `aVisitorThatThrowsACancellationHasFailed`, which fail without the fix.
+
+## Review
+
+A visitor that threw an undeclared checked exception was not reported at all. `follow` went on, by reading from after
+the events that the visitor had failed on. `Feed` now ends on any `Throwable`, which
+`SubscriptionTest.aVisitorThatThrowsACheckedExceptionHasFailedAndIsNotPassedOver` shows.

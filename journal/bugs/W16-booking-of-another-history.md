@@ -24,3 +24,8 @@ does.
 ## Cost
 
 After a restore, a booking that survived must be made again from its order's key.
+
+## Review
+
+By reading, it holds: a client that knows its history sends it with each append. The changes to
+`TicketsOnAClusterTest` only supply that history, and are as strict.

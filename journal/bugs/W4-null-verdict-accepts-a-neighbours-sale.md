@@ -21,3 +21,9 @@ sent, and otherwise Refused. The Python and TypeScript clients have no lanes, an
 
 `DecideFaultsTest.oneWithNoVerdictThrowsAndEachOfTheOthersGetsItsOwnEvent` and `LaneTest`, both of which fail without
 the fix. Every client runs the scenario `aFaultyDecisionHarmsNoneBesideIt`.
+
+## Review
+
+A checked exception, which Kotlin and Scala throw undeclared, passed every `catch`. The decision and all later ones on its
+fact hung, as before; so did one whose `whenDeclined` threw it. They now catch any `Throwable`. Two tests in
+`DecideFaultsTest` fail without that. By reading, the runners' changes only add cases, and are as strict.

@@ -17,3 +17,7 @@ is `Query.ALL`.
 ## Test
 
 `EngineTest.anAlternativeThatMatchesEverythingIsNotDropped`, which fails without the fix.
+
+## Review
+
+By reading, it holds: a query can only become wider, and no other alternative is left out.

@@ -19,3 +19,7 @@ not a `QueryItem`. The TypeScript client already refused a lone string.
 
 Three tests in `test_package.py`, which fail without the fix. The Python runner now gives lone names without a list in
 every scenario.
+
+## Review
+
+By reading, it holds. Other wrong types in a query, clause or limit raise an error, or give a stricter guard.

@@ -22,3 +22,9 @@ Java runner gives one guard at a time.
 ## Cost
 
 Code that moved a clause forward by calling `onlyIf` again now keeps the old clause too, and gets a Conflict.
+
+## Review
+
+By reading the builders and encoders of all three clients, one sibling was found. The TypeScript client took for `limits`
+anything that has a `map`, such as an iterator, and then sent none. That is now a `TypeError`, with a test in
+`write.test.ts` that fails without it. The two changed tests of `FindingsTest` build the same appends as before.

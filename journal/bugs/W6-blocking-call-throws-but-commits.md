@@ -17,3 +17,7 @@ no such check.
 ## Test
 
 `BlockingCallsTest`, which fails without the fix.
+
+## Review
+
+By reading, it holds: every blocking call passes its work to `Loop.await` unstarted.

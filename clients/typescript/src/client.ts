@@ -71,12 +71,12 @@ export class Kestrel {
     options: model.AppendOptions = {},
   ): Promise<model.AppendResult> {
     encode.checkFields("options", options, [...CALL, "condition", "limits", "key"]);
-    const { condition = [], limits = [], key = encode.newKey() } = options;
+    const { condition = [], limits, key = encode.newKey() } = options;
     const request = {
       key: encode.key(key),
       events: encode.listOf(events).map(encode.event),
       condition: encode.listOf(condition).map(encode.clause),
-      limits: limits.map(encode.limit),
+      limits: encode.limits(limits),
     };
     return append(this.#cluster, request, this.#deadline(options));
   }

@@ -83,8 +83,8 @@ export class Decision<F extends Facts, R> {
       throw new TypeError("a verdict must have either append or reject");
     }
     if (verdict.append === undefined) return { reason: verdict.reject as R };
-    const { append, limits = [] } = verdict;
-    return { events: encode.listOf(append).map(encode.event), limits: limits.map(encode.limit) };
+    const { append, limits } = verdict;
+    return { events: encode.listOf(append).map(encode.event), limits: encode.limits(limits) };
   }
 
   /**

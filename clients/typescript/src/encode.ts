@@ -91,7 +91,13 @@ export function clause(value: Clause): wire.Clause {
   });
 }
 
-export function limit(value: Limit): wire.Limit {
+/** Anything else that has a `map`, such as an iterator, would be sent as no limits at all. */
+export function limits(values: readonly Limit[] = []): wire.Limit[] {
+  if (!Array.isArray(values)) throw new TypeError("limits must be an array");
+  return Array.from(values, limit);
+}
+
+function limit(value: Limit): wire.Limit {
   const { taken, returned = [], atMost } = checkFields("a limit", value, ["taken", "returned", "atMost"]);
   return create(wire.LimitSchema, {
     taken: query(taken),

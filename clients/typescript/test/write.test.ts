@@ -79,6 +79,20 @@ test("mistakes that would weaken an append are thrown, and nothing is sent", asy
   assert.deepEqual(requests, []);
 });
 
+test("limits in anything but an array are not dropped", async (t) => {
+  const { kestrel, requests } = await scripted(t, { append: [committed, committed] });
+  // As an iterator is, or a list of a library: its map gives no array.
+  const lazy = (items: Iterable<unknown>): any => ({ map: (each: any) => lazy([...items].map(each)) });
+  const limits = lazy([{ taken: { types: ["SeatSold"] }, atMost: 6 }]);
+
+  await assert.rejects(kestrel.append(sale, { limits }), TypeError);
+  await assert.rejects(
+    kestrel.decide({}, () => ({ append: sale, limits })),
+    TypeError,
+  );
+  assert.deepEqual(requests, []);
+});
+
 test("an append that is aborted at once is not sent", async (t) => {
   const { kestrel, requests } = await scripted(t, { append: [committed] });
   await kestrel.append(sale);

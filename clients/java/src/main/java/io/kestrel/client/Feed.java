@@ -210,8 +210,8 @@ final class Feed<T> {
         T decoded;
         try {
             decoded = source.decode(message, bytes, length);
-        } catch (IOException | RuntimeException | Error partlyHandedOver) {
-            // Carrying on elsewhere would repeat what a visitor has been shown already.
+        } catch (Throwable partlyHandedOver) {
+            // Carrying on elsewhere would skip what a visitor has failed on, even with an undeclared checked exception.
             end(new CompletionException(partlyHandedOver));
             return;
         }

@@ -13,6 +13,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
+import java.io.IOException;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -39,6 +40,32 @@ class DecideFaultsTest extends DecideFixture {
         }
         assertThat(outcomes.get(1)).failsWithin(PATIENCE).withThrowableThat().withMessageContaining("verdict");
         assertThat(client.decide(nextInvoice())).isInstanceOf(Accepted.class);
+    }
+
+    @Test
+    void oneThatThrowsACheckedExceptionFailsAloneAndLeavesItsFactFree() {
+        Decision<String> faulty = Decision.given(Fact.count(INVOICES)).then(facts -> {
+            throw Undeclared.thrown(new IOException("no price list"));
+        });
+        var outcomes = behindAWriter(List.of(faulty, invoiceFor("order:2", List.of())));
+
+        assertThat(outcomes.get(0)).failsWithin(PATIENCE).withThrowableThat().withCauseInstanceOf(IOException.class);
+        assertThat(outcomes.get(1).join()).isInstanceOf(Accepted.class);
+        assertThat(client.decide(nextInvoice())).isInstanceOf(Accepted.class);
+    }
+
+    @Test
+    void aCheckedExceptionInTheReasonForADeclinedIsPassedOn() {
+        cluster.log.rules = List.of(Rule.onTag("banned", "fan:eve", 0, "Invoice"));
+        Decision<String> faulty = Decision.<String>toAppend(Event.of("Invoice", "fan:eve"))
+                .whenDeclined(declined -> {
+                    throw Undeclared.thrown(new IOException("no translation"));
+                });
+
+        assertThat(client.async().decide(faulty))
+                .failsWithin(PATIENCE)
+                .withThrowableThat()
+                .withCauseInstanceOf(IOException.class);
     }
 
     @Test

@@ -17,11 +17,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -163,6 +166,45 @@ class SubscriptionTest {
                 .failsWithin(PATIENCE)
                 .withThrowableThat()
                 .withMessageContaining("the mail was not sent");
+    }
+
+    @Test
+    void aVisitorThatThrowsACheckedExceptionHasFailedAndIsNotPassedOver() {
+        cluster.log.add(Event.of("E"));
+        AtomicBoolean failed = new AtomicBoolean();
+        EventVisitor visitor = new EventVisitor() {
+            @Override
+            public void through(Position position) {
+                if (position.isAfter(Position.START) && !failed.getAndSet(true))
+                    throw Undeclared.thrown(new SQLException("the row was not written"));
+            }
+
+            @Override
+            public void begin(long position, long timestampMillis) {}
+
+            @Override
+            public void type(byte[] bytes, int offset, int length) {}
+
+            @Override
+            public void tag(byte[] bytes, int offset, int length) {}
+
+            @Override
+            public void data(byte[] bytes, int offset, int length) {}
+
+            @Override
+            public void id(UUID id) {}
+
+            @Override
+            public void metadata(String name, String value) {}
+
+            @Override
+            public void end() {}
+        };
+
+        assertThat(client.async().follow(Query.ALL, Position.START, visitor))
+                .failsWithin(PATIENCE)
+                .withThrowableThat()
+                .withCauseInstanceOf(SQLException.class);
     }
 
     @Test

@@ -53,6 +53,12 @@ record Checkpoints(String view, int version) {
         return sql.query(SELECT + " ORDER BY partition_number", Checkpoints::row, view, version);
     }
 
+    /** A query for the lowest position, with no parameters. It ends in its {@code WHERE}, and gives NULL if there are no rows. */
+    String selectLowest() {
+        return "SELECT MIN(log_position) FROM kestrel_view_checkpoints WHERE view_name = '" + view.replace("'", "''")
+                + "' AND view_version = " + version;
+    }
+
     /** Nothing of this version is applied until the caller's transaction ends. */
     List<Row> lockAll(Sql sql) throws SQLException {
         return sql.query(SELECT + " ORDER BY partition_number FOR UPDATE", Checkpoints::row, view, version);

@@ -27,7 +27,6 @@ final class Database {
     }
 
     private final DataSource source;
-    private final Dialect dialect;
     private final String view;
     private final String instance;
 
@@ -37,6 +36,7 @@ final class Database {
     /** Shared by each piece of work, and taken for the last. */
     private final ReadWriteLock use = new ReentrantReadWriteLock();
 
+    private volatile Dialect dialect;
     private boolean ended;
 
     Database(DataSource source, String view, String instance) throws SQLException {
@@ -50,6 +50,11 @@ final class Database {
 
     Dialect dialect() {
         return dialect;
+    }
+
+    /** For what is found out only once the database is in use. */
+    void use(Dialect finer) {
+        dialect = finer;
     }
 
     /** Each statement commits by itself, so a process that freezes here holds no lock. */
@@ -129,7 +134,9 @@ final class Database {
             try {
                 before = connection.getAutoCommit();
                 connection.setAutoCommit(autoCommit);
-                result = work.run(new Sql(connection));
+                Sql sql = new Sql(connection);
+                dialect.requireSound(sql);
+                result = work.run(sql);
             } catch (Exception | Error failure) {
                 if (recover(connection, before)) throw failure;
                 throw new SQLRecoverableException("the connection to the database was lost", "08006", failure);

@@ -1,5 +1,6 @@
 package io.kestrel.views;
 
+import io.kestrel.model.Position;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -8,9 +9,18 @@ import java.util.function.IntPredicate;
 interface Dialect {
     Dialect STANDARD = new Dialect() {};
 
+    String SNAPSHOT_TOO_OLD = "This transaction began before the view was rebuilt. Try it again.";
+
     static Dialect of(String product) {
-        return product.equals("PostgreSQL") ? new PostgresDialect() : STANDARD;
+        return switch (product) {
+            case "PostgreSQL" -> new PostgresDialect();
+            case "H2" -> new H2Dialect();
+            default -> STANDARD;
+        };
     }
+
+    /** Comes before each piece of work, and throws if the instance must no longer touch the database. */
+    default void requireSound(Sql sql) throws SQLException {}
 
     /**
      * Labels the current transaction as this instance's, for {@link #endTransactionsExcept}, and limits its waits for locks.
@@ -49,7 +59,15 @@ interface Dialect {
     /** Makes later statements of this transaction fail rather than wait long for a lock. */
     default void limitLockWaits(Sql sql) throws SQLException {}
 
-    default void replaceSqlView(Sql sql, String name, String copy) throws SQLException {
-        sql.execute("CREATE OR REPLACE VIEW " + name + " AS SELECT * FROM " + copy);
+    /**
+     * The query through which readers see a version's copy of a table. It fails for one whose snapshot has that version before
+     * {@code floor}, which {@link #snapshots} may not have seen, and who would otherwise go back in time.
+     */
+    default String forReaders(String copy, Checkpoints version, Position floor) {
+        return "SELECT * FROM " + copy;
+    }
+
+    default void replaceSqlView(Sql sql, String name, String query) throws SQLException {
+        sql.execute("CREATE OR REPLACE VIEW " + name + " AS " + query);
     }
 }

@@ -1,48 +1,78 @@
 package io.kestrel.views;
 
-import java.sql.DatabaseMetaData;
+import io.kestrel.model.Position;
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import javax.sql.DataSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One instance's use of an H2 database that is kept in a file. H2 saves its tables and its undo log one after another while
  * transactions go on, so after a crash the file may hold a part of one, and a checkpoint proves nothing. So the views in a file
- * are trusted only if the last of them marked it as it closed. Otherwise each must be built again from the log.
+ * are trusted only if the last of them marked it as it closed. Otherwise each must be built again from the log, and
+ * until then its SQL views fail.
  */
-final class H2File {
+final class H2File extends H2Dialect {
     private static final Logger LOG = LoggerFactory.getLogger(H2File.class);
 
-    /** The mark is that this table exists. */
+    /** The mark is a row in this table. */
     private static final String CLOSED = "kestrel_view_closed";
+
+    /** The instances that use the file. H2 keeps these rows only in memory, so they end when it closes, however it does. */
+    private static final String USERS = "kestrel_view_users";
 
     /** The versions whose tables a crash has left in doubt, with the columns of {@code kestrel_view_versions}. */
     private static final String IN_DOUBT = "kestrel_view_in_doubt";
 
-    /** How many instances use each schema of each file. H2 lets only one process open a file. */
-    private static final Map<String, Integer> USERS = new HashMap<>();
+    /** Held while an instance comes or goes. H2 lets only one process open a file. */
+    private static final Object DOOR = new Object();
 
-    private final String name;
+    private static final KeptConnections KEPT = new KeptConnections();
+
+    private final String instance;
+    private final DataSource source;
     private final Database database;
 
-    private H2File(String name, Database database) {
-        this.name = name;
+    private H2File(String instance, DataSource source, Database database) {
+        this.instance = instance;
+        this.source = source;
         this.database = database;
     }
 
     /** Empty for any other database. */
-    static Optional<H2File> open(View view, Database database) throws Exception {
-        Optional<String> name = database.autoCommitted(sql -> nameIfFile(sql, view));
-        if (name.isEmpty()) return Optional.empty();
-        synchronized (USERS) {
-            if (!USERS.containsKey(name.get())) database.autoCommitted(H2File::takeOver);
-            USERS.merge(name.get(), 1, Integer::sum);
+    static Optional<H2File> open(View view, String instance, DataSource source, Database database) throws Exception {
+        if (!database.autoCommitted(sql -> isFile(sql, view))) return Optional.empty();
+        H2File file = new H2File(instance, source, database);
+        KEPT.acquire(source);
+        try {
+            database.autoCommitted(file::enter);
+        } catch (Exception e) {
+            KEPT.release(source);
+            throw e;
         }
-        return Optional.of(new H2File(name.get(), database));
+        database.use(file);
+        return Optional.of(file);
+    }
+
+    /** H2 closes its file after a failed write or an interrupt, and recovers it for the next connection as after a crash. */
+    @Override
+    public void requireSound(Sql sql) throws SQLException {
+        if (!sql.query("SELECT 1 FROM " + USERS + " WHERE instance_id = ?", row -> true, instance)
+                .isEmpty()) return;
+        throw new BlockedException(
+                "H2 has closed its file under this view, which is like a crash. Start the view again.");
+    }
+
+    /** After a crash there is neither a user nor a mark, and from the next start until the rebuild there is no checkpoint. */
+    @Override
+    public String forReaders(String copy, Checkpoints version, Position floor) {
+        String sound = "(EXISTS (SELECT 1 FROM " + USERS + ") OR EXISTS (SELECT 1 FROM " + CLOSED + ")) AND "
+                + hasReached(version, floor);
+        String why =
+                "The view must be rebuilt, since it was not closed, or this transaction began before it was rebuilt.";
+        return failingUnless(sound, copy, "55000", why);
     }
 
     /** Drops what a crash has left of this view, so that it starts anew. Call it in a schema change. */
@@ -67,63 +97,93 @@ final class H2File {
         database.autoCommitted(H2File::sync);
     }
 
-    /** An instance that cannot be stopped stays counted, so the file is never marked while it may still write. */
+    /** An instance that cannot be stopped stays a user, so the file is never marked while it may still write. */
     void close(long deadlineNanos) {
         try {
-            database.end(deadlineNanos, sql -> {
-                synchronized (USERS) {
-                    if (USERS.merge(name, -1, Integer::sum) > 0) return false;
-                    USERS.remove(name);
-                    sync(sql);
-                    sql.execute("CREATE TABLE " + CLOSED + " (unused INTEGER)");
-                    return sync(sql);
-                }
-            });
+            database.end(deadlineNanos, this::leave);
         } catch (Exception e) {
             if (e instanceof InterruptedException) Thread.currentThread().interrupt();
-            LOG.warn("The views in {} did not close cleanly, and must be rebuilt: {}", name, Failures.describe(e));
+            LOG.warn("The views in an H2 file did not close cleanly, and must be rebuilt: {}", Failures.describe(e));
+        } finally {
+            KEPT.release(source);
         }
     }
 
-    private static Optional<String> nameIfFile(Sql sql, View view) throws SQLException {
-        DatabaseMetaData about = sql.connection().getMetaData();
-        if (!about.getDatabaseProductName().equals("H2")) return Optional.empty();
-        String path = sql.query("SELECT COALESCE(DATABASE_PATH(), '')", row -> row.getString(1))
-                .get(0);
-        if (path.isEmpty()) return Optional.empty();
+    private static boolean isFile(Sql sql, View view) throws SQLException {
+        if (!sql.connection().getMetaData().getDatabaseProductName().equals("H2")) return false;
+        if (sql.query("SELECT 1 WHERE DATABASE_PATH() IS NOT NULL", row -> true).isEmpty()) return false;
 
-        // Another process could crash, and open the file again, without this one's noticing.
+        // Nothing would keep two processes from coming and going at once.
         String server =
                 "SELECT SERVER FROM INFORMATION_SCHEMA.SESSIONS WHERE SESSION_ID = SESSION_ID() AND SERVER IS NOT NULL";
         if (!sql.query(server, row -> true).isEmpty()) {
             throw new ViewException("A crash of an H2 server can leave a part of a transaction in its file, so " + view
                     + " would not be exactly once. Use PostgreSQL, or open the file in this process.");
         }
-        return Optional.of(path + " (schema " + sql.connection().getSchema() + ")");
+        return true;
     }
 
     /** It can be repeated if it was cut short. The mark is gone from the disk before any view writes. */
-    private static boolean takeOver(Sql sql) throws SQLException {
+    private boolean enter(Sql sql) throws SQLException {
+        synchronized (DOOR) {
+            if (!exists(sql, USERS) || rowsIn(sql, USERS) == 0) takeOver(sql);
+            sql.update("INSERT INTO " + USERS + " VALUES (?)", instance);
+            sql.update("DELETE FROM " + CLOSED);
+            return sync(sql);
+        }
+    }
+
+    private boolean leave(Sql sql) throws SQLException {
+        synchronized (DOOR) {
+            if (rowsIn(sql, USERS) == 1) {
+                sync(sql);
+                sql.update("INSERT INTO " + CLOSED + " VALUES (1)");
+                sync(sql);
+            }
+            return sql.update("DELETE FROM " + USERS + " WHERE instance_id = ?", instance) > 0;
+        }
+    }
+
+    private void takeOver(Sql sql) throws SQLException {
         boolean wasClosed = wasClosed(sql);
+        sql.execute("CREATE MEMORY TABLE IF NOT EXISTS " + USERS + " (instance_id VARCHAR) NOT PERSISTENT");
+        sql.execute("CREATE TABLE IF NOT EXISTS " + CLOSED + " (unused INTEGER)");
         sql.execute(
                 "CREATE TABLE IF NOT EXISTS " + IN_DOUBT + " (view_name VARCHAR, view_version INTEGER, stage VARCHAR,"
                         + " fingerprint VARCHAR, table_names VARCHAR)");
-        sql.execute("DROP TABLE IF EXISTS " + CLOSED);
-        if (!wasClosed && exists(sql, "kestrel_view_versions")) {
-            sql.execute("INSERT INTO " + IN_DOUBT + " SELECT * FROM kestrel_view_versions");
-            sync(sql);
-            // Dropped and not emptied, since their indexes may disagree with their rows.
-            for (String table : List.of("parked", "leases", "checkpoints", "versions"))
-                sql.execute("DROP TABLE IF EXISTS kestrel_view_" + table);
+        if (!exists(sql, "kestrel_view_versions")) return;
+        guardReaders(sql);
+        if (wasClosed) return;
+        sql.update("DELETE FROM " + CLOSED);
+        sql.execute("INSERT INTO " + IN_DOUBT + " SELECT * FROM kestrel_view_versions");
+        sync(sql);
+        for (String table : List.of("parked", "leases", "checkpoints", "versions")) {
+            // A DELETE would not do, since their indexes may disagree with their rows.
+            if (exists(sql, "kestrel_view_" + table)) sql.execute("TRUNCATE TABLE kestrel_view_" + table);
         }
-        return sync(sql);
+    }
+
+    /** The SQL views of an earlier build would show whatever a crash has left. */
+    private void guardReaders(Sql sql) throws SQLException {
+        for (Versions.Row live : Versions.live(sql)) {
+            Checkpoints version = new Checkpoints(live.view(), live.version());
+            for (String table : live.tables()) {
+                String copy = Tables.copyName(table, live.version());
+                if (exists(sql, copy)) replaceSqlView(sql, table, forReaders(copy, version, Position.START));
+            }
+        }
     }
 
     /** An earlier build neither makes the mark nor removes it, but each instance gives up its lease as it closes. */
     private static boolean wasClosed(Sql sql) throws SQLException {
-        return (exists(sql, CLOSED) || !exists(sql, IN_DOUBT))
+        return (!exists(sql, IN_DOUBT) || (exists(sql, CLOSED) && rowsIn(sql, CLOSED) > 0))
                 && exists(sql, "kestrel_view_leases")
-                && sql.query("SELECT 1 FROM kestrel_view_leases", row -> true).isEmpty();
+                && rowsIn(sql, "kestrel_view_leases") == 0;
+    }
+
+    /** Not by {@code COUNT}, for which H2 may not look at the rows. */
+    private static int rowsIn(Sql sql, String table) throws SQLException {
+        return sql.query("SELECT * FROM " + table, row -> true).size();
     }
 
     private static boolean exists(Sql sql, String table) throws SQLException {

@@ -2,6 +2,7 @@ package io.kestrel.views;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kestrel.model.Position;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.List;
@@ -95,17 +96,27 @@ final class PostgresDialect implements Dialect {
         sql.execute("SET LOCAL lock_timeout = '1s'");
     }
 
+    /** Plain SQL cannot raise an error, but a cast can. It is tried once, before any row is read. */
+    @Override
+    public String forReaders(String copy, Checkpoints version, Position floor) {
+        String all = Dialect.super.forReaders(copy, version, floor);
+        if (floor.equals(Position.START)) return all;
+        return all
+                + " WHERE CAST(CASE WHEN (%s) >= %s THEN 'true' ELSE '%s' END AS BOOLEAN)"
+                        .formatted(version.selectLowest(), floor.value(), SNAPSHOT_TOO_OLD);
+    }
+
     /** Replacing keeps the grants and whatever depends on the view, but can only add columns. */
     @Override
-    public void replaceSqlView(Sql sql, String name, String copy) throws SQLException {
+    public void replaceSqlView(Sql sql, String name, String query) throws SQLException {
         Savepoint before = sql.connection().setSavepoint();
         try {
-            Dialect.super.replaceSqlView(sql, name, copy);
+            Dialect.super.replaceSqlView(sql, name, query);
         } catch (SQLException e) {
             if (!COLUMNS_DIFFER.equals(e.getSQLState())) throw e;
             sql.connection().rollback(before);
             sql.execute("DROP VIEW " + name);
-            Dialect.super.replaceSqlView(sql, name, copy);
+            Dialect.super.replaceSqlView(sql, name, query);
         }
     }
 

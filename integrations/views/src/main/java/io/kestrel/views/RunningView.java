@@ -54,7 +54,7 @@ public final class RunningView implements AutoCloseable {
         this.view = view;
         this.client = client;
         database = new Database(source, view.name(), instance);
-        file = H2File.open(view, database).orElse(null);
+        file = H2File.open(view, instance, source, database).orElse(null);
         Leases leases = new Leases(view, instance);
         try {
             Schema.ensure(database);
@@ -198,10 +198,10 @@ public final class RunningView implements AutoCloseable {
         watcher.close();
         try {
             coordinator.close(deadlineNanos);
-            if (file != null) file.close(deadlineNanos);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        if (file != null) file.close(deadlineNanos);
     }
 
     private void keepLease() {

@@ -2,6 +2,7 @@ package io.kestrel.views;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -73,10 +74,23 @@ record Versions(View view, Dialect dialect) {
             setStage(sql, earlier.version(), Stage.RETIRED);
         }
         setStage(sql, view.version(), Stage.SWITCHING);
-        for (String table : view.tables().keySet())
-            dialect.replaceSqlView(sql, table, Tables.copyName(table, view.version()));
+        Position floor = floor(sql);
+        for (String table : view.tables().keySet()) {
+            String copy = Tables.copyName(table, view.version());
+            dialect.replaceSqlView(sql, table, dialect.forReaders(copy, Checkpoints.of(view), floor));
+        }
         ViewTransaction.run(view, sql.connection(), view.onSwitch());
         setStage(sql, view.version(), Stage.LIVE);
+    }
+
+    /** How far readers may have seen an earlier version come. After a restore that says nothing, so this one's position caps it. */
+    private Position floor(Sql sql) throws SQLException {
+        String text = "SELECT COALESCE(MAX(log_position), 0) FROM kestrel_view_checkpoints"
+                + " WHERE view_name = ? AND view_version < ?";
+        long seen = sql.query(text, row -> row.getLong(1), view.name(), view.version())
+                .get(0);
+        return Position.of(
+                Math.min(seen, Checkpoints.lowest(Checkpoints.of(view).all(sql)).value()));
     }
 
     /** Returns the numbers of the versions that it dropped. */
@@ -94,6 +108,11 @@ record Versions(View view, Dialect dialect) {
         }
         for (Row row : retired) drop(sql, row);
         return retired.stream().map(Row::version).toList();
+    }
+
+    /** Of all views. */
+    static List<Row> live(Sql sql) throws SQLException {
+        return sql.query(SELECT + " WHERE stage = 'LIVE'", Versions::row);
     }
 
     /** A view's versions in another table that has the same columns. */

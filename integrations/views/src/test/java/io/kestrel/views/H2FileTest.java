@@ -1,13 +1,20 @@
 package io.kestrel.views;
 
+import static io.kestrel.views.TestCluster.PATIENCE;
+import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.model.Position;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
+import org.h2.jdbcx.JdbcDataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,7 +43,8 @@ class H2FileTest extends ViewFixture {
         assertThatThrownBy(() -> start(plain))
                 .isInstanceOf(ViewException.class)
                 .hasMessageContaining("rebuildAfterACrash");
-        assertThat(rows()).containsExactly("A:1");
+        assertThat(database.select("SELECT steps FROM seats_v1")).containsExactly("1");
+        assertReadersFail();
         awaitRows(start(counting()), last, "A:1");
     }
 
@@ -46,9 +54,60 @@ class H2FileTest extends ViewFixture {
         RunningView first = start(plain);
         awaitRows(first, append("A:1"), "A:1");
         first.close();
-        database.execute("DROP TABLE kestrel_view_closed, kestrel_view_in_doubt");
+        database.execute("CREATE OR REPLACE VIEW seats AS SELECT * FROM seats_v1");
+        database.execute("DROP TABLE kestrel_view_closed, kestrel_view_in_doubt, kestrel_view_users");
 
         awaitRows(start(plain), append("A:2"), "A:12");
+        crash();
+        assertReadersFail();
+    }
+
+    @Test
+    void readersGetNoAnswerBetweenACrashAndTheRebuildButDoAfterAClose() throws Exception {
+        Position last = append("A:1");
+        awaitRows(start(counting()), last, "A:1");
+        crash();
+        assertReadersFail();
+
+        RunningView rebuilt = start(counting());
+        awaitRows(rebuilt, last, "A:1");
+        rebuilt.close();
+        database.close();
+        database = newDatabase();
+        assertThat(rows()).containsExactly("A:1");
+    }
+
+    @Test
+    void aFileThatH2HasClosedUnderAViewCountsAsCrashed() throws Exception {
+        RunningView before = start(counting(), unpooled());
+        awaitRows(before, append("A:1"), "A:1");
+        String url = database.pool().getJdbcUrl();
+        database.close();
+        // As H2 does after a failed write, but at a moment when nothing is torn.
+        try (Connection connection = DriverManager.getConnection(url)) {
+            new Sql(connection).execute("SHUTDOWN");
+        }
+        database = newDatabase();
+        database.execute("UPDATE seats_v1 SET steps = 'torn'");
+
+        Position last = append("A:2");
+        eventually().until(() -> String.valueOf(before.status().problem()).contains("closed its file"));
+        assertReadersFail();
+        before.close();
+        awaitRows(start(counting()), last, "A:12");
+    }
+
+    @Test
+    void aFileStaysOpenThoughItsSourceKeepsNoConnection() throws Exception {
+        DataSource source = unpooled();
+        database.close();
+        RunningView running = start(counting(), source);
+        start(counting(), source).close();
+
+        assertThat(running.await(append("A:1"), PATIENCE)).isTrue();
+        running.close();
+        database = newDatabase();
+        assertThat(rows()).containsExactly("A:1");
     }
 
     @Test
@@ -79,6 +138,31 @@ class H2FileTest extends ViewFixture {
         crash();
         database.execute("DELETE FROM seats_v1");
         awaitRows(start(counting()), last, "A:12");
+    }
+
+    /** Expected to fail: only the SQL views are guarded, and not the tables behind them, or others that a handler writes to. */
+    @Test
+    void aReaderOfAVersionsOwnTableGetsNoAnswerAfterACrashEither() throws Exception {
+        awaitRows(start(counting()), append("A:1"), "A:1");
+        crash();
+
+        Throwable refusal = catchThrowable(() -> database.select("SELECT steps FROM seats_v1"));
+        assertThat(refusal)
+                .as("this bug is fixed; make its test an ordinary one")
+                .isNull();
+    }
+
+    /** Even one who asks for a row that is not there, since a crash may have lost it. */
+    private void assertReadersFail() {
+        assertThatThrownBy(this::rows).hasMessageContaining("must be rebuilt");
+        assertThatThrownBy(() -> database.select("SELECT steps FROM seats WHERE seat = 'Z'"))
+                .hasMessageContaining("must be rebuilt");
+    }
+
+    private DataSource unpooled() {
+        JdbcDataSource source = new JdbcDataSource();
+        source.setURL(database.pool().getJdbcUrl());
+        return source;
     }
 
     /** Goes on with a copy of the file, as it is while its views run. */

@@ -11,6 +11,8 @@ import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.views.ViewStatus.State;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -153,5 +155,31 @@ abstract class ViewVersionBehaviour extends ViewFixture {
 
         Stream.of("versions", "checkpoints").forEach(table -> database.execute("DELETE FROM kestrel_view_" + table));
         assertThatThrownBy(() -> start(view.view())).hasMessageContaining("applied twice");
+    }
+
+    @Test
+    void aReaderWhoseSnapshotTheSwitchCannotSeeGetsAnErrorAndNotAHalfBuiltView() throws Exception {
+        Position last = append("A:1");
+        awaitRows(start(seats().onEvent((_, _) -> {})), last);
+        poison.add("1");
+        RunningView rebuilt = start(seats().version(2).onFailure(QUICK_STOP).onEvent(this::apply));
+
+        try (Connection connection = DriverManager.getConnection(database.pool().getJdbcUrl())) {
+            // With a view's own label it is as unseen as a reader on a standby of PostgreSQL. H2 shows no snapshots.
+            if (connection.getMetaData().getDatabaseProductName().equals("PostgreSQL"))
+                connection.setClientInfo("ApplicationName", "kestrel-view unseen");
+            connection.setAutoCommit(false);
+            connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+            Sql report = new Sql(connection);
+            report.execute("SELECT * FROM kestrel_view_leases");
+            poison.clear();
+            eventually().until(() -> rebuilt.status().state() == State.LIVE);
+
+            String query = "SELECT steps FROM seats WHERE seat = 'A'";
+            assertThatThrownBy(() -> report.query(query, row -> row.getString(1)))
+                    .hasMessageContaining("began before the view was rebuilt");
+            connection.rollback();
+            assertThat(report.query(query, row -> row.getString(1))).containsExactly("1");
+        }
     }
 }

@@ -85,7 +85,7 @@ final class Lane {
     private void step(Runnable work) {
         try {
             work.run();
-        } catch (RuntimeException | Error bug) {
+        } catch (Throwable bug) {
             dropClaims();
             Refused why = new Refused("the client failed: " + bug, Duration.ZERO);
             for (PendingDecision<?> call : List.copyOf(queue)) {
@@ -207,7 +207,8 @@ final class Lane {
                 return true;
             }
             ending = head -> call.onNo(((Verdict.No<R>) verdict).reason(), head);
-        } catch (RuntimeException | Error fromItsCode) {
+        } catch (Throwable fromItsCode) {
+            // Checked ones too: code in Kotlin or Scala throws them undeclared.
             ending = head -> call.rethrow(fromItsCode);
         }
         // A "no" or an exception appends nothing, so no condition guards it. It stands only on a fresh read of

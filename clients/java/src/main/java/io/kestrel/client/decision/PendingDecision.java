@@ -130,7 +130,7 @@ public final class PendingDecision<R> extends Task {
         R reason;
         try {
             reason = decision.reasonFor(declined);
-        } catch (RuntimeException | Error fromItsCode) {
+        } catch (Throwable fromItsCode) {
             rethrow(fromItsCode);
             return;
         }
