@@ -1,0 +1,3 @@
+# The fault check after the first fixes
+
+The runs are under way.
