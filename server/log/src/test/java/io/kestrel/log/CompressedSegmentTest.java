@@ -144,9 +144,9 @@ class CompressedSegmentTest {
                 else disk.tamper(FIRST.file(folder), bytes -> flipped(bytes, at));
 
                 var scrubbed = log.repair().scrub(1, _ -> {});
-                assertThat(scrubbed.damagedEntries() > 0 || scrubbed.damagedHeader())
-                        .as("at byte %d", at)
-                        .isTrue();
+                boolean onlyTheHeader = round < 32;
+                if (onlyTheHeader) assertThat(scrubbed.damagedHeader()).as("at byte %d", at).isTrue();
+                else assertThat(scrubbed.damagedEntries()).as("at byte %d", at).isPositive();
                 assertThat(log.repair().damagedSegments()).containsExactly(1L);
                 if (round % 10 == 0) expected.unreadableIn(log);
                 assertThat(log.repair().repair(1, expected.asPeer()).firstUnreadableIndex())

@@ -19,11 +19,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** The data of the first event is a record's header, made for the offset at which it lies. The real header is then damaged. */
+/** The data of an event is a record's header, made for the offset at which it lies. The real header is then damaged. */
 class ForgedHeaderTest {
     private static final LogOptions OPTIONS = LogOptions.tiny();
     private static final Segment FIRST = new Segment(1, 1);
@@ -41,33 +42,73 @@ class ForgedHeaderTest {
         assertHeals(2);
     }
 
-    private void assertHeals(int version) throws IOException {
-        String probe = "?".repeat(RecordHeader.BYTES);
-        write("/probe", entriesWith(probe.getBytes(StandardCharsets.ISO_8859_1)));
-        int at = Files.readString(FIRST.file(disk.path("/probe")), StandardCharsets.ISO_8859_1)
-                .indexOf(probe);
-        byte[] forged = new RecordHeader(new Fingerprint(2, 1, ChainHead.EMPTY), LogEntry.Kind.NO_OP, false, 0, 0, 0)
-                .encode(at);
-        forged[VERSION_AT] = (byte) version;
-        Bytes.putInt(forged, 0, Bytes.checksum(forged, Integer.BYTES, forged.length) ^ at);
-        List<LogEntry> entries = entriesWith(forged);
+    @Test
+    void oneInTheLastRecordDoesNotBecomeTheEndOfTheLog() throws IOException {
+        List<LogEntry> entries = entriesWithAForgery(4, 5, 1);
         Path folder = write("/log", entries);
-        disk.tamper(FIRST.file(folder), bytes -> {
-            bytes[30] ^= 1;
-            return bytes;
-        });
+        flipHeaders(folder, entries, 4);
 
         try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            assertThat(log.lastIndex()).isEqualTo(3);
+            assertThat(log.recovery().mayHaveLostAcknowledgedData()).isTrue();
+        }
+    }
+
+    @Test
+    void oneInASecondDamagedRecordContradictsNoRealOne() throws IOException {
+        List<LogEntry> entries = entriesWithAForgery(3, 2, 1);
+        Path folder = write("/log", entries);
+        flipHeaders(folder, entries, 1, 3);
+        assertHeals(folder, entries);
+    }
+
+    /** With the start of its batch gone too, nothing says where the record ends. */
+    private void assertHeals(int version) throws IOException {
+        List<LogEntry> entries = entriesWithAForgery(1, 2, version);
+        Path folder = write("/log", entries);
+        disk.tamper(FIRST.file(folder), bytes -> {
+            Arrays.fill(bytes, 0, RecordHeader.BYTES + Batch.HEADER_BYTES, (byte) 0);
+            return bytes;
+        });
+        assertHeals(folder, entries);
+    }
+
+    private static void assertHeals(Path folder, List<LogEntry> entries) {
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
             log.repair().repair(1, (first, last, _) -> entries.subList((int) first - 1, (int) last));
+
             for (LogEntry entry : entries) assertThat(log.entry(entry.index())).isEqualTo(entry);
         }
     }
 
-    private static List<LogEntry> entriesWith(byte[] data) {
+    private void flipHeaders(Path folder, List<LogEntry> entries, int... indexes) throws IOException {
+        disk.tamper(FIRST.file(folder), bytes -> {
+            for (int index : indexes) {
+                int at = entries.stream().limit(index - 1).mapToInt(entry -> RecordHeader.BYTES + entry.payload().length).sum();
+                bytes[at + 30] ^= 1;
+            }
+            return bytes;
+        });
+    }
+
+    private List<LogEntry> entriesWithAForgery(long inIndex, long claimedIndex, int version) throws IOException {
+        String probe = "?".repeat(RecordHeader.BYTES);
+        write("/probe", entriesWith(inIndex, probe.getBytes(StandardCharsets.ISO_8859_1)));
+        int at = Files.readString(FIRST.file(disk.path("/probe")), StandardCharsets.ISO_8859_1)
+                .indexOf(probe);
+        var chain = new ChainHead(inIndex - 1, ChainHead.EMPTY.hash(), 0);
+        byte[] forged = new RecordHeader(new Fingerprint(claimedIndex, 1, chain), LogEntry.Kind.NO_OP, false, 0, 0, 0)
+                .encode(at);
+        forged[VERSION_AT] = (byte) version;
+        Bytes.putInt(forged, 0, Bytes.checksum(forged, Integer.BYTES, forged.length) ^ at);
+        return entriesWith(inIndex, forged);
+    }
+
+    private static List<LogEntry> entriesWith(long inIndex, byte[] data) {
         List<LogEntry> entries = new ArrayList<>();
         ChainHead head = ChainHead.EMPTY;
         for (long index = 1; index <= 4; index++) {
-            Event event = Event.of("Sold").withData(Data.wrap(index == 1 ? data : new byte[1]));
+            Event event = Event.of("Sold").withData(Data.wrap(index == inIndex ? data : new byte[1]));
             Batch batch = Batch.seal(head, 1, index, List.of(EncodedAppend.of("key", List.of(event))));
             entries.add(new LogEntry(index, 1, LogEntry.Kind.BATCH, batch.bytes()));
             head = batch.head();

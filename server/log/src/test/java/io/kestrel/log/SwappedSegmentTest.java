@@ -6,9 +6,11 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.memory.MemoryDisk;
 import io.kestrel.log.read.BatchCursor;
+import io.kestrel.log.repair.EntrySource;
 import io.kestrel.log.repair.LogCheck;
 import io.kestrel.log.repair.LogRepair;
 import io.kestrel.log.segment.LogOptions;
@@ -76,6 +78,17 @@ class SwappedSegmentTest {
         }
     }
 
+    @Test
+    void digestsOfAVersionThatIsNotKnownAreWorkedOutAgain() throws IOException {
+        Path folder = new MemoryDisk(new SplittableRandom(1)).path("/log");
+        Swap.write(folder, history(Long.MAX_VALUE, ""));
+        new CheckedFile(folder.resolve("seals"), 2).write(new byte[100]);
+
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            assertThat(log.event(1).event().data().asText()).isEqualTo("ours");
+        }
+    }
+
     /** A write that the disk dropped leaves an earlier leader's record, and makes the whole file look like another log's. */
     @Test
     void aFileWithOneStaleRecordStaysUntilAllOfItHasBeenFetched() throws IOException {
@@ -98,7 +111,8 @@ class SwappedSegmentTest {
 
         try (var first = SegmentLog.openUnwatched(disk.path("/first"), OPTIONS);
                 var second = SegmentLog.openUnwatched(disk.path("/second"), OPTIONS)) {
-            assertThat(repair(first, second).firstUnreadableIndex()).isPositive();
+            EntrySource goesAway = (from, _, anchor) -> second.repair().entriesFor(from, 1, anchor, 500);
+            assertThat(first.repair().repair(1, goesAway).firstUnreadableIndex()).isPositive();
             assertThat(first.entry(6)).as("the only intact copy").isEqualTo(ours.get(5));
 
             assertThat(repair(second, first).firstUnreadableIndex()).isZero();
@@ -106,6 +120,66 @@ class SwappedSegmentTest {
             for (LogEntry entry : ours) {
                 assertThat(first.entry(entry.index())).isEqualTo(entry);
                 assertThat(second.entry(entry.index())).isEqualTo(entry);
+            }
+        }
+    }
+
+    @Test
+    void twoFilesWithAStaleRecordEachRepairEachOther() throws IOException {
+        var disk = new MemoryDisk(new SplittableRandom(1));
+        List<LogEntry> ours = history(Long.MAX_VALUE, "");
+        Segment segment = new Segment(1, 1);
+        Swap.write(disk.path("/stale"), history(2, "fake"));
+        byte[] stale = Files.readAllBytes(segment.file(disk.path("/stale")));
+        int recordBytes = RecordHeader.BYTES + ours.getFirst().payload().length;
+        for (int index : List.of(2, 6)) {
+            Swap.write(disk.path("/" + index), ours);
+            disk.tamper(segment.file(disk.path("/" + index)), bytes -> {
+                System.arraycopy(stale, (index - 1) * recordBytes, bytes, (index - 1) * recordBytes, recordBytes);
+                return bytes;
+            });
+        }
+
+        try (var first = SegmentLog.openUnwatched(disk.path("/2"), OPTIONS);
+                var second = SegmentLog.openUnwatched(disk.path("/6"), OPTIONS)) {
+            assertThat(repair(first, second).firstUnreadableIndex()).isZero();
+            assertThat(repair(second, first).firstUnreadableIndex()).isZero();
+            for (LogEntry entry : ours) {
+                assertThat(first.entry(entry.index())).isEqualTo(entry);
+                assertThat(second.entry(entry.index())).isEqualTo(entry);
+            }
+        }
+    }
+
+    /** Each is named for an entry within one of this log's segments, or for the first of one, and for another position. */
+    @Test
+    void oneThatComesUnderItsOwnNameIsSetAside() throws IOException {
+        List<LogEntry> ours = history(Long.MAX_VALUE, "");
+        for (int index = 2; index < ENTRIES / 2; index++) {
+            for (long position : List.of(index - 1L, 2L * index)) {
+                var disk = new MemoryDisk(new SplittableRandom(1));
+                Path folder = disk.path("/log");
+                Swap.write(folder, ours);
+                Swap.write(disk.path("/peer"), ours);
+                Swap.write(disk.path("/other"), history(1, "fake"));
+                Path stray = new Segment(index, position).file(folder);
+                try (var file = Disk.openForWriting(stray)) {
+Disk.write(file, 0, Files.readAllBytes(new Segment(1, 1).file(disk.path("/other"))));
+}
+
+                try (var log = SegmentLog.openUnwatched(folder, OPTIONS);
+                        var peer = SegmentLog.openUnwatched(disk.path("/peer"), OPTIONS)) {
+                    for (long entry = 1; entry <= ENTRIES; entry++) log.repair().scrub(entry, _ -> {});
+                    for (long segment : log.repair().damagedSegments())
+                        log.repair().repair(segment, (from, to, anchor) -> peer.repair().entriesFor(from, to, anchor, 500));
+
+                    assertThat(Files.exists(stray)).as("%s", stray).isFalse();
+                    for (LogEntry entry : ours) {
+                        assertThat(log.entry(entry.index())).isEqualTo(entry);
+                        assertThat(log.event(entry.index()).event().data().asText()).isEqualTo("ours");
+                    }
+                }
+                assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems()).isEmpty();
             }
         }
     }

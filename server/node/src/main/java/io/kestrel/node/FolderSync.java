@@ -19,11 +19,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Syncing every file at every start would take longer as the log grows. So a folder that has been synced gets an empty file
  * {@code placed}, as does its log, which may be on another disk. The name of a third says when the two last changed. No copy can
- * keep that time, whatever else it preserves.
+ * keep that time, whatever else it preserves. While that name fits, only the files that are younger than it are synced.
  */
 final class FolderSync {
     private static final Logger LOG = LoggerFactory.getLogger(FolderSync.class);
     private static final String WITNESS = "placed";
+    private static final List<String> TREES = List.of("log", "index");
+    private static final long NEVER = Long.MIN_VALUE;
 
     private final Path folder;
     private final Path log;
@@ -37,38 +39,45 @@ final class FolderSync {
     static void unlessSyncedHere(Path folder) {
         var sync = new FolderSync(folder);
         try {
-            if (sync.isSyncedHere()) return;
-            sync.syncAll();
-            // Without the note, the next start only does this again.
+            if (!sync.syncChangedIn(folder, sync.lastSyncedHere())) return;
+            // Without the note, the next start only syncs more.
             Disk.unlessFull(sync::note);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot sync " + folder, e);
         }
     }
 
-    private boolean isSyncedHere() throws IOException {
+    private long lastSyncedHere() throws IOException {
         try {
-            return Files.exists(noteForWitnesses());
+            return changeTimeOf(noteForWitnesses());
         } catch (NoSuchFileException _) {
-            return false;
+            if (Files.isDirectory(log)) LOG.info("Syncing {}, since it may have been copied here.", folder);
+            return NEVER;
         }
     }
 
-    private void syncAll() throws IOException {
-        if (Files.isDirectory(log)) LOG.info("Syncing {}, since it may have been copied here.", folder);
-        for (Path tree : List.of(log, folder.resolve("index"))) {
-            if (Files.isDirectory(tree)) Disk.syncTree(tree.toRealPath());
-        }
-        try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
+    /** Returns whether anything had changed. Of the folders beside the log and the index, the node counts on none. */
+    private boolean syncChangedIn(Path directory, long time) throws IOException {
+        boolean changed = time == NEVER;
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
             for (Path entry : entries) {
-                // Closing the lock's file would give up the lock.
-                if (Files.isRegularFile(entry) && Files.isReadable(entry) && !entry.endsWith("lock"))
+                String name = nameOf(entry);
+                // Closing a lock's file would give up the lock.
+                if (name.equalsIgnoreCase("lock") || name.startsWith(WITNESS) || !Files.isReadable(entry)) continue;
+                if (Files.isDirectory(entry)) {
+                    if (!directory.equals(folder) || TREES.contains(name)) changed |= syncChangedIn(entry, time);
+                } else if (Files.isRegularFile(entry) && changeTimeOf(entry) >= time) {
                     Disk.syncFile(entry);
+                    changed = true;
+                }
             }
         }
-        Disk.syncDirectory(folder);
-        if (folder.toRealPath().getParent() instanceof Path parent && Files.isReadable(parent))
+        if (!changed) return false;
+        Disk.syncDirectory(directory);
+        // It may be a link to another disk.
+        if (directory.toRealPath().getParent() instanceof Path parent && Files.isReadable(parent))
             Disk.syncDirectory(parent);
+        return true;
     }
 
     private void note() throws IOException {
@@ -85,11 +94,11 @@ final class FolderSync {
     }
 
     private Path noteForWitnesses() throws IOException {
-        return folder.resolve(WITNESS + "-" + changeTimeIn(folder) + "-" + changeTimeIn(log));
+        return folder.resolve(WITNESS + "-" + changeTimeOf(folder.resolve(WITNESS)) + "-" + changeTimeOf(log.resolve(WITNESS)));
     }
 
-    private static long changeTimeIn(Path directory) throws IOException {
-        return ((FileTime) Files.getAttribute(directory.resolve(WITNESS), "unix:ctime")).to(TimeUnit.NANOSECONDS);
+    private static long changeTimeOf(Path file) throws IOException {
+        return ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
     }
 
     private static String nameOf(Path file) {

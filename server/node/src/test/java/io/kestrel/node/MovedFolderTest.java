@@ -6,7 +6,9 @@ import io.kestrel.disks.DiskHealth;
 import io.kestrel.disks.FaultyDisk;
 import io.kestrel.disks.PowerCut;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.repair.LogCheck;
+import io.kestrel.log.segment.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +42,29 @@ class MovedFolderTest {
             LogCheck log = LogCheck.of(root.resolve("moved/log"), ChainHead.EMPTY, _ -> {});
             assertThat(log.problems()).isEmpty();
             assertThat(log.last().chain().position()).isEqualTo(SALES + 1);
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    /** As {@code rsync} does when it moves a folder back: it leaves the files alone that have not changed. */
+    @Test
+    void soDoFilesThatWereCopiedIntoAFolderThatStayed() throws IOException {
+        try (var voters = new InProcessVoters(root, 1)) {
+            voters.sell(SALES);
+            voters.stop("n1");
+            Path folder = disk().wrap(voters.folder("n1"));
+            Path segment = new Segment(1, 1).file(folder.resolve("log"));
+            byte[] bytes = Files.readAllBytes(segment);
+            Files.delete(segment);
+            Disk.syncDirectory(folder.resolve("log"));
+            Files.write(segment, bytes);
+
+            voters.start("n1", folder, config -> config);
+            voters.sell(1);
+            voters.stop("n1");
+            PowerCut.apply(root.resolve("undo"), PowerCut.Survivors.NONE, new SplittableRandom(1));
+
+            assertThat(LogCheck.of(voters.folder("n1").resolve("log"), ChainHead.EMPTY, _ -> {}).problems()).isEmpty();
             assertThat(voters.fatal).isEmpty();
         }
     }

@@ -5,6 +5,7 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
@@ -53,7 +54,7 @@ public final class DataFolder {
 
     private DataFolder(Path directory) {
         IntSupplier version = StoredFile.versionFor(directory);
-        identityFile = StoredFile.read(directory.resolve("identity"), version, _ -> true);
+        identityFile = StoredFile.read(directory.resolve("identity"), version, DataFolder::requireNoMore);
         voteFiles = List.of(
                 StoredFile.read(directory.resolve("vote"), version, Vote::readFrom),
                 StoredFile.read(directory.resolve("vote-copy"), version, Vote::readFrom));
@@ -84,6 +85,12 @@ public final class DataFolder {
                     .formatted(directory, owner.node(), owner.cluster(), node, cluster));
         }
         return folder;
+    }
+
+    /** The other files begin with a copy of the identity, which may be from before the node lost data. */
+    private static boolean requireNoMore(Decoder in) {
+        if (in.hasMore()) throw new MalformedException("these are another file's bytes");
+        return true;
     }
 
     private static Path logOwnerIn(Path directory) {

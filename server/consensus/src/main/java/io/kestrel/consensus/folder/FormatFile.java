@@ -4,6 +4,7 @@ import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.NewerFormatException;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
+import io.kestrel.model.StartupException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,16 +16,28 @@ import java.util.List;
 public final class FormatFile {
     private static final int FILE_VERSION = 1;
 
+    /** Below every format, so that the file is written again. */
+    private static final int UNKNOWN = 0;
+
     private final CheckedFile file;
     private volatile int format;
 
     private FormatFile(Path directory) {
-        file = new CheckedFile(directory.resolve("format"), FILE_VERSION);
+        Path path = directory.resolve("format");
+        file = new CheckedFile(path, FILE_VERSION);
         try {
-            format = file.read().map(bytes -> ByteBuffer.wrap(bytes).getInt()).orElse(EntryFormat.OLDEST);
+            format = file.read().map(FormatFile::decode).orElse(EntryFormat.OLDEST);
         } catch (DamagedFileException _) {
-            format = 0; // Below every format, so that it is written again.
+            format = UNKNOWN;
+        } catch (StartupException laterVersion) {
+            // Or it has the bytes of a file beside it, whose versions are counted apart.
+            if (StoredFile.read(path, _ -> true).owner() == null) throw laterVersion;
+            format = UNKNOWN;
         }
+    }
+
+    private static int decode(byte[] content) {
+        return content.length == Integer.BYTES ? ByteBuffer.wrap(content).getInt() : UNKNOWN;
     }
 
     /**

@@ -5,6 +5,7 @@ import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
+import io.kestrel.model.StartupException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -28,7 +29,7 @@ public final class FoundingRestores {
         try {
             Decoder in = file.read().map(Decoder::new).orElse(null);
             return in != null && in.uuid().equals(history) ? in.texts() : List.of();
-        } catch (DamagedFileException | MalformedException _) {
+        } catch (DamagedFileException | MalformedException | StartupException _) {
             return List.of();
         }
     }

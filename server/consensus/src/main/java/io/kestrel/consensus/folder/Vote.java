@@ -3,6 +3,7 @@ package io.kestrel.consensus.folder;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.consensus.wire.MalformedException;
 
 /**
  * The last vote that this node cast.
@@ -12,6 +13,8 @@ import io.kestrel.consensus.wire.Encoder;
  */
 public record Vote(long term, String candidate, LogPoint floor, LogPoint forgotten) {
     public static final Vote NONE = new Vote(0, "");
+
+    private static final int CANDIDATE_CHARS = 64;
 
     public Vote(long term, String candidate) {
         this(term, candidate, LogPoint.START);
@@ -36,13 +39,17 @@ public record Vote(long term, String candidate, LogPoint floor, LogPoint forgott
 
     Encoder writeTo(Encoder out) {
         // Padded, so that the file keeps its size and can be overwritten in place.
-        floor.writeTo(out.number(term).text(candidate + " ".repeat(Math.max(0, 64 - candidate.length()))));
+        floor.writeTo(out.number(term).text(candidate + " ".repeat(Math.max(0, CANDIDATE_CHARS - candidate.length()))));
         // Last, where an earlier release does not look, so that a node can go back to it.
         return forgotten.equals(LogPoint.START) ? out : forgotten.writeTo(out);
     }
 
     static Vote readFrom(Decoder in) {
-        return new Vote(in.number(), in.text().strip(), optionalPoint(in), optionalPoint(in));
+        long term = in.number();
+        String padded = in.text();
+        // A checkpoint's bytes would otherwise pass for a vote, with a floor that nobody reaches.
+        if (padded.length() < CANDIDATE_CHARS) throw new MalformedException("this is no vote");
+        return new Vote(term, padded.strip(), optionalPoint(in), optionalPoint(in));
     }
 
     private static LogPoint optionalPoint(Decoder in) {

@@ -28,6 +28,7 @@ public final class RocksErrors {
         return WHILE_CHANGING.matcher(String.valueOf(e.getMessage())).find()
                 && !isShortage(e)
                 && !Errno.ENOENT.isIn(e)
+                && !Errno.EEXIST.isIn(e)
                 && !Errno.EACCES.isIn(e);
     }
 

@@ -145,7 +145,12 @@ public final class Batch {
     }
 
     public long firstPosition() {
-        return Bytes.getLong(bytes, FIRST_POSITION);
+        return firstPositionIn(bytes);
+    }
+
+    /** What a batch's header says, unchecked. */
+    public static long firstPositionIn(byte[] header) {
+        return Bytes.getLong(header, FIRST_POSITION);
     }
 
     public long lastPosition() {

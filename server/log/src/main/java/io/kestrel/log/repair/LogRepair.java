@@ -14,6 +14,7 @@ import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentDigests;
 import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.write.LogWriter;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /** Finds damage in a running log, and overwrites it in place with entries from other replicas. */
 public final class LogRepair {
     private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
+    private static final int OWN_ENTRY_BYTES = 1 << 20;
 
     /**
      * One segment's state.
@@ -49,6 +51,7 @@ public final class LogRepair {
     private final LogReader reader;
     private final LogWriter writer;
     private final DamageList damage;
+    private final StraySegments strays;
     private final int segmentBytes;
     private final AtomicLong repairedSegments = new AtomicLong();
     private int rewrittenSectors;
@@ -58,6 +61,7 @@ public final class LogRepair {
         this.reader = reader;
         this.writer = writer;
         this.damage = damage;
+        this.strays = new StraySegments(catalog, damage);
         this.segmentBytes = segmentBytes;
     }
 
@@ -119,8 +123,10 @@ public final class LogRepair {
         long repaired = 0;
         for (Hole hole : before.scan().holes()) {
             Fit fit = fitOf(before.segment(), hole, source);
-            if (fit instanceof Fit.After(Fingerprint last))
-                repaired += fill(before, hole, last, anchorFor(hole), source);
+            if (fit instanceof Fit.After(Fingerprint last)) {
+                if (strays.setAsideAfter(last, before.truncations())) return repair(index, source);
+                repaired += fill(before, hole, last, anchorFor(hole), orOwnEntries(hole, source));
+            }
             if (fit instanceof Fit.Foreign) {
                 repaired += replace(before, source);
                 break;
@@ -173,13 +179,17 @@ public final class LogRepair {
      * reach {@code maxBytes}.
      */
     public List<LogEntry> entriesFor(long firstIndex, long lastIndex, Fingerprint anchor, int maxBytes) {
+        return entriesFor(firstIndex, lastIndex, anchor, maxBytes, Proof.IF_POSSIBLE);
+    }
+
+    private List<LogEntry> entriesFor(long firstIndex, long lastIndex, Fingerprint anchor, int maxBytes, Proof proof) {
         long truncations = catalog.truncations();
         List<LogEntry> entries = new ArrayList<>();
         try {
             if (lastIndex > anchor.index()
                     || !reader.fingerprint(anchor.index()).equals(anchor)) return List.of();
             for (long index = firstIndex, bytes = 0; index <= lastIndex && bytes < maxBytes; index++) {
-                LogRecord record = reader.record(index, Proof.IF_POSSIBLE);
+                LogRecord record = reader.record(index, proof);
                 entries.add(record.entry());
                 bytes += record.header().recordBytes();
             }
@@ -192,6 +202,17 @@ public final class LogRepair {
     /** Empty if that entry is damaged or absent. */
     public Optional<Fingerprint> readableFingerprint(long index) {
         return fingerprint(index, Proof.IF_POSSIBLE);
+    }
+
+    /** Whether this log's next entry is readable, and can follow that one by its term and its hash chain. */
+    public boolean continuesFrom(Fingerprint entry) {
+        try {
+            LogRecord next = reader.record(entry.index() + 1, Proof.REQUIRED);
+            return next.header().fingerprint().term() >= entry.term()
+                    && next.segmentDigestBefore() == SegmentDigests.of(entry.chain());
+        } catch (DamagedLogException | NoSuchElementException e) {
+            return false;
+        }
     }
 
     private Optional<Fingerprint> fingerprint(long index, Proof proof) {
@@ -242,9 +263,9 @@ public final class LogRepair {
                 Segment segment = span.segment();
                 long lastIndex = catalog.lastIndexOf(span);
                 reader.digestResolver.reach(span);
-                ChainHead before = fingerprint(segment.firstIndex() - 1, Proof.REQUIRED)
-                        .map(Fingerprint::chain)
-                        .orElse(null);
+                Fingerprint proven = fingerprint(segment.firstIndex() - 1, Proof.REQUIRED).orElse(null);
+                if (proven != null && strays.setAsideAfter(proven, truncations)) continue;
+                ChainHead before = proven == null ? null : proven.chain();
                 var scan = SegmentScan.of(catalog, segment, lastIndex, before, onBytesRead, onRecord);
                 catalog.rewriting.lock();
                 try {
@@ -312,8 +333,21 @@ public final class LogRepair {
     private long replace(Inspection inspection, EntrySource source) {
         Hole all = Hole.allOf(inspection.segment(), inspection.lastIndex());
         return fitOf(inspection.segment(), all, source) instanceof Fit.After(Fingerprint last)
-                ? fill(inspection, all, last, anchorFor(all), source)
+                ? fill(inspection, all, last, anchorFor(all), orOwnEntries(all, source))
                 : 0;
+    }
+
+    /**
+     * A file that is replaced whole may hold the only copy of an entry, for which its offset index still vouches. Without that,
+     * two such files could never repair each other. A draft is only begun once a peer has given something.
+     */
+    private EntrySource orOwnEntries(Hole hole, EntrySource peers) {
+        if (!hole.isWholeFile()) return peers;
+        return (first, last, anchor) -> {
+            List<LogEntry> entries = peers.fetch(first, last, anchor);
+            boolean draws = entries.isEmpty() && first > hole.firstIndex();
+            return draws ? entriesFor(first, last, anchor, OWN_ENTRY_BYTES, Proof.REQUIRED) : entries;
+        };
     }
 
     private long fill(Inspection inspection, Hole hole, Fingerprint before, Fingerprint anchor, EntrySource source) {

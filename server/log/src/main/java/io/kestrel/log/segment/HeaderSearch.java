@@ -1,5 +1,7 @@
 package io.kestrel.log.segment;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.EventRecord;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.util.NavigableMap;
@@ -15,7 +17,27 @@ import org.jspecify.annotations.Nullable;
  * real record that follows.
  */
 final class HeaderSearch {
+    /** More than any append may hold. A damaged length must not exhaust the heap. */
+    private static final int MOST_EVENT_BYTES = 16 << 20;
+
     private HeaderSearch() {}
+
+    /**
+     * Where the intact events end of the record that begins at {@code offset}, or its header if there are none. Events have
+     * checksums of their own, so this steps over all that clients wrote when only the header is damaged.
+     */
+    static long pastEvents(long offset, SegmentReader in) throws IOException {
+        long end = offset + RecordHeader.BYTES;
+        if (!(in.bytesAt(end, Batch.HEADER_BYTES) instanceof byte[] batch)) return end;
+        long position = Batch.firstPositionIn(batch);
+        for (long at = end + Batch.HEADER_BYTES; in.bytesAt(at, Integer.BYTES) instanceof byte[] start; at = end) {
+            int length = EventRecord.length(start, 0);
+            byte[] event = length < 0 || length > MOST_EVENT_BYTES ? null : in.bytesAt(at, length);
+            if (event == null || !EventRecord.isIntact(event, 0, position++)) break;
+            end = at + length;
+        }
+        return end;
+    }
 
     /** The offsets of the plausible headers that no later one contradicts. */
     static NavigableSet<Long> from(long offset, SegmentReader in, BiPredicate<RecordHeader, Long> isPlausible)

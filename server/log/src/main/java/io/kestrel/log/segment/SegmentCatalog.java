@@ -161,6 +161,12 @@ public final class SegmentCatalog {
         segments = List.copyOf(more);
     }
 
+    /** The one before it then reaches further than its table in memory may. */
+    public synchronized void remove(Segment finished) {
+        segments = segments.stream().filter(segment -> !segment.equals(finished)).toList();
+        recent = List.of();
+    }
+
     public synchronized void endWith(SegmentTable table) {
         segments = List.copyOf(segments.subList(0, segments.lastIndexOf(table.segment()) + 1));
         tail = table.proven();

@@ -6,6 +6,7 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
+import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -47,7 +48,8 @@ public final class SegmentDigests {
             var in = ByteBuffer.wrap(file.read().orElse(new byte[0]));
             while (in.remaining() >= 2 * SEGMENT_DIGEST_BYTES) unconfirmed.put(in.getLong(), in.getLong());
             if (in.remaining() == SEGMENT_DIGEST_BYTES) anchor = Map.entry(in.getLong(), in.getLong());
-        } catch (DamagedFileException e) {
+        } catch (DamagedFileException | StartupException e) {
+            // Another version may be another file's bytes, and nothing in this one is irreplaceable.
             changed = true;
             LOG.warn("{} was damaged, and is being worked out again from the segments", file.setAside());
         }

@@ -38,7 +38,7 @@ public final class SegmentScan {
 
     private Consumer<LogRecord> onRecord = _ -> {};
     private NavigableSet<Long> badSectors = new TreeSet<>();
-    /** Null until a header has been found damaged. From then on, records begin only at these offsets. */
+    /** Null until the end of a damaged record has had to be searched for. From then on, records begin only at these offsets. */
     private @Nullable NavigableSet<Long> believed;
 
     private LongConsumer onBytesRead = _ -> {};
@@ -269,23 +269,27 @@ public final class SegmentScan {
     private boolean skipToNextHeader(SegmentReader in, long lastIndex) throws IOException {
         long missing = table.lastIndex() + 1;
         if (believed == null) {
-            believed = HeaderSearch.from(
-                    offset + RecordHeader.BYTES,
-                    in,
-                    (header, at) -> header.index() > missing && header.index() <= lastIndex && isPlausible(header, at));
+            long end = HeaderSearch.pastEvents(offset, in);
+            if (resumeAt(end, in, Math.min(missing + 1, lastIndex))) return true;
+            believed = HeaderSearch.from(end, in, (header, at) -> header.index() > missing && isPlausible(header, at));
         }
         for (long at : believed.tailSet(offset + RecordHeader.BYTES, true)) {
-            RecordHeader next = in.headerAt(at);
-            if (next == null || next.index() <= missing || !isPlausible(next, at)) continue;
-            holes.add(new Hole(missing, next.index() - 1, offset, at));
-            for (long index = missing; index < next.index(); index++)
-                table.putUnknown(index, next.chain().position());
-            chain = null;
-            chainIsInterrupted = true;
-            offset = at;
-            return true;
+            if (resumeAt(at, in, lastIndex)) return true;
         }
         return false;
+    }
+
+    /** Ends a hole there, if a header begins there whose index is beyond the next and at most {@code highest}. */
+    private boolean resumeAt(long at, SegmentReader in, long highest) throws IOException {
+        long missing = table.lastIndex() + 1;
+        RecordHeader next = in.headerAt(at);
+        if (next == null || next.index() <= missing || next.index() > highest || !isPlausible(next, at)) return false;
+        holes.add(new Hole(missing, next.index() - 1, offset, at));
+        for (long index = missing; index < next.index(); index++) table.putUnknown(index, next.chain().position());
+        chain = null;
+        chainIsInterrupted = true;
+        offset = at;
+        return true;
     }
 
     /** A file has room for only so many entries and events, whatever a header with a good checksum claims. */

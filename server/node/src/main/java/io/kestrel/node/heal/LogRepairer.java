@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +117,7 @@ final class LogRepairer {
 
     private List<LogEntry> fetch(EntryRequest request, boolean asksArchive) {
         List<LogEntry> entries = voters.fetch(request);
-        if (entries.isEmpty()) entries = fetchByTerm(request);
+        if (entries.isEmpty()) entries = fetchWithoutAnchor(request);
         if (entries.isEmpty() && asksArchive && archive != null) {
             entries = archive.fetch(request);
             archiveGaveSome |= !entries.isEmpty();
@@ -127,19 +126,25 @@ final class LogRepairer {
         return entries;
     }
 
-    /**
-     * The anchor may be an entry that never committed, and that nobody else has. But all entries of one term come from one
-     * leader's log. So a voter whose entry at the end of the hole has the anchor's term has the very entries that were here.
-     */
-    private List<LogEntry> fetchByTerm(EntryRequest request) {
+    /** The anchor may be an entry that never committed, and that nobody else has. A voter's own entry must then do. */
+    private List<LogEntry> fetchWithoutAnchor(EntryRequest request) {
         if (request.lastIndex() >= request.anchor().index()) return List.of();
-        return voters.ask(voters.roll().others().values(), request.lastIndex(), _ -> false).values().stream()
-                .flatMap(report -> Stream.ofNullable(report.fingerprint()))
-                .filter(theirs -> theirs.index() == request.lastIndex()
-                        && theirs.term() == request.anchor().term())
-                .findFirst()
-                .map(theirs -> voters.fetch(new EntryRequest(request.firstIndex(), request.lastIndex(), theirs)))
-                .orElse(List.of());
+        for (var answer : voters.ask(voters.roll().others().values(), request.lastIndex(), _ -> false).entrySet()) {
+            ChainReport report = answer.getValue();
+            if (!(report.fingerprint() instanceof Fingerprint theirs) || theirs.index() != request.lastIndex()) continue;
+            // All entries of one term come from one leader's log. Else Raft would put a committed one here anyway.
+            boolean belongsHere = theirs.term() == request.anchor().term()
+                    || (report.committedIndex() >= theirs.index() && shares(answer.getKey(), request.firstIndex() - 1));
+            // Where logs have forked, terms prove nothing. The hash chain does.
+            if (belongsHere && repair.continuesFrom(theirs))
+                return voters.fetch(new EntryRequest(request.firstIndex(), request.lastIndex(), theirs));
+        }
+        return List.of();
+    }
+
+    private boolean shares(String voter, long index) {
+        return voters.ask(List.of(voter), index, _ -> false).get(voter) instanceof ChainReport report
+                && repair.readableFingerprint(index).filter(report::confirms).isPresent();
     }
 
     /**
