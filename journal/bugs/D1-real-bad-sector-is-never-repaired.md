@@ -18,3 +18,7 @@ read directly before any sector is condemned or cleared.
 ## Test
 
 `BadSectorsTest`. The suite has no real failing device, so a disk in memory stands in for the failed folio.
+
+## Review
+
+By reading only; nothing was found.

@@ -12,14 +12,20 @@ entry that it keeps, and damage there was fatal.
 
 ## Fix
 
-If no voter has that anchor, the repair takes one whose entry at the end of the hole has the anchor's term. Both entries
-then come from one leader's log, so by Raft's log matching they are the same up to there. The node does not count as
-having lost data. A truncation that meets damage waits for the repair.
-
-If the uncommitted entry is the first of its term, no voter matches. That case is not fixed for a node that needs the
-entry in order to start.
+If no voter has that anchor, the repair takes one whose entry at the end of the hole leads to the next entry here, by
+the hash chain. That entry must also have the anchor's term, so that both come from one leader's log. Or it must be
+committed, and follow an entry that the two logs share. The node does not count as having lost data. A truncation that
+meets damage waits for the repair.
 
 ## Test
 
-`DamageAtStartTest.beforeAnEntryThatNobodyElseHas`, and
+`DamageAtStartTest.beforeAnEntryThatNobodyElseHas`, `LogRepairerTest`, and
 `DamagePolicyTest.aTruncationWaitsUntilTheEntryThatItKeepsIsRepaired`.
+
+## Review
+
+The first fix went by the term alone, and so brought a new bug. While the voter with the anchor was away, a log that had
+forked within the history filled the hole with its own sale: `LogRepairerTest.butNotFromALogThatHasForked`. It also
+found nobody if the uncommitted entry was the first of its term. Both are fixed as above.
+
+By reading, a truncation that waits holds no lock that the repair needs, and ends when the node stops.

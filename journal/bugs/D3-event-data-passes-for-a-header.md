@@ -15,8 +15,11 @@ After a damaged header, the scan believed the first bytes with a right checksum,
 `HeaderSearch` looks through the rest of the file first, and drops each header that a later one contradicts by having
 the same index or a lower one. An unknown format is only reported for a header whose place is certain.
 
-Two cases remain. Nothing follows the log's very last record, so a forged header in it is still believed if the real one
-is damaged. And a forged header in a second damaged record of the same segment can contradict real ones.
+Before that, it steps over the damaged record's events, which have checksums of their own. If only the header is
+damaged, no byte that a client wrote is searched at all.
+
+One case remains. If the start of a record is gone together with its header, as in a torn write, its events are
+searched. A forged header is then believed in the log's last record, and in a second such record of one segment.
 
 ## Test
 
@@ -25,3 +28,9 @@ is damaged. And a forged header in a second damaged record of the same segment c
 ## Cost
 
 The part of a segment beyond a damaged header is read twice.
+
+## Review
+
+One flipped bit was still enough in the log's last record, or in a second damaged one. Stepping over the events closed
+both, and `ForgedHeaderTest` has each. Its first two cases now destroy the start of the batch too, so that they still
+reach the search. By reading, the search also looked into intact records beyond the entries that it was asked for.

@@ -12,8 +12,12 @@ The file is only a hint, and a node starts without it or with any bytes in it. B
 
 An unreadable mark is set aside, and a new one is begun.
 
-The other two parts of D6 are open: a stray segment of another log, and a small file that holds another's bytes.
+The other two parts of D6 are [a stray segment](D6-stray-segment.md) and [a misplaced file](D6-misplaced-small-file.md).
 
 ## Test
 
 `BadSectorTest.oneInTheSyncMarkDoesNotKeepTheLogFromOpening`.
+
+## Review
+
+By reading only; nothing was found.

@@ -16,3 +16,7 @@ the language in the launcher would not.
 ## Test
 
 `ErrnoTest`, which is skipped on a machine without the German locale's sources.
+
+## Review
+
+By reading only; nothing was found.

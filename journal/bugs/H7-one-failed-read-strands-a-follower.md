@@ -18,3 +18,7 @@ leader whose reads keep failing counts as impaired. A failed write or a dying di
 ## Test
 
 `DamagePolicyTest`.
+
+## Review
+
+By reading only; nothing was found. A failure that lasts makes applying wait for as long.

@@ -26,3 +26,11 @@ reaches the end of the segment. If later segments were deleted too, it is enough
 
 Such a repair needs room for one more segment. While an entry of it is on no peer, each attempt fetches the entries
 before that one again.
+
+## Review
+
+The fix lost no data, but it could stall. If two voters each had a stale record in the same segment, each draft stopped
+at the other's, and neither was ever finished. A draft now takes an entry that no peer gives from the old file, if the
+offset index vouches for it: `SwappedSegmentTest.twoFilesWithAStaleRecordEachRepairEachOther`.
+
+The first test's repair would now succeed at once. So its peer goes away after one entry, and its assertions stay.

@@ -37,3 +37,9 @@ in the suite makes RocksDB's own compaction fail.
 ## Cost
 
 Availability: a node now stops for one failed write that it used to outlive, as the guide has always said.
+
+## Review
+
+By reading: no thread that syncs is ever interrupted, so an interrupt cannot pass for a failed sync, and RocksDB's full
+disk is never fatal. A name that is taken was fatal in RocksDB, though not in `Disk`. Now it passes in both
+(`FailedSyncTest`). That was shown with the message alone.

@@ -23,3 +23,9 @@ A segment of less than 5 MiB has all of its table in the first sector, and still
 ## Test
 
 `CompressedSegmentTest.aFlippedBitInTheHeaderCostsNoEntryAndNeedsNoPeer`, and `aLostFirstSectorCostsOnly...`.
+
+## Review
+
+By reading, the recovery holds. The changed assertion of `aScrubFindsAFlippedBitOrABadSectorAnywhereInTheFile` was
+looser than it had to be: it took a damaged header for an answer wherever the damage lay. It now wants that for the
+header's 32 bytes, and damaged entries for all others, as before.

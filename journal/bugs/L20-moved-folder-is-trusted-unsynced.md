@@ -20,7 +20,7 @@ keep.
 Going by the seal lost: every reboot would then sync every file, and a read replica has no seal. `syncfs` lost too,
 since it waits for other programs' files.
 
-It is not noticed if single files are replaced in a folder that stays where it is. Whoever does that must run `sync`.
+Any other start syncs the files that have changed since the one before.
 
 ## Test
 
@@ -29,4 +29,12 @@ It is not noticed if single files are replaced in a folder that stays where it i
 ## Cost
 
 One sync for each file, at the first start after a copy and at the first start of this build. The folder has three more
-empty files, which earlier builds ignore.
+empty files, which earlier builds ignore. Each start looks at the change time of every file, and syncs once more those
+that the last run wrote. That makes the start after a long run slower, which was not measured.
+
+## Review
+
+At first, files that were replaced in a folder that stayed were not noticed. `rsync` does just that when it moves a
+folder back, since it leaves `placed` alone. A power cut then took a segment of a node that had served:
+`MovedFolderTest.soDoFilesThatWereCopiedIntoAFolderThatStayed`. The start now also goes by each file's change time. A
+file that is replaced while the machine's clock is set back to before the last start is still missed.

@@ -20,3 +20,8 @@ covers a read replica. Missing tables show since the index is opened and read (s
 ## Test
 
 `GuttedFolderTest`.
+
+## Review
+
+By reading only. No healthy folder was found that fails, and a copy that breaks off in the order of the names lacks its
+votes, or a read replica's `replica` and so an identity.
