@@ -50,7 +50,8 @@ class FailedSyncTest {
                 .isFalse();
         assertThat(hasFailed("While open a file for appending: 000009.sst: Too many open files"))
                 .isFalse();
-        assertThat(hasFailed("while link file to 000009.sst: 1.sst: File exists")).isFalse();
+        assertThat(hasFailed("while link file to 000009.sst: 1.sst: File exists"))
+                .isFalse();
     }
 
     private void flushFailing(EventIndex index, String message) {

@@ -145,7 +145,8 @@ class CompressedSegmentTest {
 
                 var scrubbed = log.repair().scrub(1, _ -> {});
                 boolean onlyTheHeader = round < 32;
-                if (onlyTheHeader) assertThat(scrubbed.damagedHeader()).as("at byte %d", at).isTrue();
+                if (onlyTheHeader)
+                    assertThat(scrubbed.damagedHeader()).as("at byte %d", at).isTrue();
                 else assertThat(scrubbed.damagedEntries()).as("at byte %d", at).isPositive();
                 assertThat(log.repair().damagedSegments()).containsExactly(1L);
                 if (round % 10 == 0) expected.unreadableIn(log);

@@ -84,7 +84,10 @@ class ForgedHeaderTest {
     private void flipHeaders(Path folder, List<LogEntry> entries, int... indexes) throws IOException {
         disk.tamper(FIRST.file(folder), bytes -> {
             for (int index : indexes) {
-                int at = entries.stream().limit(index - 1).mapToInt(entry -> RecordHeader.BYTES + entry.payload().length).sum();
+                int at = entries.stream()
+                        .limit(index - 1)
+                        .mapToInt(entry -> RecordHeader.BYTES + entry.payload().length)
+                        .sum();
                 bytes[at + 30] ^= 1;
             }
             return bytes;

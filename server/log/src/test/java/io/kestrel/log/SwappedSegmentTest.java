@@ -112,7 +112,8 @@ class SwappedSegmentTest {
         try (var first = SegmentLog.openUnwatched(disk.path("/first"), OPTIONS);
                 var second = SegmentLog.openUnwatched(disk.path("/second"), OPTIONS)) {
             EntrySource goesAway = (from, _, anchor) -> second.repair().entriesFor(from, 1, anchor, 500);
-            assertThat(first.repair().repair(1, goesAway).firstUnreadableIndex()).isPositive();
+            assertThat(first.repair().repair(1, goesAway).firstUnreadableIndex())
+                    .isPositive();
             assertThat(first.entry(6)).as("the only intact copy").isEqualTo(ours.get(5));
 
             assertThat(repair(second, first).firstUnreadableIndex()).isZero();
@@ -151,37 +152,47 @@ class SwappedSegmentTest {
         }
     }
 
-    /** Each is named for an entry within one of this log's segments, or for the first of one, and for another position. */
+    /** The other log has two events in each entry, and shorter or longer files. Some begin with the same entry as one of ours. */
     @Test
     void oneThatComesUnderItsOwnNameIsSetAside() throws IOException {
-        List<LogEntry> ours = history(Long.MAX_VALUE, "");
-        for (int index = 2; index < ENTRIES / 2; index++) {
-            for (long position : List.of(index - 1L, 2L * index)) {
-                var disk = new MemoryDisk(new SplittableRandom(1));
-                Path folder = disk.path("/log");
-                Swap.write(folder, ours);
-                Swap.write(disk.path("/peer"), ours);
-                Swap.write(disk.path("/other"), history(1, "fake"));
-                Path stray = new Segment(index, position).file(folder);
-                try (var file = Disk.openForWriting(stray)) {
-Disk.write(file, 0, Files.readAllBytes(new Segment(1, 1).file(disk.path("/other"))));
-}
-
-                try (var log = SegmentLog.openUnwatched(folder, OPTIONS);
-                        var peer = SegmentLog.openUnwatched(disk.path("/peer"), OPTIONS)) {
-                    for (long entry = 1; entry <= ENTRIES; entry++) log.repair().scrub(entry, _ -> {});
-                    for (long segment : log.repair().damagedSegments())
-                        log.repair().repair(segment, (from, to, anchor) -> peer.repair().entriesFor(from, to, anchor, 500));
-
-                    assertThat(Files.exists(stray)).as("%s", stray).isFalse();
-                    for (LogEntry entry : ours) {
-                        assertThat(log.entry(entry.index())).isEqualTo(entry);
-                        assertThat(log.event(entry.index()).event().data().asText()).isEqualTo("ours");
-                    }
+        for (int segmentBytes : List.of(400, 700, 1500, 3000)) {
+            Path other = new MemoryDisk(new SplittableRandom(1)).path("/other");
+            try (var log = SegmentLog.openUnwatched(other, OPTIONS.withSegmentBytes(segmentBytes))) {
+                List<Event> pair = List.of(Event.of("Sold"), Event.of("Sold"));
+                for (long index = 1; index <= ENTRIES / 2; index++) {
+                    Batch batch = Batch.seal(log.head(), 1, index, List.of(EncodedAppend.of("key", pair)));
+                    log.append(List.of(new LogEntry(index, 1, LogEntry.Kind.BATCH, batch.bytes())));
                 }
-                assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems()).isEmpty();
+            }
+            for (Segment stray : SegmentCatalog.list(other, ChainHead.EMPTY)) {
+                if (stray.firstIndex() > 1) assertIsSetAside(stray, Files.readAllBytes(stray.file(other)));
             }
         }
+    }
+
+    private static void assertIsSetAside(Segment stray, byte[] bytes) throws IOException {
+        var disk = new MemoryDisk(new SplittableRandom(1));
+        List<LogEntry> ours = history(Long.MAX_VALUE, "");
+        Path folder = disk.path("/log");
+        Swap.write(folder, ours);
+        Swap.write(disk.path("/peer"), ours);
+        try (var file = Disk.openForWriting(stray.file(folder))) {
+            Disk.write(file, 0, bytes);
+        }
+
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS);
+                var peer = SegmentLog.openUnwatched(disk.path("/peer"), OPTIONS)) {
+            for (long entry = 1; entry <= ENTRIES; entry++) log.repair().scrub(entry, _ -> {});
+            for (long segment : log.repair().damagedSegments())
+                log.repair().repair(segment, (from, to, anchor) -> peer.repair().entriesFor(from, to, anchor, 500));
+
+            assertThat(Files.exists(stray.file(folder))).as("%s", stray).isFalse();
+            for (LogEntry entry : ours) {
+                assertThat(log.entry(entry.index())).isEqualTo(entry);
+                assertThat(log.event(entry.index()).event().data().asText()).isEqualTo("ours");
+            }
+        }
+        assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems()).isEmpty();
     }
 
     private static LogRepair.Outcome repair(SegmentLog log, SegmentLog peer) {

@@ -94,7 +94,8 @@ final class FolderSync {
     }
 
     private Path noteForWitnesses() throws IOException {
-        return folder.resolve(WITNESS + "-" + changeTimeOf(folder.resolve(WITNESS)) + "-" + changeTimeOf(log.resolve(WITNESS)));
+        return folder.resolve(
+                WITNESS + "-" + changeTimeOf(folder.resolve(WITNESS)) + "-" + changeTimeOf(log.resolve(WITNESS)));
     }
 
     private static long changeTimeOf(Path file) throws IOException {

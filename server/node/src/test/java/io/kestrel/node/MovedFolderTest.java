@@ -64,7 +64,9 @@ class MovedFolderTest {
             voters.stop("n1");
             PowerCut.apply(root.resolve("undo"), PowerCut.Survivors.NONE, new SplittableRandom(1));
 
-            assertThat(LogCheck.of(voters.folder("n1").resolve("log"), ChainHead.EMPTY, _ -> {}).problems()).isEmpty();
+            assertThat(LogCheck.of(voters.folder("n1").resolve("log"), ChainHead.EMPTY, _ -> {})
+                            .problems())
+                    .isEmpty();
             assertThat(voters.fatal).isEmpty();
         }
     }

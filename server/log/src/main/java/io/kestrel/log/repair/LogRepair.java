@@ -121,16 +121,16 @@ public final class LogRepair {
         damage.remove(index);
         Inspection before = inspect(index);
         long repaired = 0;
-        for (Hole hole : before.scan().holes()) {
-            Fit fit = fitOf(before.segment(), hole, source);
+        for (Hole found : before.scan().holes()) {
+            Fit fit = fitOf(before.segment(), found, source);
+            boolean foreign = fit instanceof Fit.Foreign;
+            Hole hole = foreign ? Hole.allOf(before.segment(), before.lastIndex()) : found;
+            if (foreign) fit = fitOf(before.segment(), hole, source);
             if (fit instanceof Fit.After(Fingerprint last)) {
                 if (strays.setAsideAfter(last, before.truncations())) return repair(index, source);
                 repaired += fill(before, hole, last, anchorFor(hole), orOwnEntries(hole, source));
             }
-            if (fit instanceof Fit.Foreign) {
-                repaired += replace(before, source);
-                break;
-            }
+            if (foreign) break;
         }
 
         boolean onlyTheHeader =
@@ -263,7 +263,8 @@ public final class LogRepair {
                 Segment segment = span.segment();
                 long lastIndex = catalog.lastIndexOf(span);
                 reader.digestResolver.reach(span);
-                Fingerprint proven = fingerprint(segment.firstIndex() - 1, Proof.REQUIRED).orElse(null);
+                Fingerprint proven =
+                        fingerprint(segment.firstIndex() - 1, Proof.REQUIRED).orElse(null);
                 if (proven != null && strays.setAsideAfter(proven, truncations)) continue;
                 ChainHead before = proven == null ? null : proven.chain();
                 var scan = SegmentScan.of(catalog, segment, lastIndex, before, onBytesRead, onRecord);
@@ -328,13 +329,6 @@ public final class LogRepair {
         if (inSameFile) return new Fit.Foreign();
         damage.noteBreak(hole.firstIndex());
         return new Fit.Unknown();
-    }
-
-    private long replace(Inspection inspection, EntrySource source) {
-        Hole all = Hole.allOf(inspection.segment(), inspection.lastIndex());
-        return fitOf(inspection.segment(), all, source) instanceof Fit.After(Fingerprint last)
-                ? fill(inspection, all, last, anchorFor(all), orOwnEntries(all, source))
-                : 0;
     }
 
     /**

@@ -163,7 +163,8 @@ public final class SegmentCatalog {
 
     /** The one before it then reaches further than its table in memory may. */
     public synchronized void remove(Segment finished) {
-        segments = segments.stream().filter(segment -> !segment.equals(finished)).toList();
+        segments =
+                segments.stream().filter(segment -> !segment.equals(finished)).toList();
         recent = List.of();
     }
 

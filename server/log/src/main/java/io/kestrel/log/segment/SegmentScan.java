@@ -285,7 +285,8 @@ public final class SegmentScan {
         RecordHeader next = in.headerAt(at);
         if (next == null || next.index() <= missing || next.index() > highest || !isPlausible(next, at)) return false;
         holes.add(new Hole(missing, next.index() - 1, offset, at));
-        for (long index = missing; index < next.index(); index++) table.putUnknown(index, next.chain().position());
+        for (long index = missing; index < next.index(); index++)
+            table.putUnknown(index, next.chain().position());
         chain = null;
         chainIsInterrupted = true;
         offset = at;

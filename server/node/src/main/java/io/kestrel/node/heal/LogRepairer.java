@@ -129,9 +129,11 @@ final class LogRepairer {
     /** The anchor may be an entry that never committed, and that nobody else has. A voter's own entry must then do. */
     private List<LogEntry> fetchWithoutAnchor(EntryRequest request) {
         if (request.lastIndex() >= request.anchor().index()) return List.of();
-        for (var answer : voters.ask(voters.roll().others().values(), request.lastIndex(), _ -> false).entrySet()) {
+        for (var answer : voters.ask(voters.roll().others().values(), request.lastIndex(), _ -> false)
+                .entrySet()) {
             ChainReport report = answer.getValue();
-            if (!(report.fingerprint() instanceof Fingerprint theirs) || theirs.index() != request.lastIndex()) continue;
+            if (!(report.fingerprint() instanceof Fingerprint theirs) || theirs.index() != request.lastIndex())
+                continue;
             // All entries of one term come from one leader's log. Else Raft would put a committed one here anyway.
             boolean belongsHere = theirs.term() == request.anchor().term()
                     || (report.committedIndex() >= theirs.index() && shares(answer.getKey(), request.firstIndex() - 1));

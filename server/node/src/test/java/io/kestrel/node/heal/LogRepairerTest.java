@@ -71,11 +71,12 @@ class LogRepairerTest {
                 var theirNetwork = listen("n2");
                 var service = new RepairService(
                         theirLog,
-                        index -> new ChainReport(
-                                true, false, theyCommitted, theirLog.fingerprintAt(Math.min(index, 2))),
+                        index ->
+                                new ChainReport(true, false, theyCommitted, theirLog.fingerprintAt(Math.min(index, 2))),
                         () -> false)) {
             service.serveOn(theirNetwork);
-            var voters = new RepairPeers("n1", network, Map.of("n2", theirNetwork.self().peerAddress()), () -> false);
+            var voters = new RepairPeers(
+                    "n1", network, Map.of("n2", theirNetwork.self().peerAddress()), () -> false);
             var incidents = new Incidents();
             var repairer = new LogRepairer(log.repair(), voters, null, incidents, () -> Long.MAX_VALUE, new NoResync());
             for (int attempt = 0; attempt < ATTEMPTS; attempt++) repairer.mendAll(false);
@@ -89,7 +90,8 @@ class LogRepairerTest {
         for (String seat : List.of("A0", secondSeat, "A2")) {
             long index = entries.size() + 1L;
             long term = index == 3 ? thirdTerm : 1;
-            Batch batch = Batch.seal(head, term, index, List.of(EncodedAppend.of("key", List.of(Event.of("Sold", seat)))));
+            Batch batch =
+                    Batch.seal(head, term, index, List.of(EncodedAppend.of("key", List.of(Event.of("Sold", seat)))));
             entries.add(new LogEntry(index, term, LogEntry.Kind.BATCH, batch.bytes()));
             head = batch.head();
         }
