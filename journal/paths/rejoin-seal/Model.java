@@ -33,7 +33,8 @@ final class Model {
         PROOF_IS_A_MARK,     // it marks its node as having lost data, in place of a floor
         NEVER_SUPERSEDED,    // a running process counts although the log shows that its node has started elsewhere
         SUPERSEDED_GOES_ON,  // it stores the entry that shows so, and keeps its standing and its seal
-        STANDS_ALONE_UNASKED // a node whose log names it alone stands without asking the others
+        STANDS_ALONE_UNASKED, // a node whose log names it alone stands without asking the others
+        LAST_ENTRY_IS_IGNORED // a node stands although the seals of a majority name entries that it lacks
     }
 
     int voters, m = 1, maxTerm = 3, maxPerTerm = 2, maxLog = 3;
@@ -46,6 +47,8 @@ final class Model {
     int movers;
     /** Whether empty disks may come on top of M old ones, whether seals may prove disks old, and whether processes may freeze. */
     boolean mixes, proofs, freezes;
+    /** Whether a seal that proves its disk old knows of no commit at all. */
+    boolean unaware;
     Flaw flaw = Flaw.NONE;
     /** Report only a lost entry or a stale read, and roll back only to a prefix of the node's own log. */
     boolean lossOnly;
@@ -63,6 +66,8 @@ final class Model {
         /** It froze, and its node may have run elsewhere since the point {@code since}. */
         boolean frozen;
         int since;
+        /** The last entry of a seal that proved its disk old, and knew of no commit. */
+        int forgotten;
         /** Its disk and seal on the machine that it left. */
         Node away;
         int votesAs() { return Math.max(floor, Logs.lastId(log)); }
@@ -71,6 +76,7 @@ final class Model {
         }
         long hash() {
             long h = Logs.mix(log) + ((long) sealedAt + 1 << 32 | floor << 20 | term << 12 | votedIn << 4 | standing.ordinal() << 2 | (lost ? 2 : 0) | (bad ? 1 : 0));
+            if (forgotten > 0) h = Logs.mix(h) + forgotten;
             if (frozen) h = Logs.mix(h) + since;
             return Logs.mix(Logs.mix(h) + (away == null ? 0 : away.hash()));
         }
@@ -192,7 +198,7 @@ final class Model {
         int changes = Logs.changes(x.log);
         if (in(current(changes) | outgoing(changes), n) && !(x.lost && x.log == 0)
                 && (Logs.lastId(x.log) >= x.floor || flaw == Flaw.STANDS_BELOW_FLOOR) && !mustNotStandAlone(s, n)) {
-            for (int t = x.term + 1; t <= maxTerm; t++) out.accept(new Step(Kind.STAND, n, -1, t));
+            for (int t = x.term + 1; t <= maxTerm && !majorityMayHaveHeldMore(s, n); t++) out.accept(new Step(Kind.STAND, n, -1, t));
             // A handover's message may come from any leader of the node's term, however late.
             if (x.term < maxTerm && Arrays.stream(s.campaigns).anyMatch(c -> c.won() && c.term() == x.term))
                 out.accept(new Step(Kind.INHERIT, n, -1, x.term + 1));
@@ -207,7 +213,12 @@ final class Model {
         // While a node votes alone, no other need hold what its disk forgets.
         if (Integer.bitCount(groups[0]) == 1 && Arrays.stream(s.campaigns).noneMatch(c -> Logs.changes(Logs.prefix(c.log, c.commit)) >= 2)) return;
         // Any number of disks may go back while their seals prove it, and know the log's end to be committed.
-        if (proofs && !x.bad && sealOf(x) != NO_SEAL && Arrays.stream(s.campaigns).anyMatch(c -> c.commit >= Logs.len(x.log) && Logs.prefix(c.log, Logs.len(x.log)) == x.log))
+        if (unaware) {
+            // With a silent old disk beside them, no rule could tell.
+            if (sealOf(x) != NO_SEAL && Arrays.stream(s.nodes).noneMatch(p -> p.bad))
+                for (int k = 0; k < Logs.len(x.log); k++) out.accept(new Step(Kind.RELAPSE, n, -1, Logs.prefix(x.log, k)));
+            if (Arrays.stream(s.nodes).anyMatch(p -> doubtful(p) && p.forgotten > 0)) return;
+        } else if (proofs && !x.bad && sealOf(x) != NO_SEAL && Arrays.stream(s.campaigns).anyMatch(c -> c.commit >= Logs.len(x.log) && Logs.prefix(c.log, Logs.len(x.log)) == x.log))
             for (int k = 0; k < Logs.len(x.log); k++) out.accept(new Step(Kind.RELAPSE, n, -1, Logs.prefix(x.log, k)));
         // The promise: at most M disks are bad at once, or every bad one is known to be.
         int othersBad = 0, othersOld = 0;
@@ -240,6 +251,19 @@ final class Model {
         int changes = Logs.changes(x.log);
         return (current(changes) | outgoing(changes)) == 1 << n && doubtful(x) && flaw != Flaw.STANDS_ALONE_UNASKED
             && Arrays.stream(s.nodes).anyMatch(p -> p.votesAs() > Logs.lastId(x.log));
+    }
+
+    /** The pre-vote's rule, as if it heard every node. */
+    private boolean majorityMayHaveHeldMore(State s, int n) {
+        if (!unaware || flaw == Flaw.LAST_ENTRY_IS_IGNORED) return false;
+        int last = Logs.lastId(s.nodes[n].log), changes = Logs.changes(s.nodes[n].log), more = 0;
+        for (int p = 0; p < voters; p++) {
+            Node x = s.nodes[p];
+            if (x.votesAs() > last || doubtful(x) && (x.lost || x.forgotten > last)) more |= 1 << p;
+        }
+        for (int group : new int[] {current(changes), outgoing(changes)})
+            if (Integer.bitCount(more & group) > Integer.bitCount(group) / 2) return true;
+        return false;
     }
 
     private boolean mayResume(Node x) {
@@ -416,8 +440,9 @@ final class Model {
             }
             case RELAPSE -> {
                 boolean kept = flaw != Flaw.PROOF_IS_DROPPED && flaw != Flaw.PROOF_IS_A_MARK;
-                x.floor = kept ? x.votesAs() : 0;
-                x.votedIn = kept ? x.votedIn : 0;
+                if (unaware) x.forgotten = Math.max(x.forgotten, Logs.lastId(x.log));
+                else x.floor = kept ? x.votesAs() : 0;
+                x.votedIn = kept ? Math.max(x.votedIn, x.forgotten / 16) : 0;
                 x.lost = flaw == Flaw.PROOF_IS_A_MARK;
                 x.log = step.arg;
                 boot(s, n, NO_SEAL);
@@ -441,7 +466,7 @@ final class Model {
             case ROLLBACK, WIPE -> {
                 int seal = flaw == Flaw.SEAL_NOT_COMPARED && step.kind == Kind.ROLLBACK ? sealOf(x) : NO_SEAL;
                 x.log = step.arg;
-                x.votedIn = x.floor = 0;
+                x.votedIn = x.floor = x.forgotten = 0;
                 x.lost = step.kind == Kind.WIPE;
                 x.bad = true;
                 boot(s, n, seal);

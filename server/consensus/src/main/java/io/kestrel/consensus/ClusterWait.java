@@ -104,13 +104,18 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
         return voters.all().stream()
                 .filter(voter -> standingOf(voter) != null)
                 .map(statuses::get)
-                .anyMatch(candidate -> quorum.reached(
-                        voters,
-                        voter -> standingOf(voter) != null
-                                        && statuses.get(voter) instanceof PeerStatus status
-                                        && !status.votesAs().isAfter(candidate.lastEntry())
-                                ? worth.apply(status)
-                                : null));
+                .anyMatch(candidate -> couldElect(candidate.lastEntry(), worth));
+    }
+
+    private boolean couldElect(LogPoint last, Function<PeerStatus, Standing> worth) {
+        Function<String, @Nullable PeerStatus> supporters = voter -> standingOf(voter) != null
+                        && statuses.get(voter) instanceof PeerStatus status
+                        && !status.votesAs().isAfter(last)
+                ? status
+                : null;
+        return quorum.reached(voters, voter -> supporters.apply(voter) instanceof PeerStatus status ? worth.apply(status) : null)
+                && voters.everyMajorityHasOneOf(
+                        voter -> supporters.apply(voter) instanceof PeerStatus status && !status.mayHaveHeldMoreThan(last));
     }
 
     private @Nullable Standing standingOf(String voter) {

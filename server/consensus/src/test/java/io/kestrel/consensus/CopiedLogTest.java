@@ -53,7 +53,7 @@ class CopiedLogTest {
                         Map.of("n4", "host:4"),
                         Map.of(
                                 "n1",
-                                new UnsealedStart(new LogPoint(5, 1), Set.of(5L)),
+                                new UnsealedStart(new LogPoint(5, 1), Set.of(5L), Map.of(5L, new LogPoint(3, 1))),
                                 "n2",
                                 new UnsealedStart(new LogPoint(2, 1), Set.of(2L)))));
         assertThat(Objects.requireNonNull(after.identity()).lostData()).isTrue();

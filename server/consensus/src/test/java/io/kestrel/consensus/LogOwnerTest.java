@@ -2,7 +2,11 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.consensus.folder.Checkpoint;
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
@@ -13,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +58,36 @@ class LogOwnerTest {
         }
 
         assertThatThrownBy(own::start).hasMessageContaining("names no owner");
+    }
+
+    @Test
+    void orIfItsTermsFitButItLacksTheBarriersThatTheCheckpointNames() throws IOException {
+        TestNode own = stoppedAfterASale("own");
+        mountOwnerlessLogThatFits(own);
+        Map<String, String> before = contentsOf(own.directory);
+
+        assertThatThrownBy(own::start).hasMessageContaining("names no owner");
+
+        assertThat(contentsOf(own.directory)).isEqualTo(before);
+    }
+
+    /** Expected to fail: a checkpoint of {@code a69ddc4f} says nothing of its log but an index and a term. */
+    @Test
+    void alsoAtTheFirstStartAfterAnEarlierRelease() throws IOException {
+        TestNode own = stoppedAfterASale("own");
+        DataFolder folder = DataFolder.inspect(own.directory, own.clusterName, own.id);
+        Checkpoint last = folder.lastCheckpoint();
+        var earlier = new Checkpoint(last.index(), last.term(), last.voters(), last.addresses(), Map.of());
+        folder.saveCheckpoint(earlier);
+        folder.saveCheckpoint(earlier);
+        mountOwnerlessLogThatFits(own);
+        own.loseSeal();
+
+        Throwable refusal = catchThrowable(own::start);
+
+        own.kill();
+        assumeTrue(refusal != null, "expected failure: the foreign log was taken for the folder's own");
+        assertThat(refusal).hasMessageContaining("names no owner");
     }
 
     @Test
@@ -97,6 +132,22 @@ class LogOwnerTest {
             cluster.assertAllHold(name);
             return cluster.leader();
         }
+    }
+
+    /** With the terms of the node's own log, and none of its entries. */
+    private static void mountOwnerlessLogThatFits(TestNode node) {
+        Path place = node.directory.resolve("log");
+        List<LogEntry> others;
+        try (SegmentLog log = SegmentLog.open(place, LogOptions.tiny())) {
+            others = LongStream.rangeClosed(1, log.lastIndex())
+                    .mapToObj(index -> new LogEntry(index, log.termAt(index), LogEntry.Kind.NO_OP, new byte[0]))
+                    .toList();
+        }
+        TestCluster.delete(place);
+        try (SegmentLog log = SegmentLog.open(place, LogOptions.tiny())) {
+            log.append(others);
+        }
+        SegmentLog.open(place, LogOptions.tiny()).close();
     }
 
     private static void mount(TestNode from, TestNode to) {

@@ -40,7 +40,7 @@ class MessageFuzzTest {
                     Map.of("n1", "a:1"),
                     6,
                     new Quorum(1),
-                    new SealEvidence(true, Map.of("n2", new LogPoint(8, 2)))),
+                    new SealEvidence(true, Map.of("n2", new LogPoint(8, 2)), new LogPoint(9, 2))),
             3,
             new LogPoint(4, 2),
             new Voters(List.of("n1"), List.of("n2")),

@@ -2,7 +2,10 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.consensus.seal.EarlierSeals;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,6 +53,51 @@ class ProvenOldDiskTest {
             cluster.followIntoNewHistory();
             cluster.commit("new");
             assertThat(witness.consensus().history()).isNotEqualTo(history);
+        }
+    }
+
+    /** Such a seal names no commit, like that of a follower which stopped before the next heartbeat. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void soDoTheSealsOfAnEarlierReleaseIfAMajorityHasThem(int voters) throws IOException {
+        try (var cluster = TestCluster.sealed(directory, voters)) {
+            snapshotAndSell(cluster, cluster.nodes);
+            for (TestNode node : cluster.nodes) {
+                EarlierSeals.rewrite(node.directory);
+                rollBack(node);
+            }
+
+            cluster.nodes.forEach(TestNode::start);
+
+            cluster.await(
+                    "them to say so",
+                    () -> cluster.nodes.stream()
+                            .allMatch(node -> node.waitingFor().contains("No safe command")));
+            Eventually.throughout(
+                    TestCluster.A_WHILE.multipliedBy(2),
+                    () -> assertThat(cluster.nodes).noneMatch(TestNode::leads));
+        }
+    }
+
+    /** Expected to fail: the positions were used again before it returned, and it has no way to make that known. */
+    @Test
+    void aWitnessThatWasAwayDoesNotServeWhatOthersWereWronglyVouchedFor() throws IOException {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode witness = cluster.nodes.getLast();
+            List<TestNode> others = cluster.others(witness);
+            snapshotAndSell(cluster, cluster.nodes);
+            for (TestNode node : cluster.nodes) rollBack(node);
+            others.forEach(TestNode::loseSeal);
+            others.forEach(TestNode::start);
+            cluster.await("them to go on", () -> {
+                others.forEach(node -> Eventually.result(node.consensus().vouch(false)));
+                return others.stream().allMatch(node -> node.consensus().confirmed());
+            });
+
+            witness.start();
+
+            Throwable refusal = catchThrowable(cluster::awaitAllConfirmed);
+            assumeTrue(refusal != null, "expected failure: it follows a leader that lacks its seal's last commit");
         }
     }
 

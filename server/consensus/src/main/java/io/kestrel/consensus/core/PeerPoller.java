@@ -41,9 +41,7 @@ public final class PeerPoller {
                     return;
                 }
                 rejoin.onPeerHeard(peer, status.incarnation());
-                // A peer that names no voters has not read its log yet.
-                if (!status.voters().all().isEmpty())
-                    rejoin.onToldOfOwnStart(peer, status.profile().seals().lastStartOf(rejoin.id()));
+                rejoin.onToldOfOwnStart(status.profile().seals().lastStartOf(rejoin.id()));
                 answers.put(peer, new Answered(status, thisRound, now, clock.getAsLong() - now));
                 onAnswer.run();
             });

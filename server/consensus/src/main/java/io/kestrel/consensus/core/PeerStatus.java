@@ -53,6 +53,12 @@ public record PeerStatus(
         return LogPoint.later(lastEntry, incarnation.floor());
     }
 
+    /** Whether its disk is known to be bad, and may have held entries that a log which ends there lacks. */
+    public boolean mayHaveHeldMoreThan(LogPoint last) {
+        return standing() == Standing.LOST_DATA
+                || (!standing().trusted() && profile.seals.forgotten().isAfter(last));
+    }
+
     public @Nullable UUID history() {
         return profile.history;
     }
@@ -67,12 +73,14 @@ public record PeerStatus(
         out.number(profile.startedMillis).number(profile.quorum.rollbackTolerance());
         profile.seals.writeTo(out);
         out.number(term).number(lastEntry.index()).number(lastEntry.term());
-        return voters.writeTo(out).text(leader).flag(wantsLeader).choice(health).toBytes();
+        voters.writeTo(out).text(leader).flag(wantsLeader).choice(health);
+        // Last, where an earlier release does not look.
+        return profile.seals.forgotten().writeTo(out).toBytes();
     }
 
     public static PeerStatus parse(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        return new PeerStatus(
+        var status = new PeerStatus(
                 in.text(),
                 Incarnation.readFrom(in),
                 new Profile(
@@ -87,5 +95,16 @@ public record PeerStatus(
                 in.text(),
                 in.flag(),
                 in.choice(Health.values()));
+        return in.hasMore() ? status.havingForgotten(LogPoint.readFrom(in)) : status;
+    }
+
+    private PeerStatus havingForgotten(LogPoint entry) {
+        var whole = new Profile(
+                profile.history,
+                profile.founders,
+                profile.startedMillis,
+                profile.quorum,
+                profile.seals.havingForgotten(entry));
+        return new PeerStatus(id, incarnation, whole, term, lastEntry, voters, leader, wantsLeader, health);
     }
 }

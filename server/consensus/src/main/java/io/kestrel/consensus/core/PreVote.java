@@ -3,11 +3,15 @@ package io.kestrel.consensus.core;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
+import io.kestrel.consensus.rejoin.Standing;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when to stand. A node stands only when its peers' statuses show that it would win, so one that is split off or
@@ -97,12 +101,21 @@ final class PreVote {
     }
 
     private boolean wouldWin(PeerStatus candidate, Map<String, PeerStatus> all) {
-        return claim(candidate, all) != Claim.NONE
-                && !highestFloor.isAfter(candidate.lastEntry())
-                && quorum.reached(candidate.voters(), id -> {
-                    PeerStatus voter = all.get(id);
-                    return voter != null && supports(voter, candidate) ? rejoin.judge(id, voter.incarnation()) : null;
-                });
+        if (claim(candidate, all) == Claim.NONE) return false;
+        LogPoint last = candidate.lastEntry();
+        Function<String, @Nullable Standing> votes =
+                id -> all.get(id) instanceof PeerStatus voter && supports(voter, candidate)
+                        ? rejoin.judge(id, voter.incarnation())
+                        : null;
+        // Processes that have run all along have forgotten nothing, so a floor that they lack is from a fork.
+        if (quorum.reached(candidate.voters(), id -> votes.apply(id) == Standing.CONFIRMED ? Standing.CONFIRMED : null))
+            return true;
+        // A voter may store an entry and never hear that it has committed. Then its seal gives it no floor.
+        Predicate<String> neverHeldMore =
+                id -> all.get(id) instanceof PeerStatus voter && votes.apply(id) != null && !voter.mayHaveHeldMoreThan(last);
+        return quorum.reached(candidate.voters(), votes)
+                && !highestFloor.isAfter(last)
+                && candidate.voters().everyMajorityHasOneOf(neverHeldMore);
     }
 
     private static boolean supports(PeerStatus voter, PeerStatus candidate) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * An entry that was applied and synced, and what Raft would have learnt from the log up to there.
@@ -24,7 +25,8 @@ public record Checkpoint(
         Map<String, UnsealedStart> unsealedStarts) {
     public static final Checkpoint START = new Checkpoint(0, 0, Voters.NONE, Map.of(), Map.of());
 
-    private static final long BOOTS_VERSION = 1;
+    /** 1 had the boots alone, and was in no release. */
+    private static final long BOOTS_VERSION = 2;
 
     Encoder writeTo(Encoder out) {
         voters.writeTo(out.number(index).number(term)).textMap(addresses).number(unsealedStarts.size());
@@ -34,7 +36,8 @@ public record Checkpoint(
         unsealedStarts.forEach((node, start) -> {
             if (!(start.boots() instanceof Set<Long> boots)) return;
             out.text(node).number(boots.size());
-            boots.stream().sorted().forEach(out::number);
+            for (long boot : new TreeSet<>(boots))
+                start.before().getOrDefault(boot, LogPoint.START).writeTo(out.number(boot));
         });
         return out;
     }
@@ -58,8 +61,14 @@ public record Checkpoint(
         while (in.hasMore()) {
             String node = in.text();
             Set<Long> boots = new HashSet<>();
-            for (long left = in.number(); left > 0; left--) boots.add(in.number());
-            starts.computeIfPresent(node, (_, start) -> new UnsealedStart(start.at(), boots));
+            Map<Long, LogPoint> before = new TreeMap<>();
+            for (long left = in.number(); left > 0; left--) {
+                long boot = in.number();
+                boots.add(boot);
+                before.put(boot, LogPoint.readFrom(in));
+            }
+            before.values().removeIf(LogPoint.START::equals);
+            starts.computeIfPresent(node, (_, start) -> new UnsealedStart(start.at(), boots, before));
         }
         return starts;
     }

@@ -146,8 +146,8 @@ public final class DataFolder {
         for (int slot = 0; slot < checkpointFiles.size(); slot++) {
             Checkpoint checkpoint = checkpointFiles.get(slot).content();
             if (checkpoint == null) continue;
+            if (logOwnerFile.owner() == null) new UnclaimedLog(log).requireFits(checkpoint);
             if (!holds(log, checkpoint)) {
-                if (logOwnerFile.owner() == null) requireOnlyShorter(log, checkpoint);
                 entriesLost = true;
                 unusable.add(checkpointFiles.get(slot));
             } else if (checkpoint.index() > bootCheckpoint.index()) {
@@ -207,14 +207,6 @@ public final class DataFolder {
         } catch (DamagedLogException e) {
             return false;
         }
-    }
-
-    /** Whatever a node's own log has lost, it never has other terms than the node applied. That is all an unclaimed one shows. */
-    private static void requireOnlyShorter(SegmentLog log, Checkpoint checkpoint) {
-        if (log.lastIndex() < checkpoint.index() && log.termAt(log.lastIndex()) <= checkpoint.term()) return;
-        throw new StartupException(
-                "The folder log/ names no owner, and its entries are not those that this node has applied. "
-                        + "Mount this node's own log, or move that one elsewhere, and the node will catch up.");
     }
 
     private static boolean holds(SegmentLog log, Checkpoint checkpoint) {

@@ -104,6 +104,7 @@ public final class Raft {
         if (raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall) instanceof LogPoint sealedAt)
             rejoin.onSealMatched(sealedAt);
         rejoin.raiseFloor(folder.bootVote().floor());
+        rejoin.recall(folder.bootVote().forgotten());
         if (raftHost.sealer().forgotten() != null) rejoin.onDiskProvedOld();
         votes = new VoteAdapter(
                 folder,

@@ -32,15 +32,19 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Hands peers' requests to JRaft. Each reply begins with this process's credentials from before Raft saw the request. */
 final class RaftReceiver {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftReceiver.class);
     private static final int MAX_WAITING_REQUESTS = 32;
     private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
     private final Raft raft;
     private final JRaftInternals node;
     private final RaftHost raftHost;
+    private final TermLeaders leaders = new TermLeaders();
     // A stalled disk can hold JRaft's lock for ever. These bound the threads that wait for it.
     private final ReentrantLock appending = new ReentrantLock();
     private final Executor heartbeats;
@@ -104,13 +108,16 @@ final class RaftReceiver {
     private void append(AppendEntriesRequest request, Answer answer) {
         requireAddressee(request.getPeerId());
         requireWellFormed(request);
+        String sender = EntryCodec.id(request.getServerId());
+        if (leaders.rivalOf(sender, request.getTerm()) instanceof String rival)
+            LOG.error("{} and {} have both led term {}, so their logs may differ.", rival, sender, request.getTerm());
         Message refusal = DamagePolicy.failingOnDamage(() -> {
                     if (request.getTerm() >= raft.term()) requireNoFork(request);
                     return Optional.ofNullable(node.handleAppendEntriesRequest(request, answer));
                 })
                 .orElse(null);
         if (request.getTerm() == raft.term())
-            raftHost.onLeaderSeen(EntryCodec.id(request.getServerId()), request.getTerm());
+            raftHost.onLeaderSeen(sender, request.getTerm());
         if (refusal != null) answer.sendResponse(refusal);
     }
 

@@ -1,7 +1,6 @@
 package io.kestrel.consensus.rejoin;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +41,7 @@ public final class Rejoin<R> {
     private volatile @Nullable LogPoint ownBarrier;
     private volatile boolean forfeited;
     private volatile boolean mayStandAlone;
-    private final Set<String> peersThatTold = new HashSet<>();
+    private volatile LogPoint forgotten = LogPoint.START;
     private LogPoint ownStartAsTold = LogPoint.START;
     private boolean vouchedByOperator;
 
@@ -86,17 +85,15 @@ public final class Rejoin<R> {
         forfeitIfSuperseded();
     }
 
-    /** An operator's word covers the node's earlier starts, also those that only its peers have in their logs. */
+    /** An operator's word covers the node's earlier starts, also those that only its peers have told it of. */
     public synchronized void vouch(LogPoint lastEntry) {
         vouchedByOperator = true;
         raiseTo(Standing.VOUCHED, LogPoint.later(lastEntry, LogPoint.later(starts.lastOf(id), ownStartAsTold)));
     }
 
-    /** A peer that was away when the operator vouched gets to tell once. Any later news is of another process. */
-    public synchronized void onToldOfOwnStart(String peer, LogPoint barrier) {
-        if (!peersThatTold.add(peer) && vouchedByOperator) return;
+    /** What it hears after an operator's word is not covered by that: it may be the start of the process that replaced it. */
+    public synchronized void onToldOfOwnStart(LogPoint barrier) {
         ownStartAsTold = LogPoint.later(ownStartAsTold, barrier);
-        if (vouchedByOperator) raiseTo(Standing.VOUCHED, ownStartAsTold);
     }
 
     /**
@@ -127,6 +124,15 @@ public final class Rejoin<R> {
         if (forfeited || standing() != Standing.UNCONFIRMED) return;
         var sealed = new Incarnation(incarnation.boot(), Standing.SEALED, sealedAt, incarnation.floor());
         incarnation = sealed.withStanding(starts.judge(id, sealed));
+    }
+
+    /** Rule 6: a seal has proved that this node once stored that entry, and that its disk then lacked it. */
+    public void recall(LogPoint stored) {
+        forgotten = stored;
+    }
+
+    public LogPoint forgotten() {
+        return forgotten;
     }
 
     /** An operator may have vouched for the disk before its seal was read. */
@@ -193,7 +199,8 @@ public final class Rejoin<R> {
         if (incarnation.floor().isAfter(ownLast)) return false;
         Standing own = standing();
         // A sole voter wins with no reply that could be held, so it is judged here.
-        if (voters.all().equals(List.of(id)) && !(quorum.reached(voters, _ -> own) && mayStandAlone())) return false;
+        boolean winsAlone = quorum.reached(voters, _ -> own) && mayStandAlone() && !forgotten.isAfter(ownLast);
+        if (voters.all().equals(List.of(id)) && !winsAlone) return false;
         campaign = new Campaign<>(id, own, term, knownBoots, starts, quorum);
         return true;
     }

@@ -6,13 +6,18 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * What one node knows about old disks. Peers share it so that each tells an operator the same. No count of votes relies on it.
+ * What one node knows about old disks. Peers share it so that each tells an operator the same, and none stands against it.
  *
  * @param ownDiskIsOld this process found a seal that names something which its disk lacks
  * @param unsealedStarts for each node, the last barrier which said that it started with no valid seal
+ * @param forgotten a seal has proved that this node once stored that entry, though its disk has since lacked it
  */
-public record SealEvidence(boolean ownDiskIsOld, Map<String, LogPoint> unsealedStarts) {
-    public static final SealEvidence NONE = new SealEvidence(false, Map.of());
+public record SealEvidence(boolean ownDiskIsOld, Map<String, LogPoint> unsealedStarts, LogPoint forgotten) {
+    public static final SealEvidence NONE = new SealEvidence(false, Map.of(), LogPoint.START);
+
+    public SealEvidence havingForgotten(LogPoint entry) {
+        return new SealEvidence(ownDiskIsOld, unsealedStarts, entry);
+    }
 
     /** Whether that node has run elsewhere since this process, whose log ends there, came to be trusted. */
     public boolean showsExpired(String node, Incarnation process, LogPoint lastEntry) {
@@ -27,6 +32,7 @@ public record SealEvidence(boolean ownDiskIsOld, Map<String, LogPoint> unsealedS
         return unsealedStarts.getOrDefault(node, LogPoint.START);
     }
 
+    /** Without the forgotten entry, which goes where an earlier release does not look. */
     public Encoder writeTo(Encoder out) {
         out.flag(ownDiskIsOld).number(unsealedStarts.size());
         unsealedStarts.forEach((node, barrier) -> barrier.writeTo(out.text(node)));
@@ -37,6 +43,6 @@ public record SealEvidence(boolean ownDiskIsOld, Map<String, LogPoint> unsealedS
         boolean ownDiskIsOld = in.flag();
         Map<String, LogPoint> starts = new TreeMap<>();
         for (long left = in.number(); left > 0; left--) starts.put(in.text(), LogPoint.readFrom(in));
-        return new SealEvidence(ownDiskIsOld, starts);
+        return new SealEvidence(ownDiskIsOld, starts, LogPoint.START);
     }
 }

@@ -4,6 +4,7 @@ import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +39,12 @@ public record Voters(List<String> current, List<String> outgoing) {
                         .sorted()
                         .toList()
                 : current;
+    }
+
+    /** Whether no entry can have committed without one of these. */
+    public boolean everyMajorityHasOneOf(Predicate<String> some) {
+        return Stream.of(current, outgoing)
+                .allMatch(group -> group.stream().filter(some.negate()).count() <= group.size() / 2);
     }
 
     public Encoder writeTo(Encoder out) {

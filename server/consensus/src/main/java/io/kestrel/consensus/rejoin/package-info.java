@@ -20,7 +20,8 @@
  *   <li><b>Seal.</b> Before a promise leaves a confirmed process, it notes in the machine's memory what its disk holds. The
  *       next process is not discounted if the disk is no older, and keeps the seal up. It must still be on the roster. Any
  *       other process removes the seal before it promises anything. If the seal proves the disk old, what it
- *       knows goes to the disk first: its last vote, its last commit as a floor, and that nobody may vouch for the disk.
+ *       knows goes to the disk first: its last vote, its last commit as a floor, and its last entry. Nobody may vouch for
+ *       such a disk, and nobody stands with a log that lacks an entry which a majority may have held.
  *   <li><b>Expiry.</b> A barrier says which nodes started with no valid seal. That expires their earlier seals, on any
  *       machine, and supersedes their earlier processes, which may only have been frozen ({@link UnsealedStarts}).
  *   <li><b>Floor.</b> The extra replies of rule 3 are there to refuse bad candidates, not to be copies. So when a plain

@@ -34,7 +34,8 @@ record Seal(
      */
     Vote bind(Vote stored, String node) {
         // Whom it voted for is not known, and a vote for itself refuses every other.
-        Vote last = votedTerm > stored.term() ? stored.castFor(node, votedTerm) : stored;
+        long term = Math.max(votedTerm, lastEntry.term());
+        Vote last = term > stored.term() ? stored.castFor(node, term) : stored;
         return last.withFloor(floor).withFloor(committed).havingForgotten(lastEntry);
     }
 

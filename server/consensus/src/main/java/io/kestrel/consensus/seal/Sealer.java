@@ -80,6 +80,11 @@ public final class Sealer implements AutoCloseable {
             recall.accept(vote);
         } else if (found != null) {
             doubt = doubtAbout(found, identity);
+            // A leader confirms an entry that the others hold, even if its own disk never gets it.
+            if (found.committed().isAfter(LogPoint.later(lastEntry, vote.floor()))) {
+                vote = storedVote.withFloor(found.committed());
+                recall.accept(vote);
+            }
         }
         if (found == null || doubt != null) {
             SealDirectory.remove(own);

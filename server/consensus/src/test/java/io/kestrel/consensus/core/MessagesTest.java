@@ -24,7 +24,7 @@ class MessagesTest {
             Map.of("n1", "a:1"),
             6,
             new Quorum(1),
-            new SealEvidence(true, Map.of("n2", new LogPoint(8, 2))));
+            new SealEvidence(true, Map.of("n2", new LogPoint(8, 2)), new LogPoint(9, 2)));
 
     @Test
     void eachIsReadAsItWasWritten() {
@@ -46,6 +46,15 @@ class MessagesTest {
         byte[] bytes = Barrier.PLAIN.toBytes();
         assertThat(Barrier.parse(Arrays.copyOf(bytes, bytes.length - Long.BYTES - Integer.BYTES)))
                 .isEqualTo(Barrier.PLAIN);
+    }
+
+    @Test
+    void soDoesItsStatusWhichNamesNoForgottenEntry() {
+        byte[] bytes = PeerStatus.withoutLog("n9", PROCESS, PROFILE, Health.FIT).toBytes();
+
+        PeerStatus earlier = PeerStatus.parse(Arrays.copyOf(bytes, bytes.length - LogPoint.BYTES));
+
+        assertThat(earlier.profile().seals()).isEqualTo(PROFILE.seals().havingForgotten(LogPoint.START));
     }
 
     @Test

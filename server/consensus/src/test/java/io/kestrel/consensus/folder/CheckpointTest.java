@@ -34,6 +34,17 @@ class CheckpointTest {
         assertThat(Checkpoint.readFrom(new Decoder(bytesOf(checkpoint)))).isEqualTo(checkpoint);
     }
 
+    @Test
+    void soDoesTheStartThatSupersededAProcessWhichWasThenNamedAgain() {
+        UnsealedStart start = UnsealedStart.later(
+                new UnsealedStart(new LogPoint(3, 2), Set.of(8L, 9L)), new UnsealedStart(BARRIER, Set.of(7L, 8L)));
+        var checkpoint = new Checkpoint(9, 2, VOTERS, Map.of(), Map.of("n2", start));
+
+        assertThat(start.before()).isEqualTo(Map.of(7L, new LogPoint(3, 2)));
+        assertThat(bytesOf(checkpoint)).startsWith(earlierLayout());
+        assertThat(Checkpoint.readFrom(new Decoder(bytesOf(checkpoint)))).isEqualTo(checkpoint);
+    }
+
     private static byte[] earlierLayout() {
         Encoder out = VOTERS.writeTo(new Encoder().number(9).number(2)).textMap(Map.of());
         return BARRIER.writeTo(out.number(1).text("n2")).toBytes();

@@ -47,6 +47,8 @@ class RejoinRulesTest {
 
         assertThat(lost.beginCampaign(2, LogPoint.START, alone)).isFalse();
         assertThat(restarted.beginCampaign(2, LogPoint.START, alone)).isTrue();
+        restarted.recall(new LogPoint(1, 1));
+        assertThat(restarted.beginCampaign(3, LogPoint.START, alone)).isFalse();
         assertThat(process(LOST_DATA).beginCampaign(2, LogPoint.START, THREE)).isTrue();
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.rejoin;
 
+import static io.kestrel.consensus.rejoin.Standing.CATCHING_UP;
 import static io.kestrel.consensus.rejoin.Standing.CONFIRMED;
 import static io.kestrel.consensus.rejoin.Standing.UNCONFIRMED;
 import static io.kestrel.consensus.rejoin.Standing.VOUCHED;
@@ -28,6 +29,19 @@ class SupersededProcessTest {
         assertThat(a.judge("b", process(2, standing, EARLY))).isEqualTo(UNCONFIRMED);
         assertThat(a.judge("b", process(3, standing, EARLY))).isEqualTo(standing);
         assertThat(a.judge("b", process(2, standing, LATE))).isEqualTo(standing);
+    }
+
+    @Test
+    void aSecondBarrierThatNamesItDoesNotUndoThatInWhateverOrderTheyAreRead() {
+        a.onStored(start("b", 3), LATE);
+        a.onStored(start("b", 2), LATEST);
+        a.onStored(start("c", 2), LATEST);
+        a.onStored(start("c", 3), LATE);
+
+        for (String node : List.of("b", "c")) {
+            assertThat(a.judge(node, process(2, CATCHING_UP, EARLY))).isEqualTo(UNCONFIRMED);
+            assertThat(a.judge(node, process(2, CATCHING_UP, LATEST))).isEqualTo(CATCHING_UP);
+        }
     }
 
     @Test
@@ -72,20 +86,22 @@ class SupersededProcessTest {
     }
 
     @Test
-    void anOperatorsWordCoversWhatEachPeerTellsFirstAndNothingLater() {
-        a.vouch(EARLY);
+    void anOperatorsWordCoversWhatPeersHadToldBeforeAndNothingLater() {
+        a.onToldOfOwnStart(LATE);
 
-        a.onToldOfOwnStart("b", LATE);
-        a.onToldOfOwnStart("b", LATEST);
+        a.vouch(EARLY);
+        a.onToldOfOwnStart(LATEST);
 
         assertThat(a.incarnation()).isEqualTo(process(1, VOUCHED, LATE));
+        a.vouch(EARLY);
+        assertThat(a.incarnation()).isEqualTo(process(1, VOUCHED, LATEST));
     }
 
     @Test
     void aProcessThatEntersANewHistoryLateIsNotCoveredSo() {
         a.raiseTo(VOUCHED, EARLY);
 
-        a.onToldOfOwnStart("b", LATE);
+        a.onToldOfOwnStart(LATE);
 
         assertThat(a.incarnation().trustedSince()).isEqualTo(EARLY);
     }

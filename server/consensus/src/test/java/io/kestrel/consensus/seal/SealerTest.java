@@ -100,6 +100,26 @@ class SealerTest {
     }
 
     @Test
+    void aCommitThatNeverReachedThisDiskBecomesItsFloorAndTheSealStillCounts() {
+        sealer.onCommitted(new LogPoint(2, 1));
+
+        assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
+
+        assertThat(recalled).containsExactly(Vote.NONE.withFloor(new LogPoint(2, 1)));
+        assertThat(restart(recalled.getFirst())).isEqualTo(new LogPoint(1, 1));
+    }
+
+    @Test
+    void anOldDiskGetsBackTheTermOfWhatItStoredWithoutHavingVoted() {
+        append(2);
+        log.truncateAfter(1);
+
+        restart(Vote.NONE);
+
+        assertThat(recalled).containsExactly(new Vote(1, "n1", LogPoint.START, new LogPoint(2, 1)));
+    }
+
+    @Test
     void aSealOfTheFirstFormatStillCounts() throws IOException {
         sealer.close();
         Path file = SealDirectory.usual().sealsOf(folder).getFirst();

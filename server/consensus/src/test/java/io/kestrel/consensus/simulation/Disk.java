@@ -5,11 +5,11 @@ import io.kestrel.consensus.rejoin.Voters;
 import java.util.List;
 
 /** What a node has synced. As on a real one, a term is stored only with a vote, a floor or an entry. */
-record Disk(long votedTerm, String votedFor, LogPoint floor, List<Entry> log, Voters founders, boolean lostData) {
-    static final Disk EMPTY = new Disk(0, "", LogPoint.START, List.of(), Voters.NONE, true);
+record Disk(long votedTerm, String votedFor, LogPoint floor, LogPoint forgotten, List<Entry> log, Voters founders, boolean lostData) {
+    static final Disk EMPTY = new Disk(0, "", LogPoint.START, LogPoint.START, List.of(), Voters.NONE, true);
 
     static Disk founded(Voters founders) {
-        return new Disk(0, "", LogPoint.START, List.of(), founders, false);
+        return new Disk(0, "", LogPoint.START, LogPoint.START, List.of(), founders, false);
     }
 
     long term() {
@@ -17,29 +17,35 @@ record Disk(long votedTerm, String votedFor, LogPoint floor, List<Entry> log, Vo
     }
 
     Disk withVote(long term, String candidate) {
-        return new Disk(term, candidate, floor, log, founders, lostData);
+        return new Disk(term, candidate, floor, forgotten, log, founders, lostData);
     }
 
     Disk withFloor(LogPoint promised) {
-        return new Disk(votedTerm, votedFor, LogPoint.later(floor, promised), log, founders, lostData);
+        return new Disk(votedTerm, votedFor, LogPoint.later(floor, promised), forgotten, log, founders, lostData);
     }
 
     Disk withLog(List<Entry> entries) {
-        return new Disk(votedTerm, votedFor, floor, List.copyOf(entries), founders, lostData);
+        return new Disk(votedTerm, votedFor, floor, forgotten, List.copyOf(entries), founders, lostData);
     }
 
     Disk whole() {
-        return new Disk(votedTerm, votedFor, floor, log, founders, false);
+        return new Disk(votedTerm, votedFor, floor, forgotten, log, founders, false);
     }
 
     Disk marked() {
-        return new Disk(votedTerm, votedFor, floor, log, founders, true);
+        return new Disk(votedTerm, votedFor, floor, forgotten, log, founders, true);
     }
 
     /** With the promises that a seal of {@code sealed} remembers. */
     Disk boundBy(Disk sealed, LogPoint committed, String node) {
-        Disk voted = sealed.votedTerm > votedTerm ? withVote(sealed.votedTerm, node) : this;
-        return voted.withFloor(sealed.floor).withFloor(committed);
+        LogPoint stored = Entry.endOf(sealed.log);
+        long term = Math.max(sealed.votedTerm, stored.term());
+        Disk voted = term > votedTerm ? withVote(term, node) : this;
+        return voted.withFloor(sealed.floor).withFloor(committed).havingForgotten(stored);
+    }
+
+    private Disk havingForgotten(LogPoint entry) {
+        return new Disk(votedTerm, votedFor, floor, LogPoint.later(forgotten, entry), log, founders, lostData);
     }
 
     /** Whether this holds all that {@code earlier} did. */

@@ -112,6 +112,95 @@ class LostSaleScenariosTest {
     }
 
     @Test
+    void soDoTheSealsOfAMajorityThatStoredASaleAndNeverHeardOfItsCommit() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 3);
+            Machine leader = cluster.leader();
+            Runnable rollBackAll = sellLast(cluster, leader, () -> leader.diskStalled = true);
+            leader.cutPower();
+            cluster.others(leader).forEach(Machine::kill);
+
+            rollBackAll.run();
+
+            cluster.runFor(5000);
+        });
+    }
+
+    @Test
+    void orOneSuchSealIfTheMissingVoterMayHoldTheSaleToo() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = new SimulatedCluster(seed, 3, new Quorum(0), Duration.ofMillis(600));
+            cluster.awaitHealth();
+            Machine leader = cluster.leader();
+            Machine stale = cluster.others(leader).getFirst();
+            Machine old = cluster.others(leader).getLast();
+            Disk[] copy = new Disk[1];
+            sellLast(cluster, leader, () -> {
+                stale.kill();
+                copy[0] = old.disk;
+            });
+            cluster.machines.forEach(Machine::kill);
+            old.disk = copy[0];
+
+            List.of(old, stale).forEach(Machine::start);
+
+            cluster.runFor(5000);
+            cluster.hasClients = true;
+            heal(cluster);
+        });
+    }
+
+    @Test
+    void orTheSealOfALeaderThatConfirmedASaleBeforeItsOwnDiskHadIt() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 3);
+            Machine leader = cluster.leader();
+            Runnable rollBackAll = sellLast(cluster, leader, () -> leader.diskStalled = true);
+            leader.kill();
+            cluster.others(leader).forEach(Machine::cutPower);
+
+            rollBackAll.run();
+
+            cluster.runFor(5000);
+        });
+    }
+
+    @Test
+    void butTheSealOfAForkThatWasEmptiedStopsNoMajorityThatRanAllAlong() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 3);
+            Machine forked = cluster.followers().getFirst();
+            forked.kill();
+            forked.seal = new Machine.Seal(forked.disk, LogPoint.START, new LogPoint(20, 99));
+            forked.disk = Disk.EMPTY;
+
+            heal(cluster);
+        });
+    }
+
+    @Test
+    void aProcessThatWasVouchedForAndThenReplacedMakesNoSecondMajority() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 3);
+            Machine replaced = cluster.machine("n3");
+            replaced.cutPower();
+            replaced.start();
+            replaced.running().vouch();
+            replaced.freezeAndReplace();
+            cluster.awaitHealth();
+            cluster.runFor(200);
+            sellWithout(cluster, "n2");
+            cluster.machine("n1").kill();
+
+            replaced.wakeFrozen();
+            cluster.machine("n2").start();
+
+            cluster.runFor(5000);
+            heal(cluster);
+        });
+    }
+
+    @Test
     void aForeignLogIsKeptOutSinceNoMarkKeepsItFromWinning() {
         playWithAndWithout(Bug.FOREIGN_LOGS_ARE_ONLY_MARKED, 3, cluster -> {
             Machine odd = cluster.machine("n1");
@@ -171,6 +260,22 @@ class LostSaleScenariosTest {
         for (String id : absent) cluster.machine(id).kill();
         long before = cluster.checker.sales();
         cluster.await("sales", 30_000, () -> cluster.checker.sales() > before + 10);
+    }
+
+    /** Returns as the leader confirms one more sale, with a way to start every node on its disk from just before. */
+    private static Runnable sellLast(SimulatedCluster cluster, Machine leader, Runnable beforehand) {
+        cluster.hasClients = false;
+        cluster.runFor(500);
+        beforehand.run();
+        List<Disk> copies = cluster.machines.stream().map(machine -> machine.disk).toList();
+        long before = cluster.checker.sales();
+        leader.running().sell();
+        cluster.await("the sale", 100, () -> cluster.checker.sales() > before);
+        return () -> {
+            for (int i = 0; i < copies.size(); i++) cluster.machines.get(i).disk = copies.get(i);
+            cluster.machines.forEach(Machine::cure);
+            cluster.machines.forEach(Machine::start);
+        };
     }
 
     private static void heal(SimulatedCluster cluster) {

@@ -58,7 +58,10 @@ final class NodeProcess implements CoreHost, CoreTransport {
             if (!cluster.has(Bug.PROOF_OF_AN_OLD_DISK_IS_DROPPED))
                 machine.disk = machine.disk.boundBy(machine.seal.disk(), machine.seal.committed(), machine.id);
             machine.seal = null;
+        } else if (machine.seal != null && machine.seal.committed().isAfter(Entry.endOf(machine.disk.log()))) {
+            machine.disk = machine.disk.withFloor(machine.seal.committed());
         }
+        rejoin.recall(machine.disk.forgotten());
         raft = new StandInRaft(this, cluster);
         committed = machine.seal == null ? LogPoint.START : machine.seal.committed();
         if (machine.seal != null) rejoin.onSealMatched(machine.seal.sealedAt());
@@ -218,7 +221,7 @@ final class NodeProcess implements CoreHost, CoreTransport {
     public PeerStatus.Profile profile() {
         Map<String, LogPoint> starts = new TreeMap<>();
         rejoin.unsealedStarts().forEach((node, start) -> starts.put(node, start.at()));
-        return new PeerStatus.Profile(null, Map.of(), startedMillis, cluster.quorum, new SealEvidence(false, starts));
+        return new PeerStatus.Profile(null, Map.of(), startedMillis, cluster.quorum, new SealEvidence(false, starts, rejoin.forgotten()));
     }
 
     @Override
