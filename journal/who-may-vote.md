@@ -5,18 +5,19 @@ no longer true, and in most, some node held proof of that.
 
 ## The design
 
-No message is new. Each kind of proof is turned into one of three things that [the earlier rules](seal-and-floor.md) already respect, and that outlast a restart.
+No message is new, and a status has one more field at its end. Each kind of proof is turned into one of a few things that outlast a restart, most of which [the earlier rules](seal-and-floor.md) already respect.
 
 | Proof | Becomes | So that |
 |---|---|---|
 | A seal names a commit that the disk lacks | A **floor** | Nobody who hears this node stands without that entry, and it votes for no such log |
+| A seal names an entry that the disk had stored, and no commit | A **forgotten entry** | Nobody stands without it if a majority may have held it |
 | A new history was begun from a log | A floor | The same |
 | The log says that a node started elsewhere | An **unsealed start**, now with boot ids | Its earlier seals and processes are discounted |
 | A node that leads alone meets voters that it never heard of | A **mark** of lost data | It never leads alone again, and they judge its log |
 
 - **Who votes.** Replies are discounted by the empty disks plus the tolerated old ones. A process is trusted *since* an entry, and a later start of its node ends that.
   Trust does not cross into a new history, except for the processes that agreed to it. A log that names another owner is never opened.
-- **Who stands.** Not a node below any floor that it hears of, nor one whose log is disputed, nor one that votes alone and has not yet asked.
+- **Who stands.** Not a node below any floor that it hears of, unless a majority of confirmed processes backs it. Nor one whose log is disputed, nor one that votes alone and has not yet asked.
 - **Who condemns a log.** Only a majority. A node whose own log knows too few voters takes the others' word for who they are, and so does `--accept-loss`.
 
 A process that finds its standing false **forfeits** it: it drops its seal and starts again in the same process, with a new boot id. It does not exit, since the barrier that superseded
@@ -47,9 +48,10 @@ a voter merely hears of also keeps it from standing.
 | A running process can be superseded | 55,000 |
 | It gives up its standing and seal when it learns that | 295,000 |
 | A sole voter asks the others | 240 |
+| A forgotten entry counts, where seals know of no commit | 4,000 |
 
-With every rule, nothing was lost in 300,000 walks for each of eight clusters. The model has no histories and no files, so it does not cover L3, L4, L5 and L7. It lets disks beyond the tolerance go back
-only when their seals know the whole log to be committed, and a woken process counts among the old disks until it starts again.
+With every rule, nothing was lost in 300,000 walks for each of ten clusters. The model has no histories and no files, so it does not cover L3, L4, L5 and L7. It lets disks beyond the tolerance go back
+only when their seals know the whole log to be committed, or, in two of the clusters, know of no commit and no other disk is bad. A woken process counts among the old disks until it starts again.
 
 The seeded simulation runs the real core and rules through each fault (`LostSaleScenariosTest`), and replaces and wakes processes at random. Its disks are stand-ins, so the owner of a log,
 the seal's file and the step into a new history are tested on JRaft, with real files.
@@ -63,8 +65,10 @@ In each case, the nodes that decide hold and hear exactly what they would after 
 
 | Case | The harmless history that looks the same |
 |---|---|
-| Too many disks are old, or old and empty, and no running voter's seal shows it | A power cut at the moment of the snapshots. Commits of the last heartbeat may be known only to the leader's seal. |
+| Too many disks are old, or old and empty, and no running voter's seal shows it | A power cut at the moment of the snapshots |
+| The same, but a minority's seals name a last entry that they never heard was committed, and the other voters answer without it | The leader sent that entry, and lost its power before it had synced it. Only the tolerated disks went back. |
 | A sole voter's old disk, with no seal that shows it, no other node on its command line, and no caller | A cluster of one that has restarted |
+| A disk from when two voted, beside the removed one of the two, and cut off from those that were added since | Both lost their power during the removal |
 | An operator vouches for an old disk that no seal has proved old | The same word, given for a current disk beside a dead voter |
 | An operator vouches for a copy, and the original then meets a voter that was away | The third voter died, and the copy was never made. Neither of the two has the barrier that would say otherwise. |
 | A machine is restored with its memory | A process that was paused |
@@ -72,7 +76,10 @@ In each case, the nodes that decide hold and hear exactly what they would after 
 
 ## Left open
 
-- A voter that was away while others were wrongly vouched for follows their leader, though its floor shows the loss.
-- A process that an operator has vouched for believes each peer's first word on its node's earlier starts. If it hangs before it is confirmed, is replaced, and then first meets a peer, it is not superseded.
-- A process is judged by its node's last unsealed barrier alone. If a second barrier names it after its replacement's, a leader that holds both trusts it until it stores the replacement's.
-- A log that names no owner, from an earlier release or a read replica, is taken for the folder's own if its terms fit the checkpoint. Then only the comparison of chains finds it.
+Each has a test that is expected to fail, and is reported as skipped while it does.
+
+| Case | What was tried | Test |
+|---|---|---|
+| A voter that was away while others were wrongly vouched for follows their leader, though its floor shows the loss. | The positions have been used again before it returns. It could refuse that leader, but a forked node that was emptied has just such a floor, and must heal. | `ProvenOldDiskTest.aWitnessThatWasAwayDoesNotServeWhatOthersWereWronglyVouchedFor` |
+| At the first start after an earlier release, a foreign log that names no owner is taken for the folder's own if its terms fit. Then only the comparison of chains finds it. | This release's checkpoints name barriers, which settle it. Earlier ones hold only indexes and terms. | `LogOwnerTest.alsoAtTheFirstStartAfterAnEarlierRelease` |
+| An old disk from when two voted elects a leader with the removed voter. | See the table above. Asking the rest of its command line, as a sole voter does, would narrow it, and was not built. | `LostSaleScenariosTest.aDiskFromWhenTwoVotedMakesNoMajorityWithTheOneThatWasRemoved` |

@@ -22,3 +22,8 @@ reasoning it needs neither floors nor unsealed starts. It does not keep seals up
 ## Cost
 
 Until the format has moved, each write of those files first reads the file `format`.
+
+## Review
+
+By reading only. All that was added to these files comes at their ends, and a vote that changes its size is written anew
+and not in place. Nothing was found.

@@ -26,3 +26,9 @@ between. Otherwise the node waits as before, and its status says what to do.
 ## Cost
 
 Two small files, `restore-id` and `founding-restores`, and a new peer service. `a69ddc4f` ignores all three.
+
+## Review
+
+By reading only: a crash between the steps of joining, a restore that is copied to every voter, a further import after a
+pledge, and a founder that once voted alone. Each ends as a node that has lost data, or one that waits. Nothing was
+found.

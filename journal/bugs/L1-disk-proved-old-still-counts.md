@@ -31,3 +31,29 @@ aside.
 One more write to memory for each applied entry; not measured. The seal has format 2. Format 1 is still read, and
 `a69ddc4f` takes format 2 for no seal, so going back counts as a reboot. The vote file may have one more field at its
 end, which `a69ddc4f` ignores.
+
+## Review
+
+Three holes were found, shown in the simulation, and closed. Each scenario is in `LostSaleScenariosTest`, and failed
+before.
+
+- **A sale that the old disks had stored, but not heard to be committed, was still lost.** So was any sale, if the seals
+  were those of `a69ddc4f`, which name no commit. A status now ends with the forgotten entry, where `a69ddc4f` does not
+  look. A node stands only if every majority has a voter that backs it, and is neither empty nor has forgotten more than
+  its log holds. Within the tolerance, a quorum always has that. A sole voter is held to the same. The old disk also
+  gets back that entry's term. The model loses an entry without the rule, and none with it. `ProvenOldDiskTest` has it
+  on JRaft.
+
+- **A leader's seal could name a commit that its own disk never got, and was ignored since the disk matched.** That
+  commit is now a floor too.
+
+- **The fix brought a new outage.** A node that had committed on a fork and was then emptied took the fork's last commit
+  as its floor. Both healthy voters heard of it, and never stood again. A majority of confirmed processes is now not
+  held back by a floor. If one of them has restarted too before the next election, the cluster still stops: empty that node again, and restart the others.
+
+By reading: a truncation lowers the seal before it cuts the log, and a floor that a plain majority held is in the log of
+any candidate that could win within the tolerance. So the remembered floor stops no such cluster.
+
+Changed tests. `REJOIN_RULES_OFF` also guts `raiseFloor`, which is one of those rules, and must still be caught by the
+same promise. `ArchiveTest` now loses the seal with its rollback, so that the archive alone must find the loss, as
+before. Both are as strict.

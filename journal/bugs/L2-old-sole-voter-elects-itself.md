@@ -36,3 +36,20 @@ others. Nothing tells it from a cluster of one.
 A sole voter starts a second later. One that was left alone by removals waits after a reboot if its `--voters` still
 names the others. A log that differs is no longer replaced while a majority cannot be asked. JRaft's `NodeImpl` no
 longer logs, since it reports each refused election as an error of the disk.
+
+## Review
+
+By reading, no way was found to make a healthy sole voter mark itself: a heartbeat names a commit only of its own term,
+a removed leader's commits are all in the last voter's log, and a newcomer's address is stored before it is named. The
+model lost nothing in 40,000 walks each of 2, 3, 2, 3 and of 3, 2, 3 voters.
+
+The guarantees had dropped their limit for all smaller memberships, which claimed too much. A disk from when two voted
+can still elect a leader with the removed voter, if the cluster passed through one voter. That is
+[open](../who-may-vote.md#left-open), and back in the guarantees.
+
+`NodeImpl`'s errors were listed from its bytecode. Most end in a failed start or a stop of the node, which Kestrel
+reports, though now without JRaft's cause. One was hidden and is the proof of a fork: two leaders in one term.
+`TermLeaders` now reports that.
+
+Changed tests. `ChainVerdictTest` expects `DISPUTED` where one agreed replica used to condemn a log: the old answer was
+this bug. `RejoinRulesTest` keeps its assertions and gains one.

@@ -22,3 +22,8 @@ gone.
 
 `OutgrownDiskTest.anAcceptedLossKeepsTheLongerLogAndTheShorterOneNeverLeadsAlone`, and
 `LostSaleScenariosTest.afterAnAcceptedLossNoVoterLeadsWhileItIsStillBeingRefilled`.
+
+## Review
+
+By reading only. A floor and a forgotten entry from the old history are dropped on entering, and statuses do not cross
+histories, so no old floor holds up the new one. Nothing was found.

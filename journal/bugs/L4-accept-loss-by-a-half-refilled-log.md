@@ -27,3 +27,7 @@ Three tests of `OutgrownDiskTest`, and
 
 A running node with the longest log that is no voter by that log must be stopped before a loss can be accepted. The
 status says so.
+
+## Review
+
+By reading only. Nothing was found.

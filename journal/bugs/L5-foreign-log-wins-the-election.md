@@ -27,3 +27,11 @@ data would not do, since the simulation has no files.
 
 A new file, which `a69ddc4f` ignores. If a node goes back to that release and a loss is accepted there, the file is out
 of date at the next upgrade, and must be deleted.
+
+## Review
+
+A log with no owner was still taken for the folder's own if its terms fitted. A checkpoint of this release names
+barriers by their random boot ids, so such a log must now hold one of them (`UnclaimedLog`).
+`LogOwnerTest.orIfItsTermsFitButItLacksTheBarriersThatTheCheckpointNames` failed before. The first start after an
+earlier release has no such checkpoint, and stays [open](../who-may-vote.md#left-open). The cost: a node's own log is
+refused if it has lost both its owner file and all those barriers.

@@ -28,3 +28,25 @@ with a new boot id. A leader that meets one writes such a barrier anew, in case 
 The checkpoint has a versioned section at its end, which `a69ddc4f` ignores. No message changes its layout: the field
 that named a seal's point is now filled in for every trusted process. A process of `a69ddc4f` leaves it empty, and is
 judged as before.
+
+## Review
+
+Two ways remained in which a replaced process counted. The model had neither, so the code now does what the model
+checks.
+
+- **A vouched process took each peer's first word on its node's starts as covered, even if that was its replacement's.**
+  An operator's word now covers only what the process had heard before.
+  `LostSaleScenariosTest.aProcessThatWasVouchedForAndThenReplacedMakesNoSecondMajority` lost a sale before. The cost: if
+  a voter that starts later knows of a run which the vouched node's log lacks, that node must be vouched for again. The
+  test of the old rule in `SupersededProcessTest` was replaced by one of the new.
+
+- **A second barrier that named the old process undid its replacement's.** An unsealed start now also keeps, for each
+  process that it names, the node's last start that did not. That is in the checkpoint's last section, now of version 2.
+  `SupersededProcessTest.aSecondBarrierThatNamesItDoesNotUndoThatInWhateverOrderTheyAreRead` failed before, and
+  `CopiedLogTest` expects the added field.
+
+`HistoryTest.aFollowerOnAnotherForkAcknowledgesNothingThatItDoesNotStore` makes its fork by vouching for an old disk
+before its peer runs, which no longer works. It now vouches until there is a leader. Its assertions are unchanged.
+
+`RandomFaults` draws the same numbers and allows the same faults unless it is told to replace machines, so its earlier
+runs are as strict.

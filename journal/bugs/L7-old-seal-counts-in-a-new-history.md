@@ -25,3 +25,8 @@ since the base, so one that hangs, is replaced and enters later is [superseded](
 ## Cost
 
 A voter that restarts between agreeing and entering counts as rebooted.
+
+## Review
+
+By reading only. Nothing was found. `HistoryViewTest`'s lineage now lists every willing process, as the fix requires,
+and its assertions are unchanged.

@@ -24,3 +24,7 @@ The discount is their sum, up to a minority, and never less than the number of e
 
 At a tolerance below the default, a cluster with an empty disk may need one more running voter after reboots. The
 default is unchanged.
+
+## Review
+
+By reading only. The discount is never less than before. Nothing was found.

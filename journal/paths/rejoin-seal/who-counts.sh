@@ -14,6 +14,7 @@ breaks voters=ABCDE m=1 mixes=1 flaw=LOSS_IS_NOT_ADDED
 for flaw in PROOF_IS_DROPPED PROOF_IS_A_MARK; do breaks proofs=1 flaw=$flaw; done
 for flaw in NEVER_SUPERSEDED SUPERSEDED_GOES_ON; do breaks freezes=1 movers=3 flaw=$flaw; done
 breaks voters=A,AB,ABC flaw=STANDS_ALONE_UNASKED
+breaks proofs=1 unaware=1 flaw=LAST_ENTRY_IS_IGNORED
 
 holds() { check walks=300000 "$@"; }
 holds voters=ABCDE m=1 mixes=1
@@ -24,4 +25,6 @@ holds voters=AB,ABC
 holds proofs=1 freezes=1 movers=3
 holds voters=ABCDE m=1 mixes=1 proofs=1 freezes=1 movers=5
 holds voters=ABC,ABCD,ABCDE proofs=1 freezes=1 movers=2
+holds proofs=1 unaware=1
+holds voters=ABCDE m=2 proofs=1 unaware=1
 exit $status

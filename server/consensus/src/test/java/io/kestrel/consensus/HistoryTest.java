@@ -142,7 +142,12 @@ class HistoryTest {
             cluster.commit(OLD);
             cluster.isolate(forked);
             rollBack.run();
-            rest.forEach(node -> Eventually.result(node.start().consensus().vouch(false)));
+            rest.forEach(TestNode::start);
+            // An operator's word covers the run that the old disk lacks only once the other node has told of it.
+            cluster.await("them to go on", () -> {
+                rest.forEach(node -> Eventually.result(node.consensus().vouch(false)));
+                return rest.stream().anyMatch(TestNode::leads);
+            });
             cluster.commitAmong(rest, "new");
             TestNode leader = cluster.leaderAmong(rest);
             cluster.wires.mend();

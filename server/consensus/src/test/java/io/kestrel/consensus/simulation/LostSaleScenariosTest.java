@@ -2,6 +2,8 @@ package io.kestrel.consensus.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.MembershipChange;
@@ -53,6 +55,28 @@ class LostSaleScenariosTest {
 
             heal(cluster);
         });
+    }
+
+    /** Expected to fail: two voters discount no vote, and neither of these knows that one of them ever voted alone. */
+    @Test
+    void aDiskFromWhenTwoVotedMakesNoMajorityWithTheOneThatWasRemoved() {
+        var cluster = SimulatedCluster.of(0, 2);
+        Machine kept = cluster.leader();
+        Machine removed = cluster.others(kept).getFirst();
+        Disk ofTwo = kept.disk;
+        cluster.awaitEnd(cluster.ask(kept, MembershipChange.Kind.REMOVE, removed.id));
+        grow(cluster);
+        kept.cutPower();
+        kept.disk = ofTwo;
+        for (String added : List.of("n3", "n4"))
+            List.of(kept, removed).forEach(machine -> cluster.network.cut(machine, cluster.machine(added)));
+
+        kept.start();
+
+        Throwable loss = catchThrowable(() -> cluster.runFor(5000));
+        if (loss == null) return;
+        assertThat(loss).hasMessageFindingMatch("leads without a committed entry|has two leaders|applied another entry");
+        abort("expected failure: an old disk and a removed voter that was never emptied elect a leader");
     }
 
     @Test
