@@ -60,5 +60,6 @@ with the bounds 2 / 1 / 2, which has 32M states. These searches hide no seal, an
 
 `./who-counts.sh` runs the searches for [who may vote](../../who-may-vote.md#evidence) in a few minutes, and `who-counts.txt` has its output. The other recorded searches
 were made before empty disks were added to the discount, which changes only those with five voters and M = 1.
+The three searches with `unaware=1`, in which seals know of no commit, were added later, and are at the end of that file.
 
 **Not checked here:** JRaft, timers, `vouch`, the seal's file, and whether the cluster makes progress.

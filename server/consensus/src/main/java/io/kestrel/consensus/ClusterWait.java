@@ -113,9 +113,11 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                         && !status.votesAs().isAfter(last)
                 ? status
                 : null;
-        return quorum.reached(voters, voter -> supporters.apply(voter) instanceof PeerStatus status ? worth.apply(status) : null)
-                && voters.everyMajorityHasOneOf(
-                        voter -> supporters.apply(voter) instanceof PeerStatus status && !status.mayHaveHeldMoreThan(last));
+        return quorum.reached(
+                        voters,
+                        voter -> supporters.apply(voter) instanceof PeerStatus status ? worth.apply(status) : null)
+                && voters.everyMajorityHasOneOf(voter ->
+                        supporters.apply(voter) instanceof PeerStatus status && !status.mayHaveHeldMoreThan(last));
     }
 
     private @Nullable Standing standingOf(String voter) {

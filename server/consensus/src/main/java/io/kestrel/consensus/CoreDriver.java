@@ -204,7 +204,10 @@ final class CoreDriver {
         Identity identity = folder.identity();
         Map<String, LogPoint> starts = new TreeMap<>();
         context.self().rejoin().unsealedStarts().forEach((node, start) -> starts.put(node, start.at()));
-        var seals = new SealEvidence(context.sealer().forgotten() != null, starts, context.self().rejoin().forgotten());
+        var seals = new SealEvidence(
+                context.sealer().forgotten() != null,
+                starts,
+                context.self().rejoin().forgotten());
         return new PeerStatus.Profile(
                 folder.history(),
                 identity == null ? Map.of() : identity.founders(),

@@ -56,7 +56,8 @@ public record PeerStatus(
     /** Whether its disk is known to be bad, and may have held entries that a log which ends there lacks. */
     public boolean mayHaveHeldMoreThan(LogPoint last) {
         return !standing().trusted()
-                && (standing() == Standing.LOST_DATA || profile.seals.forgotten().isAfter(last));
+                && (standing() == Standing.LOST_DATA
+                        || profile.seals.forgotten().isAfter(last));
     }
 
     public @Nullable UUID history() {

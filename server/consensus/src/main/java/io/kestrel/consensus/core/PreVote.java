@@ -111,8 +111,8 @@ final class PreVote {
         if (quorum.reached(candidate.voters(), id -> votes.apply(id) == Standing.CONFIRMED ? Standing.CONFIRMED : null))
             return true;
         // A voter may store an entry and never hear that it has committed. Then its seal gives it no floor.
-        Predicate<String> neverHeldMore =
-                id -> all.get(id) instanceof PeerStatus voter && votes.apply(id) != null && !voter.mayHaveHeldMoreThan(last);
+        Predicate<String> neverHeldMore = id ->
+                all.get(id) instanceof PeerStatus voter && votes.apply(id) != null && !voter.mayHaveHeldMoreThan(last);
         return quorum.reached(candidate.voters(), votes)
                 && !highestFloor.isAfter(last)
                 && candidate.voters().everyMajorityHasOneOf(neverHeldMore);

@@ -3,9 +3,9 @@ package io.kestrel.consensus.folder;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.UnsealedStart;
-import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.StartupException;
 import java.util.List;
 

@@ -116,8 +116,7 @@ final class RaftReceiver {
                     return Optional.ofNullable(node.handleAppendEntriesRequest(request, answer));
                 })
                 .orElse(null);
-        if (request.getTerm() == raft.term())
-            raftHost.onLeaderSeen(sender, request.getTerm());
+        if (request.getTerm() == raft.term()) raftHost.onLeaderSeen(sender, request.getTerm());
         if (refusal != null) answer.sendResponse(refusal);
     }
 

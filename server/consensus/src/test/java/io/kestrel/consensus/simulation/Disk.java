@@ -5,7 +5,14 @@ import io.kestrel.consensus.rejoin.Voters;
 import java.util.List;
 
 /** What a node has synced. As on a real one, a term is stored only with a vote, a floor or an entry. */
-record Disk(long votedTerm, String votedFor, LogPoint floor, LogPoint forgotten, List<Entry> log, Voters founders, boolean lostData) {
+record Disk(
+        long votedTerm,
+        String votedFor,
+        LogPoint floor,
+        LogPoint forgotten,
+        List<Entry> log,
+        Voters founders,
+        boolean lostData) {
     static final Disk EMPTY = new Disk(0, "", LogPoint.START, LogPoint.START, List.of(), Voters.NONE, true);
 
     static Disk founded(Voters founders) {

@@ -75,7 +75,8 @@ class LostSaleScenariosTest {
 
         Throwable loss = catchThrowable(() -> cluster.runFor(5000));
         if (loss == null) return;
-        assertThat(loss).hasMessageFindingMatch("leads without a committed entry|has two leaders|applied another entry");
+        assertThat(loss)
+                .hasMessageFindingMatch("leads without a committed entry|has two leaders|applied another entry");
         abort("expected failure: an old disk and a removed voter that was never emptied elect a leader");
     }
 
@@ -291,7 +292,8 @@ class LostSaleScenariosTest {
         cluster.hasClients = false;
         cluster.runFor(500);
         beforehand.run();
-        List<Disk> copies = cluster.machines.stream().map(machine -> machine.disk).toList();
+        List<Disk> copies =
+                cluster.machines.stream().map(machine -> machine.disk).toList();
         long before = cluster.checker.sales();
         leader.running().sell();
         cluster.await("the sale", 100, () -> cluster.checker.sales() > before);

@@ -221,7 +221,8 @@ final class NodeProcess implements CoreHost, CoreTransport {
     public PeerStatus.Profile profile() {
         Map<String, LogPoint> starts = new TreeMap<>();
         rejoin.unsealedStarts().forEach((node, start) -> starts.put(node, start.at()));
-        return new PeerStatus.Profile(null, Map.of(), startedMillis, cluster.quorum, new SealEvidence(false, starts, rejoin.forgotten()));
+        return new PeerStatus.Profile(
+                null, Map.of(), startedMillis, cluster.quorum, new SealEvidence(false, starts, rejoin.forgotten()));
     }
 
     @Override
