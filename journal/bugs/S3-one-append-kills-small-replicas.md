@@ -30,8 +30,8 @@ arriving, and all others take turns at `LargeEntryLock`:
 
 - The indexer lets a batch go while its slices are flushed, and reads it again.
 - The scrubber rests between large records and not within one, and does not sample such a batch.
-- The feeder keeps a large entry outside the heap while it allocates the answer, and its turn lasts until the child asks
-  again.
+- The feeder keeps a large entry outside the heap while it allocates the answer, and the next turn waits until the
+  answer has left the heap.
 - The fetcher and the applied log let the last entry go before the next is asked for.
 
 ## Test
@@ -46,8 +46,8 @@ arriving, and all others take turns at `LargeEntryLock`:
 - The index's checkpoint has a third format, written only while the files end within a batch. An earlier release that
   finds one rebuilds its index.
 - A group of nearly 8 MiB whose keys are over 512 KiB in all is now Invalid.
-- With under 160 MiB of heap, the indexer reads nothing ahead, and a slow child can hold its parent up for two seconds
-  for each large entry. Each entry of over a 32nd of the heap costs it at least 200 ms.
+- With under 160 MiB of heap, the indexer reads nothing ahead, and a slow child can hold its parent up for ten seconds
+  for each large entry. Each entry of over a 32nd of the heap costs it a full collection or two.
 
 ## Still open
 
@@ -56,6 +56,21 @@ arriving, and all others take turns at `LargeEntryLock`:
 - A replica with 60 MiB cannot follow a log that already holds a batch of 18 MB. An entry arrives in one frame and is
   then copied. It would have to be sent in pieces, and indexed and scrubbed without being held whole.
 - Nor can it hold 100,000 rules. They would have to be read from the index's files, one by one.
-- The turns rest on time limits, so that a slow child or disk stops nobody for good, and compressing a frame for a
-  network copies it out of turn. So a third copy is still possible on a starved machine, and three of 11 MB may not fit.
-  The replica then goes on after a restart.
+- Nobody waits for a turn for over 30 seconds, or for a child's link for over ten, so that a slow child or disk stops
+  nobody for good. And compressing a frame for a network copies it out of turn. So a third copy is still possible there,
+  and three of 11 MB may not fit. The replica then goes on after a restart.
+
+## Review
+
+A turn used to allow two seconds for its copy to be sent, and 200 ms for its callers to return. The test passed with
+them on starved cores, also with replicas paused at random. But with both limits set to zero, as if they had run out,
+one run in three lost a replica. So the next turn now waits until the collector has freed that copy. Four runs with
+pauses then passed, and none gave up waiting. No test forces the old limits to run out.
+
+The test of 100,000 rules, which is expected to fail, took 76 of its 120 seconds to die on starved cores. It now also
+accepts a replica that never catches up.
+
+By reading: counts, conditions and keys are cut off at the view's head; a slice and its checkpoint are ingested
+together; copies and the archive refuse files that end within a batch; and `a69ddc4f` takes the third format for damage,
+and rebuilds. Only the listing of tags can show a name from beyond the head, as it could before, and its one user counts
+each at the head. `HandOverSimulation` now requires both the files' end and the head after a crash, and is as strict.

@@ -1,5 +1,6 @@
 package io.kestrel.log.io;
 
+import java.lang.ref.WeakReference;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -20,15 +21,17 @@ public final class LargeEntryLock implements AutoCloseable {
     public static final long SMALL_ENTRY_BYTES = IS_NEEDED ? HEAP_BYTES / 32 : Long.MAX_VALUE;
 
     /** A turn takes milliseconds. Whoever holds it longer is waiting for a disk or another lock, and must not stop the rest. */
-    private static final long PATIENCE_SECONDS = 10;
+    private static final long PATIENCE_SECONDS = 30;
 
-    private static final long MOST_SENDING_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long UNWINDING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** About ten seconds' worth. They are counted and not timed, so that a pause of this process uses none up. */
+    private static final int MOST_LOOKS = 45;
+
+    private static final long REST_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final ReentrantLock LOCK = new ReentrantLock(true);
-    private static volatile long sendingUntilNanos = System.nanoTime();
-    private static volatile long unwindingUntilNanos = System.nanoTime();
+
+    /** Guarded by the lock. */
+    private static WeakReference<byte[]> lingering = new WeakReference<>(null);
 
     private final boolean held;
 
@@ -47,30 +50,29 @@ public final class LargeEntryLock implements AutoCloseable {
         return new LargeEntryLock(bytes > SMALL_ENTRY_BYTES && acquire());
     }
 
-    /** In a turn: its copy stays on the heap while it is sent, so the next turn waits for {@link #onSent}, or a while. */
-    public static void onSending() {
-        if (IS_NEEDED) sendingUntilNanos = System.nanoTime() + MOST_SENDING_NANOS;
-    }
-
-    public static void onSent() {
-        sendingUntilNanos = System.nanoTime();
-    }
-
-    /** For a holder whose callers still refer to its copy when it leaves. The next turn gives them a moment to return. */
-    public void allowForUnwinding() {
-        if (held) unwindingUntilNanos = System.nanoTime() + UNWINDING_NANOS;
+    /** For a copy that a connection refers to beyond this turn. The next turn waits until it is off the heap. */
+    public void leaveBehind(byte[] copy) {
+        if (held && copy.length > SMALL_ENTRY_BYTES) lingering = new WeakReference<>(copy);
     }
 
     private static boolean acquire() {
         try {
             if (!LOCK.tryLock(PATIENCE_SECONDS, TimeUnit.SECONDS)) return false;
-            while (System.nanoTime() - sendingUntilNanos < 0 || System.nanoTime() - unwindingUntilNanos < 0)
-                LockSupport.parkNanos(POLL_NANOS);
+            awaitLingeringCopy();
             return true;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return false;
         }
+    }
+
+    /** Only the collector knows when the last thread has let go. On such a heap, the next large copy would call it anyway. */
+    private static void awaitLingeringCopy() {
+        for (int look = 1; look <= MOST_LOOKS && !lingering.refersTo(null); look++) {
+            LockSupport.parkNanos(look * REST_STEP_NANOS);
+            System.gc();
+        }
+        lingering.clear();
     }
 
     @Override

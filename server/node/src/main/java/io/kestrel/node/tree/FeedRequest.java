@@ -36,9 +36,8 @@ record FeedRequest(
         return network.call(address, PeerNetwork.Lane.BULK, PeerServices.FEED, out.toBytes(), timeout)
                 .thenApply(answer -> {
                     try (var turn = LargeEntryLock.forEntryOf(answer.length)) {
-                        FeedResponse decoded = FeedResponse.decode(answer);
-                        turn.allowForUnwinding();
-                        return decoded;
+                        turn.leaveBehind(answer);
+                        return FeedResponse.decode(answer);
                     }
                 });
     }

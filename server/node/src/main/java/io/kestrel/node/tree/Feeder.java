@@ -122,7 +122,6 @@ final class Feeder implements AutoCloseable {
             Call call = arrivals.remove();
             attempt(call, () -> receive(call, nowNanos));
         }
-        if (children.underWayBytes() < mostBytesUnderWay) LargeEntryLock.onSent();
         boolean held = false;
         boolean awaitingDisk = false;
         for (Child child : children.all()) {
@@ -185,10 +184,10 @@ final class Feeder implements AutoCloseable {
         Fingerprint last = call.request.last();
         boolean entriesAreDue = tip.index() > last.index() && children.underWayBytes() < mostBytesUnderWay;
         if (!entriesAreDue && child.told == clusterView) return;
-        try (var _ = LargeEntryLock.forEntryOf(entriesAreDue ? Long.MAX_VALUE : 0)) {
+        try (var turn = LargeEntryLock.forEntryOf(entriesAreDue ? Long.MAX_VALUE : 0)) {
             byte[] answer = answerFor(child, last, entriesAreDue, tip, stalenessMillis);
             child.underWayBytes = answer.length;
-            if (answer.length >= mostBytesUnderWay) LargeEntryLock.onSending();
+            turn.leaveBehind(answer);
             call.answer.complete(answer);
         }
     }
