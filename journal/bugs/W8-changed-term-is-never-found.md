@@ -20,7 +20,7 @@ last segment, the log is set aside from the first difference and fetched again. 
 nothing is changed: the nodes report it, and `verify` fails.
 
 A node that leads before its scrubber has reached the entry can still pass it on. A changed membership that a start has
-already applied, from a segment that is finished by the time it is found, is put right in the log alone.
+already applied, from a segment that is finished by the time it is found, is at best put right in the log alone.
 
 ## Test
 
@@ -29,3 +29,12 @@ already applied, from a segment that is finished by the time it is found, is put
 ## Cost
 
 One small call to each voter for each segment that a node scrubs, read replicas included. No message has changed.
+
+## Review
+
+By reading, a healthy node is not condemned while the majority is healthy: only committed entries are compared, a
+membership's bytes are sorted, and no call crosses histories.
+
+Both gaps above were shown on real processes, and are open. A changed term reached a second voter of three, and was
+still on both after `kestrel verify`. A voter whose changed membership left it out took itself for removed, and its log
+was not put right either.
