@@ -68,3 +68,8 @@ every 100 ms.
 `ArchiveTest.aClusterThatHasFallenBehindItsArchiveSaysSo` used to require the second sale, and now forbids serving, so
 it is stricter. `ArchivedLogTest.anotherHistoryOrAnotherLogIsNeverAdded` keeps its assertions. Its fork is shorter at
 first only because a longer one is now refused a step earlier.
+
+A second review asked whether the new fork can stop a healthy cluster. By reading it cannot: it compares only an entry
+that is committed and on the disk, and heads never go back along one log, since both builds give a batch without events
+a later time. On real processes, eight freezes, kills, and old or emptied disks, among closed keys and batches of 500
+events, gave no false proof.

@@ -27,3 +27,8 @@ The wait still has no deadline of its own, since a call's timeout does not bound
 ## Cost
 
 The pool may hold up to two pages beyond its share. Pages are read one at a time while the token holds its room.
+
+## Review
+
+By reading, it holds. Only the first in line takes the last resort, its charge is given back like any other, and a
+reader that sits on such a page can still be cut off.

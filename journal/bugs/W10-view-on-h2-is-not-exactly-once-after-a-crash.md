@@ -51,3 +51,12 @@ same crashes, allows only right rows or that one error, and then starts the view
 `ViewFaultsTest.onAnEmbeddedDatabaseWhoseProcessIsKilled` had become less strict, since a rebuild hid whatever the kills
 had left. Its old demand, that those rows are right, is one that H2 cannot meet. It now also requires that no reader
 gets them.
+
+A second review checked these changes. The first reproduction never starts the view on a crashed file, so neither a
+rebuild nor a refusal after a crash could pass it. Its successor fails on `a69ddc4f` at crash 7, and passed here with 195
+crashes, of which 6 were torn. It is as strict for the SQL views and for a started view. It does not cover the version's
+own tables unless asked to, and those stay open. By reading, `ViewFaultsTest` only gained an assertion, and `H2FileTest`
+still requires that a refused start leaves the rows alone.
+
+The guarding query gave the same rows as its table at each of H2's four higher isolation levels, and for 19 of 20 column
+types. The exception is a cost: through the SQL view, a `CHAR(n)` value comes without its trailing spaces.

@@ -29,3 +29,8 @@ against 40 and 40), so they were left out.
 ## Cost
 
 A walk whose matches are thousands of blocks apart reads up to 120 more blocks for each.
+
+## Review
+
+The patience decides only when a search is made, and not what it finds. 2,000 random ranges, forwards and backwards,
+with one tag or two and up to 512 blocks between matches, gave the same counts and matches as a plain list.

@@ -24,3 +24,10 @@ The decoder keeps the whole buffer of a read for one byte of an unfinished line,
 ## Cost
 
 A token whose connections hold a sixth of the heap in such buffers loses some of them.
+
+## Review
+
+Eighteen exchanges on raw sockets were held against `a69ddc4f`: HEAD among pipelined requests, 100-continue, two
+lengths, bad chunks and headers, CONNECT, a byte at a time, and pipelines around the limit. Statuses, framing and closes
+were the same in all but one. Of 400 pipelined appends, `a69ddc4f` committed one more than it answered before it reset
+the connection. This build answered all that it committed, and announced its close.
