@@ -47,7 +47,19 @@ The case of 24 appends above now settles. The independent check was run only whi
 Nothing stood still there, but the backlog from the outages drained at only two to five appends a second. That was
 [a bug of its own](rare-type-walk-searches-for-each-match.md), in the index.
 
+With both fixes, C3 and X2 passed with three voters, X2 with a seed that had left 148 unsettled. A second run of X2, on cores
+that it shared with builds, settled every call too, but failed since a wiped voter was still copying the log after 90 s.
+X2 was not run again with five voters.
+
 ## Cost
 
 Up to 1/64 of the leader's heap, and one request's queries beyond that. Beside the preferred walk the others get half of
 what they did. A Conflict that was found in stretches may name an older event than the newest that breaks the clause.
+
+## Review
+
+No way was found to get a wrong count from saved progress. `CheckProgressTest.whateverWasSavedTheAnswerIsThatOfACountFromNothing`
+passes one key's progress between 3,000 attempts with different clauses and limits, under changing rules, and holds each answer
+against a count from nothing. It fails if the question is not compared. By reading: another token gets only true counts of its
+own questions, the index holds nothing that can be truncated, a rebuilt or copied index has a new generation, and a new history
+has a new table.

@@ -19,3 +19,8 @@ A contest is a hash and a name of about 256 characters at most. It only orders a
 ## Test
 
 `ContestNameTest.aContestKeepsNoneOfAWideClauseAndYetTellsItFromAnother`.
+
+## Review
+
+By reading, it held. A contest keeps at most one of the request's strings, and only a short one. Two that share a hash can
+only delay each other's answers.

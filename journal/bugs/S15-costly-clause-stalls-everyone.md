@@ -25,3 +25,8 @@ have changed. Sending it back at every change would have kept it out for as long
 ## Cost
 
 Such a wide append waits for as long as the rules on its own tags change faster than its balances are derived.
+
+## Review
+
+By reading, it held. A wide append keeps its balances only if each of its tags is covered by equal rules, bounds included.
+A query is still hashed on the serial thread, once for each clause.

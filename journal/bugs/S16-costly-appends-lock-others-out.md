@@ -29,3 +29,9 @@ If the forwarding node itself dies, the walks that it had asked for still run un
 
 There is a new call between nodes, `CALLER_GONE`. An older node refuses it, and then does as before. Large appends with
 costly conditions may reach the log close together.
+
+## Review
+
+By reading, both parts held. What remains is the limit that the guide to indexing states: places for long walks are shared
+out by connection, so a client that keeps 16 connections open with endless conditions has others' costly conditions refused
+until its deadlines pass. Cheap conditions are not affected.

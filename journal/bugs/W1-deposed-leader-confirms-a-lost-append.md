@@ -42,3 +42,15 @@ has the two smaller mistakes in the table.
 
 On the leader a duplicate waits for one round of heartbeats, which it shares with fresh reads. A leader that is cut off
 answers a resend with Unknown, even if it knows that the key has committed.
+
+## Review
+
+It held. The three scripts for W1 and W2 passed again, the one that stalls threads at random included. The rest is by reading:
+
+- Every path to a final answer was listed afresh, on a leader, a follower and a read replica, and none is missing from the
+  table. A forwarding node otherwise gives only the leader's answer, Refused or Unknown.
+- A confirmation cannot overtake the end of an epoch: the applying thread tells the listener of a batch, and of lost
+  leadership, before it wakes whoever waits for that index or a later one.
+- A straggler that commits only after the confirmation changes no answer. It cannot hold the key of an append that committed
+  events doom, nor one that was never sent before, and it was visible to nobody until then.
+- A round's own batch proves its verdicts, since the chain's hash covers control records too.

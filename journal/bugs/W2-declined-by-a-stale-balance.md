@@ -21,3 +21,7 @@ the caller is told to send again. [W1](W1-deposed-leader-confirms-a-lost-append.
 
 `EndedEpochTest` holds the confirmation until the straggler has been applied, for a balance, a removed rule, a committed
 key and the limit on the number of rules.
+
+## Review
+
+It held. [W1](W1-deposed-leader-confirms-a-lost-append.md#review) says what was tried.

@@ -40,3 +40,10 @@ episode each, on one very busy machine:
 `PlantedRaces` does the same with new seeds, and caught both. An earlier form of the episodes caught neither, in two
 tries each. It stays out of the suite, because a run brings the race about only if the hand-overs go as meant, and W1 only
 if the successor's events end inside a slice of the old window.
+
+## Review
+
+By reading. The checker is stricter than it was, since all that was acknowledged is also known. It is sound, since a read shows
+only what has committed, and a Declined is judged at a tip that is no earlier. Editions before `v4` draw what they did: the new
+faults come last and belong to `v4`, only a lull splits the dice, and the agent is loaded only in `v4`. `PlantedBugTest` leaves
+out only the two new races.

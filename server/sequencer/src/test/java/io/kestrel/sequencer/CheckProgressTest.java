@@ -18,7 +18,9 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +77,60 @@ class CheckProgressTest {
         assertThat(resend(SALE.onlyIf(Clause.noneEver(SALES)))).isInstanceOf(Conflict.class);
     }
 
+    /** One key's progress passes between requests that share some questions, while the rules change and copies overtake. */
+    @Test
+    void whateverWasSavedTheAnswerIsThatOfACountFromNothing() {
+        var random = new Random(1);
+        List<CheckProgress> earlier = new ArrayList<>(List.of(new Findings(Group.of(SALE)).progress()));
+        int answered = 0;
+        for (int attempt = 0; attempt < 3000; attempt++) {
+            if (random.nextInt(20) == 0)
+                log.add(Append.of(Event.of(random.nextBoolean() ? "Sold" : "Refunded", "show:1")));
+            if (random.nextInt(20) == 0) rules = anyRules(random);
+            Group request = Group.of(anyAppend(random));
+            History whole = log.asOf(log.head());
+            Findings findings = new Findings(request);
+            findings.continueFrom(earlier.get(Math.max(0, earlier.size() - 1 - random.nextInt(3))), rules);
+            try {
+                findings.advance(new Hurried(whole, new AtomicLong(random.nextInt(2000))), rules);
+                AppendResult answer = judge(whole, findings);
+                AppendResult fromNothing = judge(whole, new Findings(request).advance(whole, rules));
+                // Stretches may stop at an older event that breaks the clause.
+                if (answer instanceof Conflict) assertThat(fromNothing).isInstanceOf(Conflict.class);
+                else assertThat(answer).isEqualTo(fromNothing);
+                answered++;
+            } catch (TooLate _) {
+                // What it had counted is saved all the same.
+            }
+            earlier.add(findings.progress().orFurther(earlier.getLast()));
+        }
+        assertThat(answered).isBetween(500, 2500);
+    }
+
+    private static RuleSet anyRules(Random random) {
+        RuleSet rules = RuleSet.EMPTY;
+        for (String type : List.of("Sold", "Seen")) {
+            if (random.nextBoolean())
+                rules = rules.with(Rule.onPrefix("r" + random.nextInt(2), "show:", SOLD + random.nextInt(60), type));
+        }
+        return rules;
+    }
+
+    private static Append anyAppend(Random random) {
+        Append append = Append.of(Event.of("Sold", "show:1"), Event.of("Seen", "show:1"));
+        Query query = random.nextInt(4) == 0 ? Query.typeAndTags("Seen", "show:1") : SALES;
+        if (random.nextInt(4) > 0)
+            append = append.onlyIf(new Clause(query, Position.of(random.nextInt(2) * 100L), SOLD + 20));
+        return random.nextBoolean() ? append : append.within(Limit.atMost(SOLD + 40, query));
+    }
+
+    private AppendResult judge(History whole, Findings findings) {
+        return new Sequencer(whole, rules, WindowSize.of(1024), new RuleActivity())
+                .admit(findings)
+                .answers()
+                .getFirst();
+    }
+
     private AppendResult resend(Append append) {
         for (int attempt = 0; attempt < 1000; attempt++) {
             log.add(Append.of(Event.of("Seen", "show:1")));
@@ -83,10 +139,7 @@ class CheckProgressTest {
             History whole = log.asOf(log.head());
             try {
                 findings.advance(new Hurried(whole, new AtomicLong(POSITIONS_AN_ATTEMPT)), rules);
-                return new Sequencer(whole, rules, WindowSize.of(1024), new RuleActivity())
-                        .admit(findings)
-                        .answers()
-                        .getFirst();
+                return judge(whole, findings);
             } catch (TooLate _) {
                 // It is sent again.
             } finally {
