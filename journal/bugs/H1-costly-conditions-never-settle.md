@@ -49,7 +49,7 @@ Nothing stood still there, but the backlog from the outages drained at only two 
 
 With both fixes, C3 and X2 passed with three voters, X2 with a seed that had left 148 unsettled. A second run of X2, on cores
 that it shared with builds, settled every call too, but failed since a wiped voter was still copying the log after 90 s.
-X2 was not run again with five voters.
+C3 on those cores settled every call, and answered one a second late. X2 was not run again with five voters.
 
 ## Cost
 
