@@ -58,6 +58,7 @@ the seal's file and the step into a new history are tested on JRaft, with real f
 
 Three voters went from `a69ddc4f` to this build, back, and forth again, one at a time and under load, with reboots and emptied disks on both builds in between. Commits went on after each step,
 and every acknowledged append kept its position. That was one run by hand. In the suite, `CheckpointTest`, `SealerTest` and `SupersededProcessTest` hold the earlier layouts.
+The move was repeated by hand, without load, once the status had gained its field.
 
 ## What no rule can fix
 

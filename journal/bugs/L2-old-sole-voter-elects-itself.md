@@ -51,5 +51,8 @@ can still elect a leader with the removed voter, if the cluster passed through o
 reports, though now without JRaft's cause. One was hidden and is the proof of a fork: two leaders in one term.
 `TermLeaders` now reports that.
 
+Not fixed: JRaft raises its term before it is refused, so a node whose log names it alone gains a term every few seconds
+while it waits. No vote is stored or sent. By reading, that costs the others one election when it meets them.
+
 Changed tests. `ChainVerdictTest` expects `DISPUTED` where one agreed replica used to condemn a log: the old answer was
 this bug. `RejoinRulesTest` keeps its assertions and gains one.
