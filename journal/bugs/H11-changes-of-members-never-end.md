@@ -31,3 +31,8 @@ on the same connection, and ends the request after three misses in a row. A chan
 
 By reading only: "stalled" from a follower is used to refuse a newcomer and by `StaleRosterDetector`, and not in
 elections or commits. Damage counts only once it has hindered the node for as long as a stall. Nothing was found.
+
+## Still open
+
+An addition goes on after its caller has left, and keeps other changes out for as long as the newcomer answers but is
+not fit. `AbandonedAdditionTest` shows it, and is expected to fail.

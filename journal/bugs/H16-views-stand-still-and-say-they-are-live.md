@@ -34,3 +34,7 @@ a frozen transaction of the other.
 
 By reading, it holds. `aRetryFreesATag...` now gives its retry a lease of its own, and asserts what it did, so it is as
 strict.
+
+## Still open
+
+`ViewFailureBehaviour.anotherInstanceTakesOverFromAHandlerThatHangs` is expected to fail.

@@ -32,3 +32,7 @@ Two small files, `restore-id` and `founding-restores`, and a new peer service. `
 By reading only: a crash between the steps of joining, a restore that is copied to every voter, a further import after a
 pledge, and a founder that once voted alone. Each ends as a node that has lost data, or one that waits. Nothing was
 found.
+
+## Still open
+
+`BootstrapTest.aFoundersDiskInItsRestoredStateRejoinsAfterEveryOtherDiskHasBeenReplaced` is expected to fail.

@@ -50,3 +50,8 @@ By reading: the audit's iterator pins one state of the files, and a reopened sto
 filter that is wrong with a right checksum is still found only by the sample.
 `CopiedIndexFilesTest.anIndexThatLacksOneSeat…` and `ArchiveRestoreTest.aCheckpointThatLacksOneSeat…` keep every
 assertion. They stall the scrubber, which would otherwise mend the index before it is copied, and are as strict.
+
+## Still open
+
+Two tests in `WrongIndexTest` are expected to fail: `theCheckOfAStoppedNodeFindsABloomFilterThatLacksASeat`, in which a
+read then misses a sold seat, and `aKeyThatWasCommittedTwiceDoesNotHaveItRebuiltAfterEachStart`.

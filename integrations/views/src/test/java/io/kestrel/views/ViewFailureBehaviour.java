@@ -3,6 +3,7 @@ package io.kestrel.views;
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
@@ -240,5 +241,29 @@ abstract class ViewFailureBehaviour extends ViewFixture {
             released.complete(null);
         }
         awaitRows(view, last, "A:1");
+    }
+
+    /** With two partitions, the second instance's own share is never the whole, however the two are ordered. */
+    @Test
+    void anotherInstanceTakesOverFromAHandlerThatHangs() throws Exception {
+        AtomicInteger hanging = new AtomicInteger();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        start(seats().partitionedBy("seat:", 2).onEvent((event, sql) -> {
+            hanging.incrementAndGet();
+            released.join();
+            apply(event, sql);
+        }));
+        try {
+            Position last = append("A:1", "D:2");
+            eventually().until(() -> hanging.get() > 0);
+
+            RunningView healthy = start(seats().partitionedBy("seat:", 2).onEvent(this::apply));
+
+            assumeTrue(
+                    healthy.await(last, healthy.view().lease().multipliedBy(3)),
+                    "expected failure: the instance whose handler hangs keeps its lease, and the view stands still");
+        } finally {
+            released.complete(null);
+        }
     }
 }

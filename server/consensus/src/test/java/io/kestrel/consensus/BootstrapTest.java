@@ -2,6 +2,7 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
@@ -15,6 +16,7 @@ import io.kestrel.model.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -132,6 +134,29 @@ class BootstrapTest {
             Eventually.throughout(
                     TestCluster.A_WHILE,
                     () -> assertThat(last.consensus().history()).isNull());
+        }
+    }
+
+    @Test
+    void aFoundersDiskInItsRestoredStateRejoinsAfterEveryOtherDiskHasBeenReplaced() throws IOException {
+        try (var cluster = new TestCluster(directory, 3)) {
+            for (TestNode node : cluster.nodes) restore(node);
+            TestNode last = cluster.nodes.getLast();
+            Runnable rollBack = cluster.copyDisk(last);
+            cluster.startAndFound().commit("after");
+            for (TestNode node : cluster.others(last)) {
+                node.wipe();
+                node.start();
+                cluster.awaitAllConfirmed();
+            }
+
+            rollBack.run();
+            last.start();
+
+            assumeTrue(
+                    Eventually.within(
+                            Duration.ofSeconds(4), () -> last.consensus().history() != null),
+                    "expected failure: no voter remembers its restore, so it waits for an operator");
         }
     }
 

@@ -26,6 +26,16 @@ public final class Eventually {
         }
     }
 
+    /** For an expected failure, which must not wait out the whole limit. */
+    public static boolean within(Duration time, BooleanSupplier condition) {
+        long start = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - start > time.toNanos()) return false;
+            LockSupport.parkNanos(2_000_000);
+        }
+        return true;
+    }
+
     /** Checks that something does not happen. A slow machine can only make this less searching, never fail it. */
     public static void throughout(Duration time, Runnable assertion) {
         for (long start = System.nanoTime();

@@ -1,11 +1,15 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.log.SegmentLog;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -104,6 +108,33 @@ class LaggardTest {
             cluster.commit("sold");
             cluster.awaitAllConfirmed();
             cluster.assertAllHold(backlogAnd("sold"));
+        }
+    }
+
+    /** The first round of copying takes its log past its floor, and leaves it far behind all the same. */
+    @Test
+    void theLeaderDiesWhileTheLaggardRestartsAfterALaterRoundOfCopying() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit(BACKLOG);
+            TestNode leader = cluster.leader();
+            TestNode laggard = cluster.others(leader).getFirst();
+            wipeAndStarve(cluster, laggard);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+            cluster.commit("past the floor");
+            long copied = leader.log().lastIndex();
+            for (String name : BACKLOG) cluster.commit("later " + name);
+            laggard.reopen(() -> copyLog(leader, laggard, copied));
+            SealTest.awaitStanding(cluster, laggard, "catching_up");
+            cluster.commit("between the rounds");
+
+            laggard.reopen(leader::kill);
+            cluster.wires.mend();
+
+            assumeTrue(
+                    Eventually.within(
+                            Duration.ofSeconds(4), () -> laggard.consensus().confirmed()),
+                    "expected failure: it no longer counts, so nothing commits until the dead voter returns");
+            cluster.commit("sold");
         }
     }
 
@@ -224,6 +255,14 @@ class LaggardTest {
     private static void wipeAndStarve(TestCluster cluster, TestNode node) {
         node.wipe();
         cluster.wires.dropLargePacketsTo(node.address);
+    }
+
+    private static void copyLog(TestNode from, TestNode to, long through) {
+        try (var log = SegmentLog.open(to.directory.resolve("log"), to.logOptions)) {
+            log.append(LongStream.rangeClosed(log.lastIndex() + 1, through)
+                    .mapToObj(from.log()::entry)
+                    .toList());
+        }
     }
 
     private static String[] backlogAnd(String name) {

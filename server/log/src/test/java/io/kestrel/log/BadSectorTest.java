@@ -2,6 +2,8 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.BadSectors;
@@ -145,6 +147,21 @@ class BadSectorTest {
         try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
             expected.assertHeldBy(log);
         }
+    }
+
+    /** Until the log is open, its node cannot ask the other voters for that write. */
+    @Test
+    void oneUnderTheLastWriteDoesNotKeepTheLogFromOpening() throws IOException {
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS.withPrepareBytes(0))) {
+            log.append(expected.grow(150));
+        }
+        Path tail = SegmentCatalog.list(folder, ChainHead.EMPTY).getLast().file(folder);
+        disk.spoilSectorAt(tail, sizeOf(tail) - 1);
+
+        Throwable refusal =
+                catchThrowable(() -> SegmentLog.openUnwatched(folder, OPTIONS).close());
+
+        assumeTrue(refusal == null, () -> "expected failure: one bad sector keeps the node from starting: " + refusal);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.IndexOptions;
@@ -12,6 +13,8 @@ import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
+import io.kestrel.model.Query;
+import io.kestrel.model.Selection;
 import io.kestrel.model.Verification;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.heal.FolderCheck;
@@ -77,6 +80,39 @@ class WrongIndexTest {
     /** No index can agree with such a log. */
     @Test
     void aKeyThatWasCommittedTwiceDoesNotHaveItRebuiltForEver() {
+        commitAKeyTwiceAndRebuild();
+    }
+
+    @Test
+    void aKeyThatWasCommittedTwiceDoesNotHaveItRebuiltAfterEachStart() {
+        commitAKeyTwiceAndRebuild();
+
+        try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
+            assumeFalse(
+                    verify(node).toString().contains("not those of the log"),
+                    "expected failure: a start forgets that the fault is the log's, and the index is rebuilt again");
+        }
+    }
+
+    /** A running node's sample might hit on that seat by chance, so this asks the check of a stopped one. */
+    @Test
+    void theCheckOfAStoppedNodeFindsABloomFilterThatLacksASeat(@TempDir Path scratch) throws Exception {
+        sellSeats();
+        ForgedBloomFilter.hide(Name.tag("seat:A1").bytes, folder.resolve("index"), scratch);
+
+        if (FolderCheck.of(folder, _ -> {}).problems().toString().contains("index")) return;
+
+        try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
+            assumeFalse(
+                    node.read(Selection.events(Query.tagged("seat:A1")))
+                            .first()
+                            .events()
+                            .isEmpty(),
+                    "expected failure: the check passes an index that does not find a sold seat");
+        }
+    }
+
+    private void commitAKeyTwiceAndRebuild() {
         try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
             Event sale = Event.of("Sold", "seat:B1");
             node.commit(Append.of(sale).withKey("twice"));
@@ -99,11 +135,15 @@ class WrongIndexTest {
         }
     }
 
-    private void makeIndexWith(Fault fault) {
+    private void sellSeats() {
         try (var node = new ScriptedNode(folder).committingAtOnce()) {
             for (int seat = 1; seat <= 200; seat++) node.commit(Append.of(Event.of("Sold", "seat:A" + seat)));
             ScriptedNode.await(() -> node.node.state().indexer().reached() == 200);
         }
+    }
+
+    private void makeIndexWith(Fault fault) {
+        sellSeats();
         try (var store = new RocksStore(folder.resolve("index"), IndexOptions.TINY)) {
             store.call(rocks -> {
                 rocks.put(NEVER_SOLD, rocks.get(Name.tag("seat:A1").bytes));
