@@ -34,3 +34,6 @@ The part of a segment beyond a damaged header is read twice.
 One flipped bit was still enough in the log's last record, or in a second damaged one. Stepping over the events closed
 both, and `ForgedHeaderTest` has each. Its first two cases now destroy the start of the batch too, so that they still
 reach the search. By reading, the search also looked into intact records beyond the entries that it was asked for.
+
+That change had dropped the case that first showed the bug, one flipped bit. The two cases now try both kinds of damage,
+and both fail if the search believes the first header that it finds, or reports an unknown format.

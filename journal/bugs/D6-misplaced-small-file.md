@@ -24,3 +24,8 @@ The files that exist only at times (`log/redo`, `log/lost`, a restore's marks) a
 ## Cost
 
 A later release must raise the version of `identity` to add a field to it.
+
+## Review
+
+By reading: `4f49d9d` and `a69ddc4f` pad every vote's candidate to 64 characters, and write nothing after an identity,
+so none of their files is taken for a misplaced one.

@@ -20,3 +20,9 @@ A stray file that sorts last becomes the log's end, which only the comparison of
 ## Test
 
 `SwappedSegmentTest.oneThatComesUnderItsOwnNameIsSetAside`.
+
+## Review
+
+By reading: this build and `4f49d9d` both name a segment after the entry before it, so a sound file is condemned only if
+that entry is another log's and passes for proven. That takes a stray file that has become the log's end. The file is
+then moved to `log/damaged`, and not deleted.

@@ -34,3 +34,4 @@ at the other's, and neither was ever finished. A draft now takes an entry that n
 offset index vouches for it: `SwappedSegmentTest.twoFilesWithAStaleRecordEachRepairEachOther`.
 
 The first test's repair would now succeed at once. So its peer goes away after one entry, and its assertions stay.
+It is as strict: it still fails if the file is emptied when the first entry arrives.

@@ -17,8 +17,8 @@ Before it opens anything, a node syncs its log, its index and the files beside t
 place. `FolderSync` knows that by the change times of two empty files, `placed` and `log/placed`, which no copy can
 keep.
 
-Going by the seal lost: every reboot would then sync every file, and a read replica has no seal. `syncfs` lost too,
-since it waits for other programs' files.
+A voter that has no seal syncs them all in any case. The seal alone is not enough, since a read replica has none, and a
+folder can be replaced under one. `syncfs` lost, since it waits for other programs' files.
 
 Any other start syncs the files that have changed since the one before.
 
@@ -28,13 +28,18 @@ Any other start syncs the files that have changed since the one before.
 
 ## Cost
 
-One sync for each file, at the first start after a copy and at the first start of this build. The folder has three more
-empty files, which earlier builds ignore. Each start looks at the change time of every file, and syncs once more those
-that the last run wrote. That makes the start after a long run slower, which was not measured.
+One sync for each file, at the first start after a copy, at the first start of this build, and at a voter's first start
+after each reboot. The folder has three more empty files, which earlier builds ignore. Each start looks at the change
+time of every file, and syncs once more those that the last run wrote. That makes the start of a large log slower, which
+was not measured.
 
 ## Review
 
 At first, files that were replaced in a folder that stayed were not noticed. `rsync` does just that when it moves a
 folder back, since it leaves `placed` alone. A power cut then took a segment of a node that had served:
-`MovedFolderTest.soDoFilesThatWereCopiedIntoAFolderThatStayed`. The start now also goes by each file's change time. A
-file that is replaced while the machine's clock is set back to before the last start is still missed.
+`MovedFolderTest.soDoFilesThatWereCopiedIntoAFolderThatStayed`. The start now also goes by each file's change time.
+
+A clock that was set back defeated that, even after a reboot. A voter with no seal now goes by no clock:
+`MovedFolderTest.aStartWithNoSealGoesByNoClock` lost a segment without that. A file is still missed if it is replaced in
+a folder that stayed, while the clock is set back to before the last start, and the node is a read replica or still has
+its seal.

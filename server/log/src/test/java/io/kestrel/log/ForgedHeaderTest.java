@@ -62,9 +62,13 @@ class ForgedHeaderTest {
         assertHeals(folder, entries);
     }
 
-    /** With the start of its batch gone too, nothing says where the record ends. */
     private void assertHeals(int version) throws IOException {
         List<LogEntry> entries = entriesWithAForgery(1, 2, version);
+        Path flipped = write("/flipped", entries);
+        flipHeaders(flipped, entries, 1);
+        assertHeals(flipped, entries);
+
+        // With the start of its batch gone too, nothing says where the record ends.
         Path folder = write("/log", entries);
         disk.tamper(FIRST.file(folder), bytes -> {
             Arrays.fill(bytes, 0, RecordHeader.BYTES + Batch.HEADER_BYTES, (byte) 0);

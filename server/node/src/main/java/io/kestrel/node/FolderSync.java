@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.log.io.Disk;
+import io.kestrel.node.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -20,6 +21,8 @@ import org.slf4j.LoggerFactory;
  * <p>Syncing every file at every start would take longer as the log grows. So a folder that has been synced gets an empty file
  * {@code placed}, as does its log, which may be on another disk. The name of a third says when the two last changed. No copy can
  * keep that time, whatever else it preserves. While that name fits, only the files that are younger than it are synced.
+ *
+ * <p>That trusts the clock not to have been set back, which is likeliest at a boot. So a voter with no seal syncs every file.
  */
 final class FolderSync {
     private static final Logger LOG = LoggerFactory.getLogger(FolderSync.class);
@@ -36,12 +39,21 @@ final class FolderSync {
     }
 
     /** The folder must be locked, and nothing else open in it. */
+    static void atStart(NodeConfig config) {
+        Path folder = config.folder();
+        if (config.tree().isReadReplica() || config.consensus().seals().hasSealOf(folder)) unlessSyncedHere(folder);
+        else new FolderSync(folder).sync(true);
+    }
+
     static void unlessSyncedHere(Path folder) {
-        var sync = new FolderSync(folder);
+        new FolderSync(folder).sync(false);
+    }
+
+    private void sync(boolean whole) {
         try {
-            if (!sync.syncChangedIn(folder, sync.lastSyncedHere())) return;
+            if (!syncChangedIn(folder, whole ? NEVER : lastSyncedHere())) return;
             // Without the note, the next start only syncs more.
-            Disk.unlessFull(sync::note);
+            Disk.unlessFull(this::note);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot sync " + folder, e);
         }

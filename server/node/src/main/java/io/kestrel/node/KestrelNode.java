@@ -65,7 +65,7 @@ public final class KestrelNode implements AutoCloseable {
         requireOwnHistory(config);
         lock = DiskFullRetry.awaitFor(config.folder(), () -> FolderLock.acquire(config.folder()));
         try {
-            FolderSync.unlessSyncedHere(config.folder());
+            FolderSync.atStart(config);
             synchronized (this) {
                 runtime = assemble(new Restart.None());
             }

@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.disks.DiskHealth;
 import io.kestrel.disks.FaultyDisk;
 import io.kestrel.disks.PowerCut;
@@ -10,11 +11,14 @@ import io.kestrel.log.io.Disk;
 import io.kestrel.log.repair.LogCheck;
 import io.kestrel.log.segment.Segment;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,6 +53,18 @@ class MovedFolderTest {
     /** As {@code rsync} does when it moves a folder back: it leaves the files alone that have not changed. */
     @Test
     void soDoFilesThatWereCopiedIntoAFolderThatStayed() throws IOException {
+        assertAReplacedSegmentSurvives(_ -> {});
+    }
+
+    @Test
+    void aStartWithNoSealGoesByNoClock() throws IOException {
+        assertAReplacedSegmentSurvives(folder -> {
+            SealDirectory.usual().removeSealsOf(folder);
+            makeTheLastStartLookLaterThanTheCopy(folder);
+        });
+    }
+
+    private void assertAReplacedSegmentSurvives(ThrowingConsumer<Path> beforeTheStart) throws IOException {
         try (var voters = new InProcessVoters(root, 1)) {
             voters.sell(SALES);
             voters.stop("n1");
@@ -58,6 +74,7 @@ class MovedFolderTest {
             Files.delete(segment);
             Disk.syncDirectory(folder.resolve("log"));
             Files.write(segment, bytes);
+            beforeTheStart.accept(voters.folder("n1"));
 
             voters.start("n1", folder, config -> config);
             voters.sell(1);
@@ -79,6 +96,20 @@ class MovedFolderTest {
 
         FolderSync.unlessSyncedHere(folder);
         assertThat(syncs).hasValue(0);
+    }
+
+    /** As a clock that was set back would. */
+    private static void makeTheLastStartLookLaterThanTheCopy(Path folder) throws IOException {
+        FileTime copied = changeTimeOf(new Segment(1, 1).file(folder.resolve("log")));
+        try (DirectoryStream<Path> notes = Files.newDirectoryStream(folder, "placed-*")) {
+            for (Path note : notes) {
+                while (changeTimeOf(note).compareTo(copied) <= 0) Files.setLastModifiedTime(note, copied);
+            }
+        }
+    }
+
+    private static FileTime changeTimeOf(Path file) throws IOException {
+        return (FileTime) Files.getAttribute(file, "unix:ctime");
     }
 
     private FaultyDisk disk() throws IOException {

@@ -37,6 +37,15 @@ public record SealDirectory(Path path) {
         return find(seal -> seal.folder().equals(nameOf(dataFolder)));
     }
 
+    /** False too if the seals cannot be listed, since none can then be used. */
+    public boolean hasSealOf(Path dataFolder) {
+        try {
+            return !sealsOf(dataFolder).isEmpty();
+        } catch (UncheckedIOException _) {
+            return false;
+        }
+    }
+
     public void removeSealsOf(Path dataFolder) {
         sealsOf(dataFolder).forEach(SealDirectory::remove);
     }
