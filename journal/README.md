@@ -54,7 +54,8 @@ decides nothing, and is true only of the builds that it names.
 |---|---|---|
 | [consensus-library](consensus-library.md) | Four libraries tried, and why SOFAJRaft | Holds |
 | [rejoin-rules](rejoin-rules.md) | Coming back safely with an old or empty disk | Holds, as relaxed by [seal-and-floor](seal-and-floor.md). |
-| [seal-and-floor](seal-and-floor.md) | Restarted and lagging voters that do not stop the cluster | Holds |
+| [seal-and-floor](seal-and-floor.md) | Restarted and lagging voters that do not stop the cluster | Holds, as tightened by [who-may-vote](who-may-vote.md). |
+| [who-may-vote](who-may-vote.md) | Who may vote, stand and condemn a log, and which losses no rule can prevent | Holds |
 | [failover](failover.md) | Changing leader quickly, and only when needed | Holds, as extended by [consensus-core](consensus-core.md). |
 | [consensus-core](consensus-core.md) | Elections and fitness to lead as state machines, their simulation and mutation tests | Holds |
 | [histories](histories.md) | Accepting a loss, noticing forks, and ignoring other clusters | Holds |
@@ -93,7 +94,8 @@ decides nothing, and is true only of the builds that it names.
 | [names](names.md) | Folders that show the architecture, and a table of old and new names | Holds |
 | [comparison](comparison.md) | The sources of the README's comparison with other stores | Holds as of January 2027 |
 | [native-crash](native-crash.md) | How two builds of Zstandard corrupted memory, and why zstd-jni is held back | Holds |
-| [bugs](bugs.md) | Each bug that a fault test found, and the test that keeps it away | Kept up to date |
+| [bugs](bugs.md) | Each bug that a fault test found, and the test that keeps it away | Up to `a69ddc4f` |
+| [bugs/](bugs) | A file for each later bug: how it showed, its cause, the fix, its test and its review | Kept up to date |
 | [fault-runs](fault-runs.md) | The seeds, counts and failures of every independent check | Record of runs |
 | [final-check](final-check.md) | Every run of the final independent check on separate machines: an hour of faults, upgrades, views and clients | Record of runs |
 | [final-check-one-machine](final-check-one-machine.md) | Every run of the final independent check on one machine, with its failures | Record of runs |
@@ -119,4 +121,5 @@ Nothing here is part of the build.
 - [import-source](paths/import-source/Source.java): the lines that imports were timed with
 - [spare-cores](paths/spare-cores/README.md): catching up at idle priority
 - [paced-copy](paths/paced-copy/README.md): copying files at a fixed rate, which doubled the time
+- [h2-after-a-crash](paths/h2-after-a-crash): a script that crashes a view on H2 two hundred times, and reads what is left
 - [one-way-partition](paths/one-way-partition/run.py): a script that repeats a slow recovery of five voters

@@ -26,3 +26,4 @@ While an archive catches up, as in the first upload of a long log, all voters up
 
 By reading, the lag is now bounded. But a follower that stays less than three intervals behind is never relieved, so a
 loss of every voter can then cost up to those three intervals and the one in which the next voter looks.
+That is open, and `UploadDutyTest.aVoterStandsInForOneThatStaysOverTwoIntervalsBehind` is expected to fail.

@@ -1,5 +1,6 @@
 package io.kestrel.node.archive;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Member;
@@ -47,5 +48,14 @@ class UploadDutyTest {
     void noVoterStandsInForOneThatKeepsPaceThoughTheArchiveIsNeverCurrent() {
         for (long now = 0; now < 1_000; now++)
             assertThat(duty.isMine(1, 10 * now, 10 * now + 15, now)).isFalse();
+    }
+
+    /** Expected to fail: to a voter that sees only the archive, a lag of under three intervals looks like a healthy one. */
+    @Test
+    void aVoterStandsInForOneThatStaysOverTwoIntervalsBehind() {
+        boolean stoodIn = false;
+        for (long now = 0; now < 1_000; now++) stoodIn |= duty.isMine(1, 10 * now, 10 * now + 20, now);
+
+        assumeTrue(stoodIn, "expected failure: the archive stays more than one interval behind");
     }
 }
