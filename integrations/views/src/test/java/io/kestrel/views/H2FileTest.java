@@ -1,11 +1,11 @@
 package io.kestrel.views;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.model.Position;
 import java.nio.file.FileSystems;

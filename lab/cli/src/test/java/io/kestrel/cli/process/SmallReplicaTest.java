@@ -1,9 +1,8 @@
 package io.kestrel.cli.process;
 
-import static org.junit.jupiter.api.Assumptions.abort;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;

@@ -1,7 +1,7 @@
 package io.kestrel.node.archive;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.model.Member;
 import java.time.Duration;
