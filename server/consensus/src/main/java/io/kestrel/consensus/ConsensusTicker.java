@@ -269,6 +269,11 @@ final class ConsensusTicker implements RaftHost {
     }
 
     @Override
+    public void onCandidateBehind(long term) {
+        driver.step(core -> core.onCandidateBehind(term));
+    }
+
+    @Override
     public void onApplied(long index) {
         driver.step(core -> core.onApplied(index));
     }

@@ -131,6 +131,26 @@ class FailoverTest {
     }
 
     @Test
+    void aLeaderThatALaggardDeposesIsReplacedWithoutWaitingForATimer() {
+        try (var cluster = new TestCluster(directory, 3)) {
+            cluster.tuning = options -> options.withElectionTimeout(NEVER);
+            TestNode leader = cluster.startAndFound().leader();
+            TestNode laggard = cluster.others(leader).getFirst();
+            laggard.raft().pauseFetching(NEVER);
+            cluster.commit("a");
+            long term = leader.consensus().term();
+
+            // As if it had decided to stand before this leader was elected, and its thread had run only now.
+            laggard.raft().stand(term);
+
+            cluster.await("a later leader", () -> cluster.leader().consensus().term() > term + 1);
+            laggard.raft().pauseFetching(Duration.ZERO);
+            cluster.commit("b");
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
+    @Test
     void aLeaderThatStopsPolitelyHasASuccessorBeforeItGoes() {
         try (var cluster = TestCluster.founded(directory, 3)) {
             TestNode leader = cluster.leader();

@@ -45,6 +45,16 @@ final class ElectionTimer {
         expiryNanos = env.now() + ((env.electionTimeoutNanos() / 2) << Math.min(electionsInARow++, MOST_DOUBLINGS));
     }
 
+    /**
+     * Its term has ended the last leader's, and it may well lose, so it is not waited for. If it can win after all, a majority
+     * has voted for it and waits, and the doubters are too few to start another election.
+     */
+    void onCandidateBehind(long term) {
+        if (term <= leaderTerm) return;
+        leader = null;
+        expiryNanos = 0;
+    }
+
     /** Heartbeats of that term that are still on their way mean nothing now. */
     void onResigned(String from, long term) {
         if (term != leaderTerm) return;

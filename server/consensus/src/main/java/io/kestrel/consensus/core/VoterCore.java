@@ -92,6 +92,11 @@ public final class VoterCore {
         timer.onElection();
     }
 
+    /** This node has refused a candidate whose log ends before its own, and has voted for no other in that term. */
+    public void onCandidateBehind(long term) {
+        if (term == env.raft().term()) timer.onCandidateBehind(term);
+    }
+
     /** The first sign that a peer's process has died. */
     public void onDisconnected(String peer) {
         timer.onGone(peer);

@@ -131,6 +131,11 @@ public final class Raft {
         return votes.getTerm();
     }
 
+    /** In its current term. */
+    boolean hasVoted() {
+        return !votes.getVotedFor().isEmpty();
+    }
+
     public boolean isCandidate() {
         return node.getNodeState() == State.STATE_CANDIDATE;
     }

@@ -17,6 +17,9 @@ public interface RaftHost {
     /** This node has been asked for its vote, has cast one or is standing. */
     void onElection();
 
+    /** This node has refused a candidate whose log ends before its own, and has voted for no other in that term. */
+    void onCandidateBehind(long term);
+
     void onApplied(long index);
 
     void onFatal(Throwable failure);

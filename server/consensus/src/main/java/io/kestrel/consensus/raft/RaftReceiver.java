@@ -154,6 +154,7 @@ final class RaftReceiver {
         RequestVoteResponse response = (RequestVoteResponse) node.handleRequestVoteRequest(request);
         LogPoint theirs = new LogPoint(request.getLastLogIndex(), request.getLastLogTerm());
         boolean granted = response.getGranted() && raft.rejoin.mayGrant(request.getTerm(), theirs);
+        if (!raft.hasVoted() && raft.lastEntry().isAfter(theirs)) raftHost.onCandidateBehind(request.getTerm());
         answer.sendResponse(response.toBuilder().setGranted(granted).build());
     }
 

@@ -25,7 +25,7 @@ final class VoteAdapter implements RaftMetaStorage {
     private final LongPredicate mayStand;
     private final Consumer<Throwable> onFatal;
     private volatile long term;
-    private PeerId votedFor;
+    private volatile PeerId votedFor;
     private Vote stored;
 
     /** @param mayStand is asked before this node votes for itself, and so before any request for a vote leaves */

@@ -147,6 +147,7 @@ final class StandInRaft implements Replication {
             boolean free = disk.votedTerm() == term ? disk.votedFor().equals(asking) : role() == Role.FOLLOWER;
             boolean granted = askedTerm == term && free && !log.last().isAfter(theirLast);
             if (granted) process.store(disk.withVote(term, asking));
+            if (free && log.last().isAfter(theirLast)) process.core.onCandidateBehind(askedTerm);
             reply.accept(new Response(before, term, granted && rejoin.mayGrant(askedTerm, theirLast), 0));
         });
     }
