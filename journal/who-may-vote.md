@@ -84,3 +84,4 @@ Each has a test that is expected to fail, and is reported as skipped while it do
 | A voter that was away while others were wrongly vouched for follows their leader, though its floor shows the loss. | The positions have been used again before it returns. It could refuse that leader, but a forked node that was emptied has just such a floor, and must heal. | `ProvenOldDiskTest.aWitnessThatWasAwayDoesNotServeWhatOthersWereWronglyVouchedFor` |
 | At the first start after an earlier release, a foreign log that names no owner is taken for the folder's own if its terms fit. Then only the comparison of chains finds it. | This release's checkpoints name barriers, which settle it. Earlier ones hold only indexes and terms. | `LogOwnerTest.alsoAtTheFirstStartAfterAnEarlierRelease` |
 | An old disk from when two voted elects a leader with the removed voter. | See the table above. Asking the rest of its command line, as a sole voter does, would narrow it, and was not built. | `LostSaleScenariosTest.aDiskFromWhenTwoVotedMakesNoMajorityWithTheOneThatWasRemoved` |
+| A node was vouched for before the voter started that knows of its last run. The status then calls its disk old and names only `--accept-loss`, though a second vouch by name ends the wait. Nothing is lost. | The guides say so. The status is unchanged: a replaced process that wakes looks the same to it. | `EarlyVouchTest.theStatusSaysThatItMustBeRepeated` |

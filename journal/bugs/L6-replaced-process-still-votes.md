@@ -50,3 +50,9 @@ before its peer runs, which no longer works. It now vouches until there is a lea
 
 `RandomFaults` draws the same numbers and allows the same faults unless it is told to replace machines, so its earlier
 runs are as strict.
+
+A second review, by reading, found no way in which these rules lose an entry. `HistoryTest` makes the same fork and
+asserts the same. `SupersededProcessTest` and `CopiedLogTest` compare whole values, as before, and the simulation's
+`Disk` and `NodeProcess` do what `Seal.bind` and `Sealer.start` do. All are as strict. `EarlyVouchTest` shows on JRaft
+that a second vouch ends the wait, and that the status does not say so. That is [open](../who-may-vote.md#left-open).
+The operations guide said to vouch "once", and now says when to repeat it.

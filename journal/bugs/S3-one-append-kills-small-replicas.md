@@ -74,3 +74,8 @@ By reading: counts, conditions and keys are cut off at the view's head; a slice 
 together; copies and the archive refuse files that end within a batch; and `a69ddc4f` takes the third format for damage,
 and rebuilds. Only the listing of tags can show a name from beyond the head, as it could before, and its one user counts
 each at the head. `HandOverSimulation` now requires both the files' end and the head after a crash, and is as strict.
+
+A second review, by reading: the wait for the collector cannot hang a node. It ends after 45 looks and then forgets the
+copy, and each link has a writer of its own that takes no turn. A child that stops reading costs its parent those ten
+seconds and 45 full collections. The expected failures still fail as soon as a replica follows, but no longer tell a
+full heap from another reason for never catching up.

@@ -1,0 +1,47 @@
+package io.kestrel.consensus;
+
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator vouches for a node before the voter has started that knows of its last run. */
+class EarlyVouchTest {
+    /** Expected to fail, at its end only: a second word ends the wait, but the status says that no command does. */
+    @Test
+    void theStatusSaysThatItMustBeRepeated(@TempDir Path directory) {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode early = cluster.nodes.getFirst();
+            TestNode late = cluster.nodes.getLast();
+            // Leaves the log as a power cut would, after the others had stored the barrier that names the run.
+            Runnable dropItsBarrier = cluster.copyDisk(early);
+            early.start();
+            cluster.awaitAllConfirmed();
+            long barrier = early.log().lastIndex();
+            cluster.await("the barrier to spread", () -> late.log().lastIndex() >= barrier);
+            cluster.nodes.reversed().forEach(TestNode::kill);
+            dropItsBarrier.run();
+
+            vouchFor(early.start());
+            vouchFor(late.start());
+
+            cluster.await("it to name a way out", () -> late.waitingFor().contains("member vouch"));
+            String advice = late.waitingFor();
+            cluster.await("a second word to end the wait", () -> {
+                vouchFor(early);
+                return early.leads() || late.leads();
+            });
+            cluster.commitAmong(List.of(early, late), "b");
+            cluster.assertAllHold("a", "b");
+            assumeFalse(advice.contains("No safe command"), "expected failure: " + advice);
+        }
+    }
+
+    private static void vouchFor(TestNode node) {
+        Eventually.result(node.consensus().vouch(false));
+    }
+}
