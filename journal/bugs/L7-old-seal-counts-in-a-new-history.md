@@ -24,7 +24,9 @@ since the base, so one that hangs, is replaced and enters later is [superseded](
 
 ## Cost
 
-A voter that restarts between agreeing and entering counts as rebooted.
+A voter that restarts between agreeing and entering counts as rebooted. An emptied one counts as having lost data, so
+with the third voter gone the loss must be accepted again. Schedule M2 of [the fault
+check](../check-after-the-first-fixes.md) showed that, and it is open.
 
 ## Review
 

@@ -1,5 +1,6 @@
 package io.kestrel.views;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Position;
 import java.time.Duration;
@@ -66,6 +67,11 @@ final class PositionWatcher {
         closed = true;
         LockSupport.unpark(thread);
         cancelAll();
+    }
+
+    void awaitEnd(long deadlineNanos) throws InterruptedException {
+        // A caller may close the view as soon as it is told of its position, and so on this very thread.
+        if (!Thread.currentThread().equals(thread)) NANOSECONDS.timedJoin(thread, deadlineNanos - System.nanoTime());
     }
 
     private void run() {

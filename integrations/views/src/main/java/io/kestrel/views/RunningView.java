@@ -198,6 +198,9 @@ public final class RunningView implements AutoCloseable {
         watcher.close();
         try {
             coordinator.close(deadlineNanos);
+            // The caller may close the database next.
+            timers.awaitTermination(deadlineNanos - System.nanoTime(), NANOSECONDS);
+            watcher.awaitEnd(deadlineNanos);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -1,5 +1,9 @@
 package io.kestrel.views;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.lang.reflect.Proxy;
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +35,36 @@ abstract class ViewDeliveryBehaviour extends ViewFixture {
         first.close();
         Position last = append("B:2");
         awaitRows(start(seats().onEvent(this::apply)), last, "A:123", "B:12");
+    }
+
+    @Test
+    void closingWaitsForThoseOfItsThreadsThatUseTheDatabase() throws Exception {
+        AtomicBoolean stall = new AtomicBoolean();
+        CountDownLatch stalled = new CountDownLatch(1);
+        CountDownLatch mayGoOn = new CountDownLatch(1);
+        DataSource slow = (DataSource) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {DataSource.class}, (_, method, arguments) -> {
+                    boolean isMonitor = StackWalker.getInstance()
+                            .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(Monitor.class.getName())));
+                    if (isMonitor && stall.get()) {
+                        stalled.countDown();
+                        mayGoOn.await();
+                    }
+                    return method.invoke(database.pool(), arguments);
+                });
+        RunningView view = start(seats().onEvent(this::apply), slow);
+        awaitRows(view, append("A:1"), "A:1");
+        stall.set(true);
+        stalled.await();
+
+        CompletableFuture<Void> closed = CompletableFuture.runAsync(view::close);
+        try {
+            assertThatThrownBy(() -> closed.get(MOMENT.toMillis(), TimeUnit.MILLISECONDS))
+                    .isInstanceOf(TimeoutException.class);
+        } finally {
+            mayGoOn.countDown();
+        }
+        closed.join();
     }
 
     @Test
