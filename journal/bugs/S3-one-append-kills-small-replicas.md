@@ -77,5 +77,5 @@ each at the head. `HandOverSimulation` now requires both the files' end and the 
 
 A second review, by reading: the wait for the collector cannot hang a node. It ends after 45 looks and then forgets the
 copy, and each link has a writer of its own that takes no turn. A child that stops reading costs its parent those ten
-seconds and 45 full collections. The expected failures still fail as soon as a replica follows, but no longer tell a
-full heap from another reason for never catching up.
+seconds and 45 full collections. The expected failures no longer tell a full heap from another reason for never
+catching up. Like all others, they are reported as skipped while the bug shows, and pass once it does not.

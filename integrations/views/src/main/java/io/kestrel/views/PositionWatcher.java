@@ -1,6 +1,7 @@
 package io.kestrel.views;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Position;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package io.kestrel.views;
 
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.cli.local.Processes;
 import io.kestrel.cli.local.Reaper;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Position;
@@ -77,6 +78,6 @@ record Instance(Process process, String id) implements AutoCloseable {
     /** Kills it. */
     @Override
     public void close() {
-        process.destroyForcibly().onExit().join();
+        Processes.kill(process);
     }
 }

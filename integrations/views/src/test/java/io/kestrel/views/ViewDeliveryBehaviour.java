@@ -1,9 +1,5 @@
 package io.kestrel.views;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.lang.reflect.Proxy;
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,12 +9,16 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import javax.sql.DataSource;
@@ -45,7 +45,8 @@ abstract class ViewDeliveryBehaviour extends ViewFixture {
         DataSource slow = (DataSource) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {DataSource.class}, (_, method, arguments) -> {
                     boolean isMonitor = StackWalker.getInstance()
-                            .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(Monitor.class.getName())));
+                            .walk(frames -> frames.anyMatch(
+                                    frame -> frame.getClassName().equals(Monitor.class.getName())));
                     if (isMonitor && stall.get()) {
                         stalled.countDown();
                         mayGoOn.await();

@@ -32,6 +32,7 @@ class ReleaseTest extends RealProcessTest {
             "lab",
             "docs",
             "deploy",
+            "README.md",
             "CHANGELOG.md");
     private static final Duration FOR_A_BUILD = Duration.ofMinutes(12);
 

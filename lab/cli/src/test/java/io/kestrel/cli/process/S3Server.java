@@ -3,6 +3,7 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.FreePorts;
+import io.kestrel.cli.local.Processes;
 import io.kestrel.cli.local.Reaper;
 import io.kestrel.lab.bucket.TestCredentials;
 import java.io.File;
@@ -81,7 +82,7 @@ final class S3Server implements AutoCloseable {
 
     @Override
     public void close() {
-        process.destroyForcibly().onExit().join();
+        Processes.kill(process);
         ports.forEach(FreePorts::release);
     }
 

@@ -6,6 +6,7 @@ import io.kestrel.cli.Main;
 import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.cli.local.Processes;
 import io.kestrel.cli.local.Reaper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +26,10 @@ import org.awaitility.core.ConditionTimeoutException;
 final class Terminal implements AutoCloseable {
     record Job(String command, Process process, Path outFile, Path errFile) {
         CommandRun awaitEnd() {
-            assertThat(process.onExit()).as(() -> command + "\n" + output()).succeedsWithin(RealProcessTest.PATIENCE);
+            if (process.isAlive())
+                assertThat(process.onExit())
+                        .as(() -> command + "\n" + output())
+                        .succeedsWithin(RealProcessTest.PATIENCE);
             return new CommandRun(process.exitValue(), Guide.read(outFile), Guide.read(errFile));
         }
 
@@ -112,7 +116,7 @@ final class Terminal implements AutoCloseable {
 
     @Override
     public void close() {
-        for (Job job : jobs) job.process().destroyForcibly().onExit().join();
+        for (Job job : jobs) Processes.kill(job.process());
         ports.forEach(FreePorts::release);
     }
 }

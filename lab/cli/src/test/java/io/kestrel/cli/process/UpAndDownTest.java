@@ -8,6 +8,7 @@ import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.NodeHttp;
+import io.kestrel.cli.local.Processes;
 import io.kestrel.cli.local.RunningNodes;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
@@ -104,7 +105,7 @@ class UpAndDownTest extends RealProcessTest {
     private record Child(Process process) implements AutoCloseable {
         @Override
         public void close() {
-            process.destroyForcibly().onExit().join();
+            Processes.kill(process);
         }
     }
 

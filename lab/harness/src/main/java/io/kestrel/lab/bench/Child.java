@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench;
 
 import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.Processes;
 import io.kestrel.cli.local.Reaper;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -47,7 +48,7 @@ public final class Child implements AutoCloseable {
     @Override
     public void close() {
         List<ProcessHandle> descendants = process.descendants().toList();
-        process.destroyForcibly().onExit().join();
+        Processes.kill(process);
         descendants.forEach(ProcessHandle::destroyForcibly);
     }
 }

@@ -8,10 +8,18 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** What {@link ProcessHandle} lacks. */
-final class Processes {
+public final class Processes {
     private static final Path PROC = Path.of("/proc");
 
     private Processes() {}
+
+    /**
+     * SIGKILL, and returns once it is gone. For a process that has already ended, {@link Process#onExit} would wait for
+     * whichever process or thread has its pid by now.
+     */
+    public static void kill(Process process) {
+        if (process.isAlive()) process.destroyForcibly().onExit().join();
+    }
 
     static void signal(long pid, String name) {
         try {

@@ -2,6 +2,7 @@ package io.kestrel.lab.bench.fleet;
 
 import io.kestrel.cli.local.InheritedSettings;
 import io.kestrel.cli.local.NodeHttp;
+import io.kestrel.cli.local.Processes;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.model.NodeStatus;
@@ -53,7 +54,7 @@ final class FleetNode {
     }
 
     void kill() {
-        if (child != null) child.process().destroyForcibly().onExit().join();
+        if (child != null) Processes.kill(child.process());
         child = null;
     }
 

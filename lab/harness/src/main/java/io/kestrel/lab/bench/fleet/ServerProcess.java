@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.fleet;
 
 import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.cli.local.Processes;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.Child;
@@ -120,6 +121,6 @@ public final class ServerProcess implements AutoCloseable {
 
     @Override
     public void close() {
-        child.process().destroyForcibly().onExit().join();
+        Processes.kill(child.process());
     }
 }
