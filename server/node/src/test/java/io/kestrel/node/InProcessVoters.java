@@ -48,7 +48,7 @@ final class InProcessVoters implements AutoCloseable {
         while (addresses.size() < count) nameAnother();
         founders = Map.copyOf(addresses);
         addresses.keySet().forEach(this::start);
-        node("n1").administration().found().join();
+        Founding.through(node("n1"));
         await(() -> addresses.keySet().stream().allMatch(id -> status(id).ready()));
     }
 

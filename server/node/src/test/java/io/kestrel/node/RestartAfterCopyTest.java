@@ -110,7 +110,7 @@ class RestartAfterCopyTest {
                 return Consensus.open(options, log, network, onFatal);
             });
         }
-        node("n1").administration().found().join();
+        Founding.through(node("n1"));
         await(() -> voters.keySet().stream().allMatch(id -> status(id).ready()));
     }
 

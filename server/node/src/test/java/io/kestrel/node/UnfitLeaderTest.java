@@ -52,7 +52,7 @@ class UnfitLeaderTest {
                 .withSize(NodeSize.tiny())
                 .withClock(() -> Instant.now().plus(clockErrors.getOrDefault(id, Duration.ZERO)))
                 .withOnFatal(fatal::add))));
-        nodes.getFirst().administration().found().join();
+        Founding.through(nodes.getFirst());
         await(() -> nodes.stream().allMatch(node -> node.store().status().ready()));
         sellThrough(leader());
     }

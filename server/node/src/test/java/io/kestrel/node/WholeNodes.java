@@ -55,7 +55,7 @@ final class WholeNodes implements AutoCloseable {
 
     void found() {
         VOTERS.forEach(this::start);
-        node("n1").administration().found().join();
+        Founding.through(node("n1"));
         await(() -> VOTERS.stream().allMatch(id -> status(id).ready()));
     }
 
@@ -95,7 +95,7 @@ final class WholeNodes implements AutoCloseable {
 
     private void foundAlone(String id, Path folder) {
         running.put(id, KestrelNode.start(config(id, address(id), true, folder, Map.of(id, address(id)))));
-        node(id).administration().found().join();
+        Founding.through(node(id));
         await(() -> status(id).ready());
     }
 
