@@ -191,14 +191,20 @@ M2x3, O3x1 and O4x3 were stopped unfinished, and were not judged. Then on `40493
 I1x3 was stopped unfinished. A3x3 was stopped while it was being judged, and judged later: 96,121 calls, cores 100% busy,
 no violation.
 
+## The reproductions
+
+On `4d28809a`, 115 of the 123 scripts that reproduce the bugs of `a69ddc4f` passed, and one more once the machine had the
+Python package that it lacked. Six showed their bug: H3, H6, H8 and H14, which are [open](../lab/known-bugs/README.md).
+The script for views on H2 gave no verdict, since it takes a reader's error for a failed set-up. It has
+[a replacement](paths/h2-after-a-crash), which passes.
+
 ## Changes to the new schedules after they had failed
 
-No limit of the standard set was changed. Nobody else has reviewed these:
+No limit of the standard set was changed. A review, by reading, found one of these weaker, and it was undone:
 
 - M1 refills at 200 kB/s from a longer log, and restarts the founder before the loss is accepted.
-- M1 at first required service without the third voter after the founder's restart. It now notes that wait, and requires
-  service once that voter is back. [The guarantees](../docs/guarantees.md#where-the-cluster-waits) list it for a wiped
-  voter that restarts. This asks less than before; M2 still asks it.
+- After its failure with seed 162602, M1 only noted the wait for the third voter. That asked less than before, so its pass
+  on `e9ba7c21` proves less. It requires service without that voter again, and has not run since.
 - M2 follows a status's advice after 20 s, not 60.
 - O4 hands the lead back until the moved node is confirmed. O5 gives the stranger a name of its own in the record, makes
   it before the load, and uses segments of 1 MiB in place of `--size tiny`.

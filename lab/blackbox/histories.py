@@ -128,8 +128,7 @@ async def M1(r):
             await listening(r, founder)
             await sleep(6)
         r.mend()
-        if await r.recovers([founder, survivor], 20) is None:  # docs/guarantees.md lists this wait, which the third voter ends
-            r.note(f"without the third voter: {(await survivor.status()).get('waitingFor')}")
+        await r.healthy([founder, survivor])
         r.phase("the voter that was away joins by itself")
         r.start(away)
         await r.healthy(calm=3)
