@@ -3,7 +3,8 @@
 ## How it showed
 
 Adding a node whose disk was full never ended, and kept every other change of membership out. And `member add` went on
-waiting for a leader that had frozen, long after another had been elected.
+waiting for a leader that had frozen, long after another had been elected. An addition whose caller had left also kept
+other changes out, for as long as the newcomer answered but was not fit.
 
 ## Cause
 
@@ -19,9 +20,17 @@ A voter now tells its leader that it is stalled whenever its disk is full or dam
 Every request that `AdminCall` makes, `verify` included, is watched by `SilenceWatch`. It asks the node for its status
 on the same connection, and ends the request after three misses in a row. A change of members then asks whoever leads.
 
+An addition gives up its turn while it waits for the newcomer, and takes it again to change who votes
+(`MembershipChanges`). So it no longer matters whether its caller is there, which a leader cannot always know. A repeated
+request waits for the same end, and removing the newcomer calls the addition off.
+
 ## Test
 
 `HungDiskScenariosTest.aNewcomerWhoseDiskIsFullIsRefusedAndBlocksNoOtherChange`, and `SilentNodeTest` on a real process.
+`AbandonedAdditionTest`, and in `MembershipScenariosTest` `meanwhileOtherVotersComeAndGo` and the three after it.
+
+`aNewcomerVotesOnlyOnceItCouldTakeOverHoweverLongThatTakes` required a removal to be refused during that wait, which was
+the bug. `butWhoVotesChangesOneAtATime` now has the refusal.
 
 ## Cost
 
@@ -31,8 +40,3 @@ on the same connection, and ends the request after three misses in a row. A chan
 
 By reading only: "stalled" from a follower is used to refuse a newcomer and by `StaleRosterDetector`, and not in
 elections or commits. Damage counts only once it has hindered the node for as long as a stall. Nothing was found.
-
-## Still open
-
-An addition goes on after its caller has left, and keeps other changes out for as long as the newcomer answers but is
-not fit. `AbandonedAdditionTest` shows it, and is expected to fail.

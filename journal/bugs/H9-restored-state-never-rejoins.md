@@ -16,23 +16,25 @@ Each restore or import draws a random id. As it pledges, each founder asks the o
 restored node that meets a history asks its voters for those ids. If its own is among them, it joins as a node that has
 lost data.
 
-That needs a running founder that has not been emptied since, a folder that this release filled, and no accepted loss in
-between. Otherwise the node waits as before, and its status says what to do.
+A node that joins takes the ids over from the others first, and one that has none goes on asking, ever more rarely. So
+they outlast the founders' disks.
+
+That needs a running voter that has the ids, a folder that this release filled, and no accepted loss in between.
+Otherwise the node waits as before, and its status says what to do.
 
 ## Test
 
-`BootstrapTest.aFoundersDiskInItsRestoredStateRejoinsButANewRestoreOfTheSameEventsDoesNot`.
+`BootstrapTest.aFoundersDiskInItsRestoredStateRejoinsButANewRestoreOfTheSameEventsDoesNot`,
+`aFoundersDiskInItsRestoredStateRejoinsAfterEveryOtherDiskHasBeenReplaced` and
+`aVoterThatHasLostTheRecordOfRestoresTakesItFromTheOthers`.
 
 ## Cost
 
-Two small files, `restore-id` and `founding-restores`, and a new peer service. `a69ddc4f` ignores all three.
+Two small files, `restore-id` and `founding-restores`, and a new peer service. `a69ddc4f` ignores all three. An empty
+node joins up to a second later if a peer falls silent just then.
 
 ## Review
 
 By reading only: a crash between the steps of joining, a restore that is copied to every voter, a further import after a
 pledge, and a founder that once voted alone. Each ends as a node that has lost data, or one that waits. Nothing was
 found.
-
-## Still open
-
-`BootstrapTest.aFoundersDiskInItsRestoredStateRejoinsAfterEveryOtherDiskHasBeenReplaced` is expected to fail.

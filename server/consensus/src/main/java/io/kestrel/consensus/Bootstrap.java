@@ -84,6 +84,10 @@ final class Bootstrap {
         return restored;
     }
 
+    RestoreRecord restoreRecord() {
+        return restoreRecord;
+    }
+
     void serve() {
         restoreRecord.serve();
         context.network()
@@ -138,7 +142,13 @@ final class Bootstrap {
 
     /** Blocks. For a restored log with no pledge: it may be a founder's old disk, and then joins as one that lost data. */
     void rejoinIfItFounded(UUID history, Map<String, String> founders, Collection<String> witnesses) {
-        if (restoreRecord.hasFounded(history, witnesses)) takeUp(history, founders);
+        if (restoreRecord.hasFounded(history, witnesses)) join(history, founders, witnesses);
+    }
+
+    /** Blocks. The record of restores comes first: the witnesses may be replaced as soon as this node has caught up. */
+    void join(UUID history, Map<String, String> founders, Collection<String> witnesses) {
+        restoreRecord.inherit(history, witnesses);
+        takeUp(history, founders);
     }
 
     /** Blocks. */

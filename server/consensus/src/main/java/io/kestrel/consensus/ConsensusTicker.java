@@ -43,6 +43,7 @@ final class ConsensusTicker implements RaftHost {
     private final CoreDriver driver;
     private final Bootstrap bootstrap;
     private final BackgroundTask files;
+    private final BackgroundTask inquiries;
     private final HistorySearch historySearch;
     private final Checkpointer checkpointer;
     private final FormatUpgrade formatUpgrade;
@@ -70,6 +71,7 @@ final class ConsensusTicker implements RaftHost {
         bootstrap = new Bootstrap(context, folder, log, this::onHistory);
 
         files = new BackgroundTask(context.pool(), this::onFatal);
+        inquiries = new BackgroundTask(context.pool(), this::onFatal);
         historySearch = new HistorySearch(context, driver);
         checkpointer = new Checkpointer(context, folder, log, files);
         formatUpgrade = new FormatUpgrade(context);
@@ -198,8 +200,16 @@ final class ConsensusTicker implements RaftHost {
             driver.transport().keepConnected(running.recentVoters().all());
         }
         running.reviewHeldReplies();
+        if (bootstrap.restoreRecord().isInquiryDue()) inquiries.start(this::inheritRestores);
         if (context.self().rejoin().hasForfeited()) files.start(this::startAfresh);
         else checkpointer.tick(running);
+    }
+
+    private void inheritRestores() {
+        bootstrap
+                .restoreRecord()
+                .inherit(
+                        Objects.requireNonNull(folder.history()), driver.peers().keySet());
     }
 
     /** It must not exit: it may be the only process that its node has. */

@@ -41,7 +41,10 @@ final class HistorySearch {
         }
         if (now - noHistoryHeardNanos
                 >= bootstrap.patienceWith(chosen, chosen.equals(caller)).toNanos()) {
-            files.start(() -> bootstrap.takeUp(Objects.requireNonNull(chosen.history()), chosen.founders()));
+            files.start(() -> bootstrap.join(
+                    Objects.requireNonNull(chosen.history()),
+                    chosen.founders(),
+                    driver.peers().keySet()));
         }
     }
 }

@@ -39,7 +39,7 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
     }
 
     private void forward(String leader, Command command) {
-        String address = context.addresses().of(leader);
+        String address = context.addressOf(leader);
         if (address == null) throw Raft.unavailable("there is no leader just now");
         byte[] request = new Encoder()
                 .choice(command.kind())

@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 record PeerTransport(VoterContext context, StepRunner steps, Supplier<PeerStatus> ownStatus) implements CoreTransport {
     @Override
     public Collection<String> peers() {
-        Set<String> ids = context.addresses().ids();
-        ids.addAll(context.callingVoters().keySet());
+        Set<String> ids = context.addresses().ids(context.network());
         ids.remove(context.id());
         return ids;
     }

@@ -22,10 +22,21 @@ import org.jspecify.annotations.Nullable;
 final class RestoreRecord {
     private static final Duration ASK_LIMIT = Duration.ofSeconds(5);
 
+    /** A node that joins waits for this, and asks again later in any case. */
+    private static final Duration INHERIT_LIMIT = Duration.ofSeconds(1);
+
+    private static final Duration FIRST_GAP = Duration.ofSeconds(1);
+
+    /** In a cluster that was founded empty nobody ever has an answer. */
+    private static final Duration LONGEST_GAP = Duration.ofMinutes(10);
+
     private final VoterContext context;
     private final DataFolder folder;
     private final RestoreMark mark;
     private final FoundingRestores founding;
+    private volatile boolean known;
+    private volatile long nextInquiryNanos = System.nanoTime();
+    private long inquiryGapNanos = FIRST_GAP.toNanos();
 
     RestoreRecord(VoterContext context, DataFolder folder) {
         this.context = context;
@@ -42,13 +53,33 @@ final class RestoreRecord {
 
     /** Blocks. For a founder that pledges, when every other is running on its own restored folder. */
     void record(UUID history) {
-        Stream<String> others = ask(context.options().voters().keySet(), null).stream();
+        Stream<String> others = ask(context.options().voters().keySet(), null, ASK_LIMIT).stream();
         founding.save(history, Stream.concat(mark.id().stream(), others).toList());
     }
 
     /** Blocks. Whether one of these nodes says that this very folder was among those on which the history was founded. */
     boolean hasFounded(UUID history, Collection<String> nodes) {
-        return mark.id().filter(id -> ask(nodes, history).contains(id)).isPresent();
+        return mark.id()
+                .filter(id -> ask(nodes, history, ASK_LIMIT).contains(id))
+                .isPresent();
+    }
+
+    boolean isInquiryDue() {
+        return !known && System.nanoTime() - nextInquiryNanos >= 0;
+    }
+
+    /** Blocks. A node with no record takes over that of the others, so that it outlasts the founders' disks. */
+    synchronized void inherit(UUID history, Collection<String> nodes) {
+        if (known) return;
+        nextInquiryNanos = System.nanoTime() + inquiryGapNanos;
+        inquiryGapNanos = Math.min(2 * inquiryGapNanos, LONGEST_GAP.toNanos());
+        if (founding.of(history).isEmpty()) {
+            List<String> ids =
+                    ask(nodes, history, INHERIT_LIMIT).stream().distinct().toList();
+            if (ids.isEmpty() || context.self().isStopped()) return;
+            founding.save(history, ids);
+        }
+        known = true;
     }
 
     private byte[] answer() {
@@ -60,12 +91,12 @@ final class RestoreRecord {
     }
 
     /** A node that is silent, or of an earlier release, names none. */
-    private List<String> ask(Collection<String> nodes, @Nullable UUID history) {
+    private List<String> ask(Collection<String> nodes, @Nullable UUID history, Duration limit) {
         List<CompletableFuture<List<String>>> answers = nodes.stream()
                 .filter(node -> !node.equals(context.id()))
-                .flatMap(node -> Stream.ofNullable(context.addresses().of(node)))
+                .flatMap(node -> Stream.ofNullable(context.addressOf(node)))
                 .map(address -> context.network()
-                        .call(address, ConsensusServices.RESTORE_IDS, new byte[0], ASK_LIMIT)
+                        .call(address, ConsensusServices.RESTORE_IDS, new byte[0], limit)
                         .thenApply(Decoder::new)
                         .thenApply(in -> Objects.equals(in.optionalUuid(), history) ? in.texts() : List.<String>of())
                         .exceptionally(_ -> List.of()))

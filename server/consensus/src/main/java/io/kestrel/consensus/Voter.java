@@ -224,8 +224,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     @Override
     public @Nullable Member leader() {
         String leader = leaderId();
-        return leader == null
-                        || (!leader.equals(context.id()) && context.addresses().of(leader) == null)
+        return leader == null || (!leader.equals(context.id()) && context.addressOf(leader) == null)
                 ? null
                 : member(leader);
     }

@@ -6,7 +6,6 @@ import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.seal.Sealer;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -25,16 +24,9 @@ record VoterContext(
         LocalVoterState self,
         PauseAwareClock clock,
         Executor pool) {
-    /** By id. An old log may not name them. */
-    Map<String, String> callingVoters() {
-        return network.votersCallingWith(network.history());
-    }
-
     @Nullable
     String addressOf(String node) {
-        return addresses.of(node) instanceof String known
-                ? known
-                : callingVoters().get(node);
+        return addresses.of(node, network);
     }
 
     /** For the pool's threads only. */

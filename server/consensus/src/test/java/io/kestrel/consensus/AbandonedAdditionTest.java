@@ -1,7 +1,5 @@
 package io.kestrel.consensus;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -21,9 +19,7 @@ class AbandonedAdditionTest {
 
             addition.cancel(true);
 
-            assumeTrue(
-                    Eventually.within(TestCluster.A_WHILE, () -> takesTheLead(follower)),
-                    "expected failure: the addition goes on, and every other change of members is refused");
+            cluster.await("another change to be made", () -> takesTheLead(follower));
         }
     }
 

@@ -2,7 +2,6 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
@@ -16,7 +15,6 @@ import io.kestrel.model.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -153,10 +151,24 @@ class BootstrapTest {
             rollBack.run();
             last.start();
 
-            assumeTrue(
-                    Eventually.within(
-                            Duration.ofSeconds(4), () -> last.consensus().history() != null),
-                    "expected failure: no voter remembers its restore, so it waits for an operator");
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("before", "after");
+        }
+    }
+
+    @Test
+    void aVoterThatHasLostTheRecordOfRestoresTakesItFromTheOthers() throws IOException {
+        try (var cluster = new TestCluster(directory, 3)) {
+            for (TestNode node : cluster.nodes) restore(node);
+            cluster.startAndFound();
+            TestNode node = cluster.nodes.getLast();
+            node.stop();
+            Path record = node.directory.resolve("founding-restores");
+            Files.delete(record);
+
+            node.start();
+
+            cluster.await("the record", () -> Files.exists(record));
         }
     }
 

@@ -49,6 +49,35 @@ class LaggardTest {
         }
     }
 
+    /** The laggard's command line and its empty log name only the founders. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void alsoIfVotersThatWereAddedLaterLead(int replaced) {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit(BACKLOG);
+            TestNode laggard = cluster.nodes.getLast();
+            for (TestNode founder : List.copyOf(cluster.nodes.subList(0, replaced))) {
+                TestNode newcomer = cluster.newNode().start();
+                Eventually.result(cluster.leader().consensus().addVoter(newcomer.id, newcomer.address));
+                Eventually.result(cluster.leader().consensus().removeVoter(founder.id));
+                founder.kill();
+            }
+            cluster.assertAllHold(BACKLOG);
+            List<TestNode> voters = cluster.running();
+            voters.forEach(TestNode::kill);
+            wipeAndStarve(cluster, laggard);
+            // A founder that has the log leaves the lead to the newcomer.
+            cluster.nodes.get(1).disputed = true;
+
+            voters.forEach(TestNode::start);
+            cluster.commit("sold");
+
+            SealTest.awaitStanding(cluster, laggard, "catching_up");
+            assertThat(laggard.log().lastIndex()).isZero();
+            cluster.await("it to know its leader", () -> laggard.consensus().leader() != null);
+        }
+    }
+
     @Test
     void aFollowerRebootsWhileTheOtherRefills() {
         try (var cluster = TestCluster.founded(directory, 3)) {

@@ -105,6 +105,27 @@ class CommitPathTest {
     }
 
     @Test
+    void aLeaderThatIsElectedAgainWhileItRefusesWhatItHeldRefusesNoMore() {
+        consensus.commitsAtOnce = true;
+        consensus.standing = true;
+        consensus.stepDown();
+        var first = node.send(buy("seat:A1", "fan:ada"));
+        ScriptedNode.await(consensus::hasAppendsWaiting);
+        // This runs on the commit loop's thread, in the middle of the refusal.
+        var later = first.thenCompose(_ -> {
+            consensus.lead();
+            var sent = node.send(buy("seat:A2", "fan:bo"));
+            ScriptedNode.await(consensus::hasAppendsWaiting);
+            return sent;
+        });
+
+        consensus.standing = false;
+
+        assertThat(later.join()).isEqualTo(committedAt(1));
+        assertThat(first.join()).isInstanceOf(AppendResult.Refused.class);
+    }
+
+    @Test
     void aRivalInTheNextBatchHearsNothingUntilTheWinnerHasCommitted() throws InterruptedException {
         var ada = node.send(buy("seat:A1", "fan:ada"));
         Proposal first = consensus.nextProposal();

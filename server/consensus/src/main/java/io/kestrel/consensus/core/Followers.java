@@ -7,7 +7,9 @@ import io.kestrel.consensus.rejoin.Voters;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ final class Followers {
     private final Campaign<?> campaign;
     private final SlowLeaderDetector slowness;
     private final Map<String, Heard> heard = new TreeMap<>();
-    private @Nullable String learner;
+    private final Set<String> learners = new TreeSet<>();
 
     Followers(Environment env, Campaign<?> campaign, SlowLeaderDetector slowness) {
         this.env = env;
@@ -32,8 +34,12 @@ final class Followers {
     }
 
     /** A node that is catching up in order to become a voter gets heartbeats too. */
-    void setLearner(@Nullable String id) {
-        learner = id;
+    void addLearner(String id) {
+        learners.add(id);
+    }
+
+    void removeLearner(String id) {
+        learners.remove(id);
     }
 
     void sendToAll(long commitIndex, boolean resigning) {
@@ -41,7 +47,9 @@ final class Followers {
         for (String voter : voters.all()) {
             if (!voter.equals(env.id())) send(voter, commitIndex, resigning, _ -> {});
         }
-        if (learner != null && !voters.contains(learner)) send(learner, commitIndex, resigning, _ -> {});
+        for (String learner : learners) {
+            if (!voters.contains(learner)) send(learner, commitIndex, resigning, _ -> {});
+        }
     }
 
     void send(String peer, long commitIndex, Consumer<@Nullable HeartbeatResponse> onResponse) {

@@ -3,10 +3,12 @@ package io.kestrel.consensus.core;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -30,29 +32,50 @@ public final class MembershipChange {
      */
     public record Command(Kind kind, String id, String address) {}
 
+    final Command command;
+
     private final Environment env;
     private final Leader leader;
     private final String id;
-    private final Consumer<Completion> onEnd;
+    private final BooleanSupplier isTurnFree;
+    private final List<Consumer<Completion>> callers = new ArrayList<>();
     private Runnable onTick;
     private long stageNanos;
     private boolean handingOver;
     private boolean feeds;
+    private boolean awaitsNewcomer;
     private boolean nudging;
     private boolean ending;
     private boolean ended;
 
-    MembershipChange(Environment env, Leader leader, Command command, Consumer<Completion> onEnd) {
+    MembershipChange(Environment env, Leader leader, Command command, BooleanSupplier isTurnFree) {
         this.env = env;
         this.leader = leader;
-        this.onEnd = onEnd;
+        this.command = command;
+        this.isTurnFree = isTurnFree;
         id = command.id;
         stageNanos = env.now();
-        onTick = () -> awaitOffice(command);
+        onTick = this::awaitOffice;
     }
 
     boolean hasEnded() {
         return ended;
+    }
+
+    void whenEnded(Consumer<Completion> onEnd) {
+        callers.add(onEnd);
+    }
+
+    boolean hasTheTurn() {
+        return !ended && !isWaitingToAdd(id);
+    }
+
+    boolean isWaitingToAdd(String node) {
+        return awaitsNewcomer && !ending && node.equals(id);
+    }
+
+    void withdraw() {
+        end(new Completion.Impossible("a later request about " + id + " has withdrawn this addition"));
     }
 
     void tick() {
@@ -62,11 +85,11 @@ public final class MembershipChange {
     }
 
     /** A leader that has just been handed the lead needs a moment. */
-    private void awaitOffice(Command command) {
+    private void awaitOffice() {
         if (!env.raft().hasStarted(leader.term) || env.rejoin().standing() != Standing.CONFIRMED) {
             if (waitedLong()) tryLater("there is no leader just now");
         } else if (env.raft().voters().isChanging()) {
-            end(VoterCore.CHANGE_UNDER_WAY);
+            end(MembershipChanges.UNDER_WAY);
         } else {
             next(() -> {});
             switch (command.kind) {
@@ -89,20 +112,22 @@ public final class MembershipChange {
         // disk.
         if (env.raft().durableIndex() < addressIndex) return;
         feeds = true;
-        leader.followers.setLearner(id);
+        leader.followers.addLearner(id);
         env.raft().startFeeding(leader.term, id);
         next(() -> awaitFit(addressIndex, this::promote));
     }
 
     /** Until it is confirmed, its vote would raise the majority and add nothing to it. Until it is fit, it could not take over. */
     private void awaitFit(long index, Runnable then) {
+        awaitsNewcomer = true;
         HeartbeatResponse response = leader.followers.recent(id);
         if (response != null) stageNanos = env.now();
         if (env.now() - stageNanos > SILENCE_LIMIT_NANOS) {
             tryLater(id + " stopped answering while it was catching up; add it again");
         } else if (response != null && response.health() == Health.STALLED) {
             tryLater(id + "'s disk is stalled, full or damaged");
-        } else if (leader.followers.isFit(id, fit -> fit.durableIndex() >= index)) {
+        } else if (leader.followers.isFit(id, fit -> fit.durableIndex() >= index) && isTurnFree.getAsBoolean()) {
+            awaitsNewcomer = false;
             next(() -> {});
             then.run();
         }
@@ -231,10 +256,10 @@ public final class MembershipChange {
     private void end(Completion result) {
         if (ending) return;
         ending = true;
-        leader.followers.setLearner(null);
+        leader.followers.removeLearner(id);
         Runnable finish = () -> {
             ended = true;
-            onEnd.accept(result);
+            callers.forEach(caller -> caller.accept(result));
         };
         // The next change may feed the same node, so it must not begin before this one has stopped.
         if (feeds) env.raft().stopFeeding(leader.term, id, finish);

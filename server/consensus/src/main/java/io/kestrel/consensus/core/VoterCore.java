@@ -14,21 +14,18 @@ import org.jspecify.annotations.Nullable;
  * Environment}. Steps must not overlap. See the package's description for why it is safe.
  */
 public final class VoterCore {
-    static final Completion CHANGE_UNDER_WAY =
-            new Completion.TryLater("another change of membership is under way; they go one at a time");
-
     private final Environment env;
     private final PeerPoller poller;
     private final ElectionTimer timer;
     private final Fitness fitness;
     private final LeaderSearch search;
     private final SoleVoter soleVoter;
+    private final MembershipChanges changes;
     private final StallTimer applying = new StallTimer();
 
     /** Of the last term that this node has led. */
     private @Nullable Leader lastLeader;
 
-    private @Nullable MembershipChange change;
     /** For how long this node had applied nothing, at its last tick. */
     private long pauseNanos;
 
@@ -41,6 +38,7 @@ public final class VoterCore {
         timer = new ElectionTimer(env);
         fitness = new Fitness(env);
         search = new LeaderSearch(env, poller, this::status);
+        changes = new MembershipChanges(env);
         soleVoter = new SoleVoter(env, poller);
     }
 
@@ -52,7 +50,7 @@ public final class VoterCore {
         }
         if (leader() == null) timer.onGone(env.id());
         reviewHandOver();
-        if (change != null) change.tick();
+        changes.tick();
         soleVoter.tick();
         if (wantsLeader()) search.search();
         else search.rest(timer.leader());
@@ -115,13 +113,8 @@ public final class VoterCore {
     }
 
     public void change(MembershipChange.Command command, Consumer<Completion> onEnd) {
-        if (!(leader() instanceof Leader leader)) {
-            onEnd.accept(new Completion.TryLater("there is no leader just now"));
-        } else if (change != null && !change.hasEnded()) {
-            onEnd.accept(CHANGE_UNDER_WAY);
-        } else {
-            change = new MembershipChange(env, leader, command, onEnd);
-        }
+        if (leader() instanceof Leader leader) changes.begin(leader, command, onEnd);
+        else onEnd.accept(new Completion.TryLater("there is no leader just now"));
     }
 
     /** Hands leadership over, if this node has it and another is fit, because the process is about to stop. */

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.raft;
 
+import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Barrier;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,20 @@ public final class AddressBook {
         Set<String> ids = new TreeSet<>(configured.keySet());
         ids.addAll(added.keySet());
         ids.addAll(founders.keySet());
+        return ids;
+    }
+
+    /** The same, or the address that it gives as it calls. A log that is old, or being refilled, lacks the voters added since. */
+    public @Nullable String of(String id, PeerNetwork network) {
+        return of(id) instanceof String known
+                ? known
+                : network.votersCallingWith(network.history()).get(id);
+    }
+
+    /** With the voters that call this node. */
+    public Set<String> ids(PeerNetwork network) {
+        Set<String> ids = ids();
+        ids.addAll(network.votersCallingWith(network.history()).keySet());
         return ids;
     }
 

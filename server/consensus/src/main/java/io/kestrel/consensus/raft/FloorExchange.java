@@ -71,7 +71,7 @@ final class FloorExchange {
         lastTickNanos = now;
         if (rejoin.floorToAsk(raft.term(), raft.recentVoters(), now) instanceof FloorRequest request)
             request.laggards().forEach(laggard -> askForFloor(laggard, request.floor()));
-        if (rejoin.awaitsOwnBarrier()) addresses.ids().forEach(this::askAboutOwnBarrier);
+        if (rejoin.awaitsOwnBarrier()) addresses.ids(network).forEach(this::askAboutOwnBarrier);
     }
 
     private void askForFloor(String peer, LogPoint floor) {
@@ -87,7 +87,8 @@ final class FloorExchange {
         if (!request.text().equals(self)) throw new MalformedException("this is " + self);
         // A floor that no log reaches would keep this node from voting for good, so it takes none from a stranger.
         String leader = request.text();
-        if (leader.equals(self) || addresses.of(leader) == null) throw new MalformedException("the leader is unknown");
+        if (leader.equals(self) || addresses.of(leader, network) == null)
+            throw new MalformedException("the leader is unknown");
         Incarnation before = rejoin.incarnation();
         return take(LogPoint.readFrom(request), false)
                 .thenApply(_ -> before.writeTo(new Encoder()).toBytes());
@@ -119,7 +120,7 @@ final class FloorExchange {
 
     /** A call that fails is simply made again at a later tick. */
     private void call(Call call, Encoder request, Consumer<Decoder> onReply) {
-        String address = addresses.of(call.peer);
+        String address = addresses.of(call.peer, network);
         if (address == null || call.peer.equals(network.self().id()) || !unanswered.add(call)) return;
         network.call(address, Lane.CONTROL, call.service, request.toBytes(), raft.voteTimeout())
                 .thenAcceptAsync(reply -> onReply.accept(new Decoder(reply)), pool)

@@ -53,7 +53,7 @@ class FollowersTest {
 
     @Test
     void aLearnerThatHasBecomeAVoterGetsOneHeartbeat() {
-        followers.setLearner("n3");
+        followers.addLearner("n3");
         followers.sendToAll(0, false);
         assertThat(world.sent).hasSize(2);
     }

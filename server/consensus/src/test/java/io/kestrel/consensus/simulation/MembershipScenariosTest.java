@@ -36,12 +36,73 @@ class MembershipScenariosTest {
         cluster.runFor(20_000);
         assertThat(newcomer.isConfirmed()).isTrue();
         assertThat(leader.running().raft.voters().all()).hasSize(3);
-        assertRefused(ask(REMOVE, one.id), "one at a time");
 
         newcomer.cannotServe = false;
 
         assertThat(cluster.awaitEnd(added)).isEqualTo(Completion.DONE);
         assertThat(cluster.checker.voters().current()).hasSize(4);
+    }
+
+    @Test
+    void meanwhileOtherVotersComeAndGo() {
+        Machine slow = cluster.newMachine();
+        List<Completion> added = beginToAddUnfit(slow);
+        Machine quick = cluster.newMachine();
+
+        assertThat(ask(ADD, quick.id)).isEqualTo(Completion.DONE);
+        assertThat(ask(REMOVE, one.id)).isEqualTo(Completion.DONE);
+        slow.cannotServe = false;
+
+        assertThat(cluster.awaitEnd(added)).isEqualTo(Completion.DONE);
+        assertThat(cluster.checker.voters().current())
+                .containsExactlyInAnyOrder(leader.id, other.id, slow.id, quick.id);
+    }
+
+    @Test
+    void butWhoVotesChangesOneAtATime() {
+        Machine newcomer = cluster.newMachine();
+        List<Completion> added = beginToAddUnfit(newcomer);
+        other.slowDiskNanos = 280 * Scheduler.MILLISECOND;
+        List<Completion> removed = cluster.ask(leader, REMOVE, one.id);
+        newcomer.cannotServe = false;
+
+        assertRefused(ask(REMOVE, other.id), "one at a time");
+        assertThat(cluster.awaitEnd(removed)).isEqualTo(Completion.DONE);
+        assertThat(added).isEmpty();
+        assertThat(cluster.awaitEnd(added)).isEqualTo(Completion.DONE);
+        assertThat(cluster.checker.voters().current()).containsExactlyInAnyOrder(leader.id, other.id, newcomer.id);
+    }
+
+    @Test
+    void aRepeatedAdditionEndsWithTheFirst() {
+        Machine newcomer = cluster.newMachine();
+        List<Completion> first = beginToAddUnfit(newcomer);
+        List<Completion> second = beginToAddUnfit(newcomer);
+
+        newcomer.cannotServe = false;
+
+        assertThat(cluster.awaitEnd(second)).isEqualTo(Completion.DONE);
+        assertThat(first).containsExactly(Completion.DONE);
+    }
+
+    @Test
+    void removingANewcomerWithdrawsItsAddition() {
+        Machine newcomer = cluster.newMachine();
+        List<Completion> added = beginToAddUnfit(newcomer);
+
+        assertThat(ask(REMOVE, newcomer.id)).isEqualTo(Completion.DONE);
+        newcomer.cannotServe = false;
+        cluster.runFor(2000);
+
+        assertThat(added).singleElement().isInstanceOf(Completion.Impossible.class);
+        assertThat(cluster.checker.voters().all()).hasSize(3);
+    }
+
+    private List<Completion> beginToAddUnfit(Machine newcomer) {
+        newcomer.cannotServe = true;
+        List<Completion> outcome = cluster.ask(leader, ADD, newcomer.id);
+        cluster.runFor(1000);
+        return outcome;
     }
 
     @Test
