@@ -51,7 +51,20 @@ filter that is wrong with a right checksum is still found only by the sample.
 `CopiedIndexFilesTest.anIndexThatLacksOneSeat…` and `ArchiveRestoreTest.aCheckpointThatLacksOneSeat…` keep every
 assertion. They stall the scrubber, which would otherwise mend the index before it is copied, and are as strict.
 
-## Still open
+## The second fix
 
-Two tests in `WrongIndexTest` are expected to fail: `theCheckOfAStoppedNodeFindsABloomFilterThatLacksASeat`, in which a
-read then misses a sold seat, and `aKeyThatWasCommittedTwiceDoesNotHaveItRebuiltAfterEachStart`.
+**A wrong Bloom filter.** A scan does not read the filters, and a look-up believes them, so a filter that was built
+wrongly hid a sold seat from reads and conditions, and passed every check. Now `LookUpCheck` looks up each entry that the
+scan finds, and requires the same value: in the audit, in `verify --data`, and before a copied or restored index is used.
+An entry that a flush has changed in between is read both ways again, at one moment. Three tests in `WrongIndexTest` forge
+such a file, and each failed without this.
+
+**A key that was committed twice** cost a rebuild after each start. The excused mismatch is now kept in `index/excused`,
+which earlier builds ignore. `aKeyThatWasCommittedTwiceDoesNotHaveItRebuiltAfterEachStart` failed without it.
+
+The look-ups cost about 2 µs of CPU an entry. For 2 million events with random keys, on a busy machine, `verify --data`
+took 13 and 14 s instead of 5, and the check of a copied index 7 and 9 s instead of 3. The scrubber's share of the time is
+bounded, so its passes are longer instead. They also pass through the index's cache, whose shards are now at least 8 MiB.
+
+What only memory holds is not audited, such as the filter of all tags and the cache of tails. A bit that flips there is
+like one that flips in the code that reads them: nothing in the process can rule it out. It ends with the process.

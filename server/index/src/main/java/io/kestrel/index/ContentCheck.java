@@ -1,5 +1,7 @@
 package io.kestrel.index;
 
+import org.rocksdb.RocksDBException;
+import java.util.Optional;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.ContentDigest;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * the types' codes and the number of closed keys.
  */
 public final class ContentCheck {
-    private static final int ENTRIES_BETWEEN_PROGRESS = 1 << 14;
+    private static final int KEY_BYTES_AT_ONCE = 64 << 10;
 
     private final IndexCheckpoint checkpoint;
     private final TypeCodes typeCodes;
@@ -109,15 +111,30 @@ public final class ContentCheck {
 
     private ContentCheck scanRange(IndexStore store, byte[] from, byte @Nullable [] to, Runnable onProgress) {
         var part = new ContentCheck(checkpoint, typeCodes);
-        return store.scan(from, IndexStore.Cache.SPARE, entries -> {
-            for (long seen = 0;
-                    entries.key() instanceof byte[] key && (to == null || Arrays.compareUnsigned(key, to) < 0);
-                    entries.next()) {
-                if (seen++ % ENTRIES_BETWEEN_PROGRESS == 0) onProgress.run();
-                part.add(key, entries.value());
-            }
-            return part;
-        });
+        var lookUps = new LookUpCheck(store);
+        for (byte[] next = from; next != null; ) {
+            onProgress.run();
+            next = store.scan(next, IndexStore.Cache.SPARE, entries -> part.addSome(entries, to, lookUps))
+                    .orElse(null);
+            lookUps.finish();
+        }
+        return part;
+    }
+
+    /** Returns the key to go on from, if one is left before {@code to}. */
+    private Optional<byte[]> addSome(IndexStore.Entries entries, byte @Nullable [] to, LookUpCheck lookUps)
+            throws RocksDBException {
+        long keyBytes = 0;
+        for (;
+                entries.key() instanceof byte[] key && (to == null || Arrays.compareUnsigned(key, to) < 0);
+                entries.next()) {
+            if (keyBytes >= KEY_BYTES_AT_ONCE) return Optional.of(key);
+            byte[] value = entries.value();
+            add(key, value);
+            lookUps.add(key, value);
+            keyBytes += key.length;
+        }
+        return Optional.empty();
     }
 
     private void add(ContentCheck part) {

@@ -24,6 +24,7 @@ public final class ContentScan implements AutoCloseable {
     private final ChainHead head;
     private final OptionalLong storedDigest;
     private final ContentCheck contents;
+    private final LookUpCheck lookUps;
     private final LongPredicate isTheLogsFault;
     /** Null once all has been read. */
     private byte @Nullable [] nextKey = {};
@@ -40,6 +41,7 @@ public final class ContentScan implements AutoCloseable {
         storedDigest = snapshot.get(ContentDigest.key(), value -> ContentDigest.decode(value, head));
         TypeCodes codes = IndexFiles.typeCodes(checkpoint.typeCodesAssigned(), key -> read(snapshot, key));
         contents = new ContentCheck(checkpoint, codes);
+        lookUps = new LookUpCheck(database);
     }
 
     /** Null if nothing has been flushed. */
@@ -81,11 +83,13 @@ public final class ContentScan implements AutoCloseable {
             for (nextKey = entries.key(); nextKey != null && read < STEP_BYTES; nextKey = entries.key()) {
                 byte[] value = entries.value();
                 contents.add(nextKey, value);
+                lookUps.add(nextKey, value);
                 read += nextKey.length + value.length;
                 entries.next();
             }
             return read;
         });
+        lookUps.finish();
         if (isOver()) {
             snapshot.close();
             storedDigest.ifPresent(this::requireDigest);

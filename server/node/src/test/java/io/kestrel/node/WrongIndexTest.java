@@ -1,9 +1,11 @@
 package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.index.ContentCheck;
 import io.kestrel.index.EventIndex;
+import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.Name;
@@ -88,28 +90,50 @@ class WrongIndexTest {
         commitAKeyTwiceAndRebuild();
 
         try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
-            assumeFalse(
-                    verify(node).toString().contains("not those of the log"),
-                    "expected failure: a start forgets that the fault is the log's, and the index is rebuilt again");
+            assertThat(verify(node).toString()).doesNotContain("not those of the log");
+            assertThat(node.node.state().indexer().rebuilds()).isZero();
         }
     }
 
-    /** A running node's sample might hit on that seat by chance, so this asks the check of a stopped one. */
     @Test
     void theCheckOfAStoppedNodeFindsABloomFilterThatLacksASeat(@TempDir Path scratch) throws Exception {
-        sellSeats();
-        ForgedBloomFilter.hide(Name.tag("seat:A1").bytes, folder.resolve("index"), scratch);
+        hideASeat(scratch);
 
-        if (FolderCheck.of(folder, _ -> {}).problems().toString().contains("index")) return;
+        assertThat(FolderCheck.of(folder, _ -> {}).problems().toString()).contains("a look-up misses");
+    }
+
+    @Test
+    void aCopyWithSuchAFilterIsRejected(@TempDir Path scratch) throws Exception {
+        hideASeat(scratch);
+        Path files = folder.resolve("index");
+        IndexHead end;
+        try (var index = EventIndex.open(files, IndexOptions.TINY, () -> Long.MAX_VALUE)) {
+            end = index.view().end();
+        }
+
+        assertThatThrownBy(() -> ContentCheck.require(
+                        files, IndexOptions.TINY, end.chain(), end.digest().orElseThrow(), () -> {}))
+                .hasMessageContaining("a look-up misses");
+    }
+
+    @Test
+    void aRunningNodeFindsSuchAFilterAndThenTheSeat(@TempDir Path scratch) throws Exception {
+        hideASeat(scratch);
 
         try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
-            assumeFalse(
-                    node.read(Selection.events(Query.tagged("seat:A1")))
+            verify(node);
+            ScriptedNode.await(() -> node.node.state().indexer().rebuilds() == 1
+                    && node.store().status().ready());
+            assertThat(node.read(Selection.events(Query.tagged("seat:A1")))
                             .first()
-                            .events()
-                            .isEmpty(),
-                    "expected failure: the check passes an index that does not find a sold seat");
+                            .events())
+                    .hasSize(1);
         }
+    }
+
+    private void hideASeat(Path scratch) throws Exception {
+        sellSeats();
+        ForgedBloomFilter.hide(Name.tag("seat:A1").bytes, folder.resolve("index"), scratch);
     }
 
     private void commitAKeyTwiceAndRebuild() {

@@ -66,6 +66,18 @@ public interface IndexStore extends AutoCloseable {
 
     <T> T get(byte[] key, Decoder<T> decoder);
 
+    /** The keys' values, with no bytes for one that is absent. */
+    default List<byte[]> getAll(List<byte[]> keys) {
+        return keys.stream()
+                .map(key -> get(key, value -> value == null ? new byte[0] : value))
+                .toList();
+    }
+
+    /** Whether the two ways to read a key give the same, at one moment. They can differ only where there are filters. */
+    default boolean lookUpAgreesWithScan(byte[] key) {
+        return true;
+    }
+
     <T> T scan(byte[] firstKey, Cache cache, Scan<T> scan);
 
     /** For many scans near each other, which it may make cheaper. It must be closed. */

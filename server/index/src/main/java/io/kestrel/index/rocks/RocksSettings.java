@@ -119,7 +119,7 @@ final class RocksSettings implements AutoCloseable {
 
     private BlockBasedTableConfig tableFormat(IndexOptions options) {
         return new BlockBasedTableConfig()
-                .setBlockCache(own(new LRUCache(options.cacheBytes(), -1, false, 0.5)))
+                .setBlockCache(own(new LRUCache(options.cacheBytes(), shardBits(options.cacheBytes()), false, 0.5)))
                 .setBlockSize(4096)
                 .setBlockRestartInterval(8)
                 .setMetadataBlockSize(16 << 10)
@@ -132,6 +132,11 @@ final class RocksSettings implements AutoCloseable {
                 // Every look-up asks each of the newest files, which are few and small.
                 .setPinL0FilterAndIndexBlocksInCache(true)
                 .setPinTopLevelIndexAndFilter(true);
+    }
+
+    /** A shard must hold the filter of any file, also one that a larger node wrote, or each look-up reads it anew. */
+    private static int shardBits(long cacheBytes) {
+        return Long.numberOfTrailingZeros(Long.highestOneBit(Math.clamp(cacheBytes / (8 * MIB), 1, 64)));
     }
 
     private <T extends AbstractNativeReference> T own(T object) {

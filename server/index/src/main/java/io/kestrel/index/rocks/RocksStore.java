@@ -1,5 +1,7 @@
 package io.kestrel.index.rocks;
 
+import java.util.Arrays;
+import org.rocksdb.ReadOptions;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexOptions;
@@ -120,6 +122,29 @@ public final class RocksStore implements IndexStore {
     @Override
     public <T> T get(byte[] key, Decoder<T> decoder) {
         return call(open -> decoder.decode(open.get(settings.reads, key)));
+    }
+
+    /** It fills the cache, or it would read each filter again for every few keys. */
+    @Override
+    public List<byte[]> getAll(List<byte[]> keys) {
+        return call(open -> open.multiGetAsList(settings.reads, keys)).stream()
+                .map(value -> value == null ? new byte[0] : value)
+                .toList();
+    }
+
+    @Override
+    public boolean lookUpAgreesWithScan(byte[] key) {
+        return call(open -> {
+            org.rocksdb.Snapshot moment = open.getSnapshot();
+            try (var then = new ReadOptions(settings.scans);
+                    RocksIterator iterator = open.newIterator(then.setSnapshot(moment))) {
+                iterator.seek(key);
+                byte[] scanned = Arrays.equals(new Iterated(iterator).key(), key) ? iterator.value() : null;
+                return Arrays.equals(scanned, open.get(then, key));
+            } finally {
+                open.releaseSnapshot(moment);
+            }
+        });
     }
 
     @Override

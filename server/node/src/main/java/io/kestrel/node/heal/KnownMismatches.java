@@ -1,5 +1,14 @@
 package io.kestrel.node.heal;
 
+import io.kestrel.log.io.Disk;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Arrays;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.io.InputStream;
+import java.io.IOException;
 import io.kestrel.index.EventIndex;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
@@ -11,6 +20,11 @@ import java.util.Map;
  * one before it did, the fault is the log's, since no two accidents are alike.
  */
 final class KnownMismatches {
+    private static final Logger LOG = LoggerFactory.getLogger(KnownMismatches.class);
+
+    /** In the index's folder, so that it outlasts a restart and goes with the index. Its loss costs one rebuild. */
+    private static final String NOTE = "excused";
+
     private final Map<Long, WeakReference<EventIndex>> firstFoundIn = new HashMap<>();
     private final Incidents incidents;
 
@@ -21,12 +35,36 @@ final class KnownMismatches {
     /** @param mismatch the log's digest less the index's */
     @SuppressWarnings("ReferenceEquality")
     synchronized boolean isTheLogs(long mismatch, EventIndex index) {
-        EventIndex first = firstFoundIn
-                .computeIfAbsent(mismatch, _ -> new WeakReference<>(index))
-                .get();
-        if (first == index) return false;
+        Path note = index.database().folder().resolve(NOTE);
+        if (!isNoted(mismatch, note)) {
+            EventIndex first = firstFoundIn
+                    .computeIfAbsent(mismatch, _ -> new WeakReference<>(index))
+                    .get();
+            if (first == index) return false;
+            note(mismatch, note);
+        }
         incidents.report(
                 "The rebuilt index differs from the log just as the old one did, so it is kept. The log probably holds an idempotency key twice.");
         return true;
+    }
+
+    private static boolean isNoted(long mismatch, Path note) {
+        try (InputStream in = Files.newInputStream(note)) {
+            return Arrays.equals(in.readNBytes(Long.BYTES), bytesOf(mismatch));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static void note(long mismatch, Path note) {
+        try {
+            Disk.writeOnce(() -> Files.write(note, bytesOf(mismatch)));
+        } catch (IOException e) {
+            LOG.debug("Could not write {}", note, e);
+        }
+    }
+
+    private static byte[] bytesOf(long mismatch) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(mismatch).array();
     }
 }

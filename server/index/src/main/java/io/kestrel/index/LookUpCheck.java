@@ -1,0 +1,52 @@
+package io.kestrel.index;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.encoding.ContentDigest;
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.rocks.IndexStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Requires that a look-up finds what a scan has found. A scan does not read the files' Bloom filters, and a look-up believes
+ * them. So a filter that was built wrongly hides a sale, though the entries and checksums are right. For one thread.
+ */
+final class LookUpCheck {
+    /** Neighbouring keys that are asked for together share the reading of their blocks. */
+    private static final int KEYS_AT_ONCE = 256;
+
+    private final IndexStore store;
+    private final List<byte[]> keys = new ArrayList<>();
+    private final List<Long> digestsOfValues = new ArrayList<>();
+
+    LookUpCheck(IndexStore store) {
+        this.store = store;
+    }
+
+    void add(byte[] key, byte[] value) {
+        // Sealed blocks are only ever found by seeking.
+        if (key[0] == Name.BLOCK) return;
+        keys.add(key);
+        digestsOfValues.add(ContentDigest.ofBytes(value));
+    }
+
+    /**
+     * Checks what was added since the last call. Not from within a scan.
+     *
+     * @throws DamagedIndexException if a look-up gives something else
+     */
+    void finish() {
+        for (int first = 0; first < keys.size(); first += KEYS_AT_ONCE) {
+            List<byte[]> some = keys.subList(first, Math.min(first + KEYS_AT_ONCE, keys.size()));
+            List<byte[]> found = store.getAll(some);
+            for (int i = 0; i < some.size(); i++) {
+                // A flush may have changed it since the scan.
+                if (ContentDigest.ofBytes(found.get(i)) != digestsOfValues.get(first + i)
+                        && !store.lookUpAgreesWithScan(some.get(i)))
+                    throw store.remember(new DamagedIndexException("a look-up misses an entry that the index holds"));
+            }
+        }
+        keys.clear();
+        digestsOfValues.clear();
+    }
+}
