@@ -40,6 +40,11 @@ folder back, since it leaves `placed` alone. A power cut then took a segment of 
 `MovedFolderTest.soDoFilesThatWereCopiedIntoAFolderThatStayed`. The start now also goes by each file's change time.
 
 A clock that was set back defeated that, even after a reboot. A voter with no seal now goes by no clock:
-`MovedFolderTest.aStartWithNoSealGoesByNoClock` lost a segment without that. A file is still missed if it is replaced in
-a folder that stayed, while the clock is set back to before the last start, and the node is a read replica or still has
-its seal.
+`MovedFolderTest.aStartWithNoSealGoesByNoClock` lost a segment without that.
+
+## The second fix
+
+A file was still missed if it was replaced while the clock was set back, and the node was a read replica or had its seal.
+Now no time is compared with another. The file `synced` lists a hash of the name, inode and change time of each file that
+a start has synced, and the next start syncs whatever is not listed. It replaces the three `placed` files, and earlier
+builds ignore it. `MovedFolderTest.norDoesOneThatStillHasItsSeal` lost a segment without this.

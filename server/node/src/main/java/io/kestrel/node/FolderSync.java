@@ -1,16 +1,22 @@
 package io.kestrel.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.log.io.Disk;
 import io.kestrel.node.config.NodeConfig;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,67 +24,74 @@ import org.slf4j.LoggerFactory;
  * Syncs a data folder that another program has put here. {@code cp} and {@code rsync} sync nothing, and a node must not count
  * for files that a power cut would take.
  *
- * <p>Syncing every file at every start would take longer as the log grows. So a folder that has been synced gets an empty file
- * {@code placed}, as does its log, which may be on another disk. The name of a third says when the two last changed. No copy can
- * keep that time, whatever else it preserves. While that name fits, only the files that are younger than it are synced.
- *
- * <p>That trusts the clock not to have been set back, which is likeliest at a boot. So a voter with no seal syncs every file.
+ * <p>Syncing every file at every start would take longer as the log grows. So the file {@code synced} has a stamp for each
+ * that has been: a hash of its name, inode and change time. No copy can keep that time, whatever else it preserves, and times are
+ * only compared for equality, so the clock may go either way. A damaged note matches nothing, which only costs syncs.
  */
 final class FolderSync {
     private static final Logger LOG = LoggerFactory.getLogger(FolderSync.class);
-    private static final String WITNESS = "placed";
+    private static final String NOTE = "synced";
+    private static final int MOST_NOTE_BYTES = 8 << 20;
     private static final List<String> TREES = List.of("log", "index");
-    private static final long NEVER = Long.MIN_VALUE;
 
     private final Path folder;
-    private final Path log;
+    /** Sorted. */
+    private final long[] known;
 
-    private FolderSync(Path folder) {
+    private final LongStream.Builder found = LongStream.builder();
+
+    private FolderSync(Path folder, long[] known) {
         this.folder = folder;
-        log = folder.resolve("log");
+        this.known = known;
     }
 
-    /** The folder must be locked, and nothing else open in it. */
+    /**
+     * The folder must be locked, and nothing else open in it. A voter with no seal syncs every file, since an image of a whole
+     * disk does keep the stamps.
+     */
     static void atStart(NodeConfig config) {
         Path folder = config.folder();
         if (config.tree().isReadReplica() || config.consensus().seals().hasSealOf(folder)) unlessSyncedHere(folder);
-        else new FolderSync(folder).sync(true);
+        else new FolderSync(folder, new long[0]).sync();
     }
 
     static void unlessSyncedHere(Path folder) {
-        new FolderSync(folder).sync(false);
+        new FolderSync(folder, stampsIn(folder.resolve(NOTE))).sync();
     }
 
-    private void sync(boolean whole) {
+    private static long[] stampsIn(Path note) {
+        try (InputStream in = Files.newInputStream(note)) {
+            var stored = ByteBuffer.wrap(in.readNBytes(MOST_NOTE_BYTES)).asLongBuffer();
+            long[] stamps = new long[stored.remaining()];
+            stored.get(stamps);
+            Arrays.sort(stamps);
+            return stamps;
+        } catch (IOException e) {
+            LOG.debug("Syncing every file, for lack of {}", note, e);
+            return new long[0];
+        }
+    }
+
+    private void sync() {
         try {
-            if (!syncChangedIn(folder, whole ? NEVER : lastSyncedHere())) return;
-            // Without the note, the next start only syncs more.
-            Disk.unlessFull(this::note);
+            if (syncChangedIn(folder)) note();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot sync " + folder, e);
         }
     }
 
-    private long lastSyncedHere() throws IOException {
-        try {
-            return changeTimeOf(noteForWitnesses());
-        } catch (NoSuchFileException _) {
-            if (Files.isDirectory(log)) LOG.info("Syncing {}, since it may have been copied here.", folder);
-            return NEVER;
-        }
-    }
-
     /** Returns whether anything had changed. Of the folders beside the log and the index, the node counts on none. */
-    private boolean syncChangedIn(Path directory, long time) throws IOException {
-        boolean changed = time == NEVER;
+    private boolean syncChangedIn(Path directory) throws IOException {
+        // Writing the note changes the folder's own time. A file that is renamed gets a new stamp itself.
+        boolean changed = isNew(directory, directory.equals(folder) ? "unix:ino" : "unix:ino,ctime");
         try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
             for (Path entry : entries) {
-                String name = nameOf(entry);
+                String name = String.valueOf(entry.getFileName());
                 // Closing a lock's file would give up the lock.
-                if (name.equalsIgnoreCase("lock") || name.startsWith(WITNESS) || !Files.isReadable(entry)) continue;
+                if (name.equalsIgnoreCase("lock") || name.equals(NOTE) || !Files.isReadable(entry)) continue;
                 if (Files.isDirectory(entry)) {
-                    if (!directory.equals(folder) || TREES.contains(name)) changed |= syncChangedIn(entry, time);
-                } else if (Files.isRegularFile(entry) && changeTimeOf(entry) >= time) {
+                    if (!directory.equals(folder) || TREES.contains(name)) changed |= syncChangedIn(entry);
+                } else if (Files.isRegularFile(entry) && isNew(entry, "unix:ino,ctime")) {
                     Disk.syncFile(entry);
                     changed = true;
                 }
@@ -92,29 +105,27 @@ final class FolderSync {
         return true;
     }
 
+    private boolean isNew(Path path, String attributes) throws IOException {
+        String identity = path.toRealPath() + " " + new TreeMap<>(Files.readAttributes(path, attributes));
+        long stamp = ContentDigest.ofBytes(identity.getBytes(UTF_8));
+        found.add(stamp);
+        return Arrays.binarySearch(known, stamp) < 0;
+    }
+
+    /** It needs no sync. Without it, the next start only syncs more. */
     private void note() throws IOException {
-        Disk.createDirectory(log);
-        try (DirectoryStream<Path> notes =
-                Files.newDirectoryStream(folder, entry -> nameOf(entry).startsWith(WITNESS + "-"))) {
-            for (Path earlier : notes) Files.delete(earlier);
+        long[] stamps = found.build().toArray();
+        var bytes = ByteBuffer.allocate(stamps.length * Long.BYTES);
+        bytes.asLongBuffer().put(stamps);
+        Path note = folder.resolve(NOTE);
+        try {
+            Disk.deleteTree(note);
+            try (FileChannel file = Disk.openForWriting(note)) {
+                Disk.write(file, 0, bytes.array());
+            }
+        } catch (IOException e) {
+            if (Disk.hasFailed(e)) throw e;
+            LOG.debug("Cannot write {}", note, e);
         }
-        for (Path directory : List.of(folder, log))
-            Disk.openForWriting(directory.resolve(WITNESS)).close();
-        Disk.syncDirectory(log);
-        Disk.openForWriting(noteForWitnesses()).close();
-        Disk.syncDirectory(folder);
-    }
-
-    private Path noteForWitnesses() throws IOException {
-        return folder.resolve(
-                WITNESS + "-" + changeTimeOf(folder.resolve(WITNESS)) + "-" + changeTimeOf(log.resolve(WITNESS)));
-    }
-
-    private static long changeTimeOf(Path file) throws IOException {
-        return ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
-    }
-
-    private static String nameOf(Path file) {
-        return String.valueOf(file.getFileName());
     }
 }

@@ -64,6 +64,11 @@ class MovedFolderTest {
         });
     }
 
+    @Test
+    void norDoesOneThatStillHasItsSeal() throws IOException {
+        assertAReplacedSegmentSurvives(MovedFolderTest::makeTheLastStartLookLaterThanTheCopy);
+    }
+
     private void assertAReplacedSegmentSurvives(ThrowingConsumer<Path> beforeTheStart) throws IOException {
         try (var voters = new InProcessVoters(root, 1)) {
             voters.sell(SALES);
@@ -101,7 +106,7 @@ class MovedFolderTest {
     /** As a clock that was set back would. */
     private static void makeTheLastStartLookLaterThanTheCopy(Path folder) throws IOException {
         FileTime copied = changeTimeOf(new Segment(1, 1).file(folder.resolve("log")));
-        try (DirectoryStream<Path> notes = Files.newDirectoryStream(folder, "placed-*")) {
+        try (DirectoryStream<Path> notes = Files.newDirectoryStream(folder, "{synced,placed-*}")) {
             for (Path note : notes) {
                 while (changeTimeOf(note).compareTo(copied) <= 0) Files.setLastModifiedTime(note, copied);
             }
