@@ -26,4 +26,17 @@ While an archive catches up, as in the first upload of a long log, all voters up
 
 By reading, the lag is now bounded. But a follower that stays less than three intervals behind is never relieved, so a
 loss of every voter can then cost up to those three intervals and the one in which the next voter looks.
-That is open, and `UploadDutyTest.aVoterStandsInForOneThatStaysOverTwoIntervalsBehind` is expected to fail.
+
+## The second fix
+
+A voter that sees only the archive cannot tell a lag of two looks from a healthy one. So the looks were made shorter: the
+first follower uploads three times an interval, and every other follower, whatever its id, stands in at the third look
+that finds the archive behind. That is within one interval. The leader still waits for six, since a majority that commits
+always includes a follower that is current.
+
+`UploadDutyTest.howeverLateTheFirstIsTheArchiveNeverLacksMoreThanAnInterval` replaces the expected failure. With the
+earlier timing, each of its cases failed. The older cases keep their assertions, and now count in looks.
+
+It costs three times the listings and uploads of small segments. An upload that takes over a third of an interval, as
+that of a full segment may, can be repeated by the other followers. A cluster of two has no other follower, so the
+archive lags by six intervals if that one alone cannot reach it; so does any cluster whose leader alone can.

@@ -28,7 +28,9 @@ Fetching the lost entries back from the archive was rejected. The archive lags, 
 clients must be told by a new history.
 
 What is left: while no voter reaches the archive, a cluster that was rolled back serves, since nothing else shows the
-loss. It stops once one does.
+loss. It stops once one does. No fix is possible: each voter then holds and hears exactly what it would after a power cut
+that also took the archive down, and promise 12 requires those voters to serve. Promise 10 leaves the case out for that
+reason. `BehindTheArchiveTest.aVoterThatCannotReachItsArchiveDoesNotSellTheSeatAgain` shows it, and is expected to fail.
 
 ## Test
 

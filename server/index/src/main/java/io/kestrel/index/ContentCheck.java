@@ -1,7 +1,5 @@
 package io.kestrel.index;
 
-import org.rocksdb.RocksDBException;
-import java.util.Optional;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.ContentDigest;
@@ -23,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /**
  * Reads all of an index that came from elsewhere, and holds it against a {@link ContentDigest} that was computed from the

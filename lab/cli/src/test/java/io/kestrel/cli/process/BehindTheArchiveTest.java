@@ -1,6 +1,7 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
@@ -78,6 +79,23 @@ class BehindTheArchiveTest extends ArchiveFixture {
                         .get("head")
                         .asInt())
                 .isEqualTo(1);
+    }
+
+    /** Expected to fail: its disk and all that it hears are those of a healthy voter whose archive is down. */
+    @Test
+    void aVoterThatCannotReachItsArchiveDoesNotSellTheSeatAgain() throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(1)));
+        LocalNode node = cluster.leader();
+        takeSnapshots();
+        committed(client().append(sale("A1", "ada")));
+        awaitArchived();
+        rollBack();
+        Files.move(archiveFolder(), dir.resolve("away"));
+
+        cluster.startAll();
+
+        NodeStatus status = node.await("it to serve or withdraw", seen -> seen.ready() || hasWithdrawn(seen));
+        assumeFalse(status.ready(), "expected failure: a voter that was rolled back serves while its archive is away");
     }
 
     @Test

@@ -21,7 +21,7 @@ final class ArchiveSettings {
     @Option(
             names = "--archive-interval-ms",
             paramLabel = "MILLIS",
-            description = "How often what is new in the log goes into the archive. Default: ${DEFAULT-VALUE}.")
+            description = "How soon what is new in the log goes into the archive. Default: ${DEFAULT-VALUE}.")
     int intervalMillis = (int) ArchiveOptions.DEFAULT_INTERVAL.toMillis();
 
     @Option(

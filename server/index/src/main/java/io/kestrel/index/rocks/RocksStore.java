@@ -1,7 +1,5 @@
 package io.kestrel.index.rocks;
 
-import java.util.Arrays;
-import org.rocksdb.ReadOptions;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexOptions;
@@ -9,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,6 +16,7 @@ import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;

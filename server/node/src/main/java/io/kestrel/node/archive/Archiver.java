@@ -115,7 +115,7 @@ public final class Archiver implements AutoCloseable {
             if (state.readiness().isReady()) health.onFailure(ArchiveHealth.Part.LOG, failure);
             return intervalNanos;
         }
-        return Math.max(Loop.AGAIN, intervalNanos - (System.nanoTime() - startNanos));
+        return Math.max(Loop.AGAIN, duty.nanosBetweenLooks() - (System.nanoTime() - startNanos));
     }
 
     /** The node serves nothing until this is done, so it only looks at the end, and does not wait for the node to catch up. */

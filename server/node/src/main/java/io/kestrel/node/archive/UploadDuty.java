@@ -9,12 +9,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether this voter uploads, from what it sees in the archive alone. The first follower by id does. Each other voter
- * stands in once the archive's lag is too old, the later in that order the later, and stops when another moves it and the lag is
- * short. So it does not matter why a voter fails to upload, or whether it only falls behind. Two that upload at once only waste work.
+ * Decides whether this voter uploads, from what it sees in the archive alone. The first follower by id does, several times an
+ * interval. Every other follower stands in before the archive lacks more than one interval, and the leader much later. They stop
+ * when another moves it and the lag is short. So it does not matter why a voter fails to upload, or whether it only falls behind.
+ * Two that upload at once only waste work.
  */
 final class UploadDuty {
-    private static final int INTERVALS_PER_RANK = 3;
+    /** What a healthy follower uploads may be seen only two looks later. So it takes a third to tell a slow one. */
+    private static final int LOOKS_PER_INTERVAL = 3;
+
+    private static final int INTERVALS_BEFORE_THE_LEADER = 6;
+
+    /** Ranks, in the order in which they upload. */
+    private static final int FIRST = 0;
+
+    private static final int FOLLOWER = 1;
+    private static final int LEADER = 2;
 
     /** More than a voter takes before it is its turn. */
     private static final int MOST_LOOKS = 256;
@@ -22,7 +32,7 @@ final class UploadDuty {
     /** What this voter had committed at that time. */
     private record Look(long committedIndex, long nanos) {}
 
-    private final long takeOverDelayNanos;
+    private final long intervalNanos;
     /** Those that the archive has yet to reach, oldest first. */
     private final Deque<Look> unmet = new ArrayDeque<>();
 
@@ -31,18 +41,24 @@ final class UploadDuty {
     private boolean standsIn;
 
     UploadDuty(Duration interval) {
-        takeOverDelayNanos = INTERVALS_PER_RANK * interval.toNanos();
+        intervalNanos = interval.toNanos();
+    }
+
+    long nanosBetweenLooks() {
+        return intervalNanos / LOOKS_PER_INTERVAL;
     }
 
     /** The leader comes last, since commits wait for it. -1 if this node is no voter. */
     static int rankOf(String id, List<Member> members, @Nullable Member leader) {
-        return members.stream()
+        int place = members.stream()
                 .filter(Member::voter)
                 .map(Member::id)
                 .sorted(Comparator.comparing((String voter) -> leader != null && voter.equals(leader.id()))
                         .thenComparing(Comparator.naturalOrder()))
                 .toList()
                 .indexOf(id);
+        if (place <= FIRST) return place;
+        return leader != null && id.equals(leader.id()) ? LEADER : FOLLOWER;
     }
 
     boolean isMine(int rank, long archivedIndex, long committedIndex, long nowNanos) {
@@ -54,8 +70,13 @@ final class UploadDuty {
 
         if (archivedIndex > knownEnd) standsIn = false;
         knownEnd = archivedIndex;
-        if (rank > 0 && nowNanos - completeAsOfNanos >= rank * takeOverDelayNanos) standsIn = true;
-        return rank == 0 || (rank > 0 && standsIn);
+        if (rank > FIRST && nowNanos - completeAsOfNanos >= patienceOf(rank)) standsIn = true;
+        return rank == FIRST || (rank > FIRST && standsIn);
+    }
+
+    /** Less half a look, since a look may come a little early. */
+    private long patienceOf(int rank) {
+        return (rank == LEADER ? INTERVALS_BEFORE_THE_LEADER : 1) * intervalNanos - nanosBetweenLooks() / 2;
     }
 
     void onUploaded(long throughIndex) {

@@ -6,7 +6,7 @@ import java.time.Duration;
 /**
  * Where the cluster keeps its archive. Voters write it, and any node may catch up from it.
  *
- * @param interval between uploads of what is new in the log
+ * @param interval within which what is new in the log begins to go up
  * @param checkpointInterval between uploads of the index
  */
 public record ArchiveOptions(ArchiveLocation location, Duration interval, Duration checkpointInterval) {

@@ -1,18 +1,18 @@
 package io.kestrel.node.heal;
 
-import io.kestrel.log.io.Disk;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Arrays;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.ByteBuffer;
-import java.io.InputStream;
-import java.io.IOException;
 import io.kestrel.index.EventIndex;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps an index from being rebuilt without end. A leader whose index had lost a key may have committed that key again. An index

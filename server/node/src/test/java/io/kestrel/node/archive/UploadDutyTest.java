@@ -1,16 +1,19 @@
 package io.kestrel.node.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.kestrel.model.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UploadDutyTest {
-    private final UploadDuty duty = new UploadDuty(Duration.ofNanos(1));
+    /** It looks once in each nanosecond. */
+    private final UploadDuty duty = new UploadDuty(Duration.ofNanos(3));
 
     @Test
     void followersComeFirstAndReadReplicasNever() {
@@ -50,12 +53,33 @@ class UploadDutyTest {
             assertThat(duty.isMine(1, 10 * now, 10 * now + 15, now)).isFalse();
     }
 
-    /** Expected to fail: to a voter that sees only the archive, a lag of under three intervals looks like a healthy one. */
-    @Test
-    void aVoterStandsInForOneThatStaysOverTwoIntervalsBehind() {
-        boolean stoodIn = false;
-        for (long now = 0; now < 1_000; now++) stoodIn |= duty.isMine(1, 10 * now, 10 * now + 20, now);
+    /** The first follower uploads on time, but its log is late. Here an entry's index is the time of its commit. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 1_000, 1_700, 3_300, 4_900, 10_000, 14_000})
+    void howeverLateTheFirstIsTheArchiveNeverLacksMoreThanAnInterval(long lateBy) {
+        long interval = 5_000;
+        for (long phase = 0; phase < interval; phase += 250) {
+            var other = new UploadDuty(Duration.ofNanos(interval));
+            long period = other.nanosBetweenLooks();
+            long archived = 0;
+            for (long now = 0; now < 20 * interval; now++) {
+                if ((now + phase) % period == 0) archived = Math.max(archived, now - lateBy);
+                if (now % period == 0 && other.isMine(1, archived, now, now)) {
+                    archived = now;
+                    other.onUploaded(now);
+                }
+                if (now - archived > interval) fail("at %d the archive ends at %d", now, archived);
+            }
+        }
+    }
 
-        assumeTrue(stoodIn, "expected failure: the archive stays more than one interval behind");
+    @Test
+    void twoSlowFollowersOfFiveVotersDoNotMakeTheThirdWaitLonger() {
+        List<Member> members = Stream.of("n1", "n2", "n3", "n4", "n5")
+                .map(id -> new Member(id, "", "", "", true))
+                .toList();
+
+        assertThat(members.stream().map(voter -> UploadDuty.rankOf(voter.id(), members, members.getFirst())))
+                .containsExactly(2, 0, 1, 1, 1);
     }
 }
