@@ -71,7 +71,7 @@ and only a new barrier confirms it. There are four conditions, and the model los
 | Condition | What would go wrong without it |
 |---|---|
 | It had heard of its barrier, and has a floor. | A floor alone says nothing of what the node promised before it was wiped. |
-| Its floor covers all that was in its log. | Opening the log may cut off a damaged end, with entries that it had acknowledged. |
+| Its floor covers all that was in its log, or the log still ends no earlier. | Opening the log may cut off a damaged end, with entries that it had acknowledged. |
 | The disk still has its vote and its floor. | It could vote twice in a term, or for a log that lacks a committed entry. |
 | It kept no seal. One that did counts by its seal instead. | See the wrong guess below. |
 
@@ -88,6 +88,6 @@ That elected a voter which lacked an acknowledged entry, in the model and on JRa
   and the fault ended, with commits flowing, 1.7 and 2.1 s after the kill. A seed fixes the faults but not their timing.
 - By reading only: a start that is repeated for a full disk offers the same promise again. That is safe because no step that writes comes after the voter has been started.
 
-**Left.** A voter whose log has passed its floor, as after an earlier round of segments, still needs a new barrier. So does one whose seal has expired.
+**Left.** A voter whose seal has expired still needs a new barrier.
 
 What still waits is in [the guarantees](../docs/guarantees.md#where-the-cluster-waits).

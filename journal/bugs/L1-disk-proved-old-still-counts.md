@@ -49,7 +49,7 @@ before.
 
 - **The fix brought a new outage.** A node that had committed on a fork and was then emptied took the fork's last commit
   as its floor. Both healthy voters heard of it, and never stood again. A majority of confirmed processes is now not
-  held back by a floor. If one of them has restarted too before the next election, the cluster still stops: empty that node again, and restart the others.
+  held back by a floor. Nor, since [later](#a-witness-that-was-away), is one of sealed processes.
 
 By reading: a truncation lowers the seal before it cuts the log, and a floor that a plain majority held is in the log of
 any candidate that could win within the tolerance. So the remembered floor stops no such cluster.
@@ -57,3 +57,26 @@ any candidate that could win within the tolerance. So the remembered floor stops
 Changed tests. `REJOIN_RULES_OFF` also guts `raiseFloor`, which is one of those rules, and must still be caught by the
 same promise. `ArchiveTest` now loses the seal with its rollback, so that the archive alone must find the loss, as
 before. Both are as strict.
+
+## A witness that was away
+
+**How it showed.** Two old disks were vouched for while the third voter, whose seal proved the loss, was away. It came
+back, followed their leader, and served.
+
+**Cause.** A floor only refuses votes, and any later term passes it. It cannot be checked against the leader's log
+either: not every floor was committed, and the old disks use the same terms again.
+
+**Fix.** The seal also names the last commit by its contents (`Witness`), and that goes into the vote file with the rest
+of the proof. A process is confirmed only if its log then holds that entry. If not, it counts as having lost data, serves
+nothing, does not lead, and its status names the ways on. Each later start finds the same. A node whose log is empty takes
+no witness from its seal, since emptying is how an operator gives up a fork. Its floor no longer stops a majority whose
+seals match. The positions are used again all the same, and one wait remains:
+[no rule can fix those](../who-may-vote.md#what-no-rule-can-fix). The model already holds without any floor that is
+merely heard of, and a witness only withholds steps, so neither needed a change to it.
+
+**Test.** `ProvenOldDiskTest.aWitnessThatWasAway…` and `butOneThatWasEmptiedHeals…`, and
+`LostSaleScenariosTest.norOneWhoseProcessesHaveRestartedWithTheirSeals`.
+
+**Cost.** The seal has format 3, and formats 1 and 2 are still read, with no witness. The vote file may have one more
+field at its end, which `a69ddc4f` ignores. Such a node stays out until an operator empties it, also if the lost entry
+held no event.

@@ -44,15 +44,33 @@ a removed leader's commits are all in the last voter's log, and a newcomer's add
 model lost nothing in 40,000 walks each of 2, 3, 2, 3 and of 3, 2, 3 voters.
 
 The guarantees had dropped their limit for all smaller memberships, which claimed too much. A disk from when two voted
-can still elect a leader with the removed voter, if the cluster passed through one voter. That is
-[open](../who-may-vote.md#left-open), and back in the guarantees.
+could still elect a leader with the removed voter, if the cluster passed through one voter. See
+[below](#the-voter-that-was-left-behind).
 
 `NodeImpl`'s errors were listed from its bytecode. Most end in a failed start or a stop of the node, which Kestrel
 reports, though now without JRaft's cause. One was hidden and is the proof of a fork: two leaders in one term.
 `TermLeaders` now reports that.
 
-Not fixed: JRaft raises its term before it is refused, so a node whose log names it alone gains a term every few seconds
-while it waits. No vote is stored or sent. By reading, that costs the others one election when it meets them.
+A node whose log named it alone [gained a term every few seconds](waiting-founder-raises-its-term.md) while it waited.
 
 Changed tests. `ChainVerdictTest` expects `DISPUTED` where one agreed replica used to condemn a log: the old answer was
 this bug. `RejoinRulesTest` keeps its assertions and gains one.
+
+## The voter that was left behind
+
+**How it showed.** Two voters shrank to one and grew to three. The one that had stayed went back to a disk from when
+there were two, and elected the removed one, which had never been emptied.
+
+**Cause.** Among one or two voters no vote is discounted. That is sound while the other holds every commit, and the
+removed one does not.
+
+**Fix.** The removed voter must have stored the change that removes it, so any such election is held under that change.
+There, the vote of the node that stays counts only if it is trusted (rule 11, `Quorum.elects`). That needs no command line
+and no contact with the others. The same holds for a newcomer whose addition to a sole voter was given up, which lost a
+sale in the simulation too.
+
+**Test.** `LostSaleScenariosTest.aDiskFromWhenTwoVoted…` and the two after it, and the model's script
+`removed-voter-elects`.
+
+**Cost.** If that node reboots within the change, which takes two commits, the cluster may wait for `member vouch --all`,
+and says so. A process that restarts with its seal does not wait. A candidate of `a69ddc4f` does not know the rule.

@@ -33,5 +33,21 @@ of date at the next upgrade, and must be deleted.
 A log with no owner was still taken for the folder's own if its terms fitted. A checkpoint of this release names
 barriers by their random boot ids, so such a log must now hold one of them (`UnclaimedLog`).
 `LogOwnerTest.orIfItsTermsFitButItLacksTheBarriersThatTheCheckpointNames` failed before. The first start after an
-earlier release has no such checkpoint, and stays [open](../who-may-vote.md#left-open). The cost: a node's own log is
+earlier release has no such checkpoint, and has [other checks](#the-first-start-after-an-earlier-release). The cost: a node's own log is
 refused if it has lost both its owner file and all those barriers.
+
+## The first start after an earlier release
+
+**How it showed.** A foreign log whose terms fitted a checkpoint of `a69ddc4f` was claimed at once. A sole voter served
+it. Among several, it could stand before the first comparison of chains had been answered.
+
+**Fix.** A log with entries and no owner is claimed only when its process is confirmed. Until a majority has the same
+chain at its checkpoint, or as far as their logs go, it counts as disputed and does not stand. A sole voter refuses such a
+log if its index ends on a batch that the log lacks (`OwnerlessLog`). Where neither knows of an event,
+[nothing can tell](../who-may-vote.md#what-no-rule-can-fix).
+
+**Test.** `OwnerlessLogTest`, on whole nodes. It replaces the expected failure in `LogOwnerTest`, whose node has neither
+an index nor peers, and keeps its log of empty entries as one case.
+
+**Cost.** After the upgrade, a node stands one round of questions later, once. A sole voter with a foreign index beside
+its own ownerless log is refused too, and the message says to move the index.

@@ -54,5 +54,8 @@ runs are as strict.
 A second review, by reading, found no way in which these rules lose an entry. `HistoryTest` makes the same fork and
 asserts the same. `SupersededProcessTest` and `CopiedLogTest` compare whole values, as before, and the simulation's
 `Disk` and `NodeProcess` do what `Seal.bind` and `Sealer.start` do. All are as strict. `EarlyVouchTest` shows on JRaft
-that a second vouch ends the wait, and that the status does not say so. That is [open](../who-may-vote.md#left-open).
-The operations guide said to vouch "once", and now says when to repeat it.
+that a second vouch ends the wait. The operations guide said to vouch "once", and now says when to repeat it.
+
+The status then called that disk old, and named only `--accept-loss`. It now names `member vouch NODE`, if that would end
+the wait. A replaced process that wakes, and an old disk, look the same to it, so it says that too.
+`EarlyVouchTest` failed before.

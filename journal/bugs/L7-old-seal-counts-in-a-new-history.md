@@ -24,9 +24,23 @@ since the base, so one that hangs, is replaced and enters later is [superseded](
 
 ## Cost
 
-A voter that restarts between agreeing and entering counts as rebooted. An emptied one counts as having lost data, so
-with the third voter gone the loss must be accepted again. Schedule M2 of [the fault
-check](../check-after-the-first-fixes.md) showed that, and it is open.
+A voter whose machine reboots between agreeing and entering is not trusted. An emptied one counts as having lost data, so
+with the third voter gone the loss must be accepted again.
+
+## A restart just after the accepted loss
+
+At first that held for any restart, as schedules M1 and M2 of [the fault check](../check-after-the-first-fixes.md) showed.
+
+An operator's word now leaves the process's boot id in the machine's memory (`Consent`). A later process on that machine
+and folder enters a history that lists it as if it were that process after a pause. The note goes before anything is
+promised in the new history, so a disk that goes back cannot use it twice. Whoever enters as trusted is sealed at the
+base in place of being vouched for, so it may also restart while it is refilled. In the model that is a founder which
+restarts before the first entry. A restart before the history has begun still ends the order, which could otherwise take
+effect long after anyone wanted it.
+
+`HistoryTest.anEmptiedVoterThatRestartsNeedsNoSecondWord` failed before in both its cases, and
+`butNotOneThatHasRebootedOrIsRolledBackToBeforeItEntered` holds the limit. The note is a new file beside the seals, which
+`a69ddc4f` ignores.
 
 ## Review
 

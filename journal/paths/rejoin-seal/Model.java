@@ -24,7 +24,7 @@ final class Model {
         HEARS_UNCOMMITTED,   // a laggard counts once its barrier is written
         HEARS_WITHOUT_FLOOR, // a laggard counts once its barrier is committed, and promises nothing
         RESUMES_UNHEARD,     // a process with a floor resumes although it has not heard of its barrier
-        RESUMES_PAST_FLOOR,  // it resumes although its log had passed its floor
+        RESUMES_PAST_FLOOR,  // it resumes although its log has lost entries beyond its floor
         RESUMES_WITHOUT_VOTE, // it resumes although its disk has forgotten its vote
         RESUMES_WITHOUT_FLOOR, // it resumes although its disk has forgotten its floor
         RESUMES_WITH_SEAL,   // it resumes although it keeps a seal
@@ -34,6 +34,7 @@ final class Model {
         NEVER_SUPERSEDED,    // a running process counts although the log shows that its node has started elsewhere
         SUPERSEDED_GOES_ON,  // it stores the entry that shows so, and keeps its standing and its seal
         STANDS_ALONE_UNASKED, // a node whose log names it alone stands without asking the others
+        LAST_VOTER_IS_BELIEVED, // the voter that a removal leaves alone counts although it is in doubt
         LAST_ENTRY_IS_IGNORED // a node stands although the seals of a majority name entries that it lacks
     }
 
@@ -164,7 +165,7 @@ final class Model {
             int len = Logs.len(c.log), changes = Logs.changes(c.log);
             if (c.phase == Phase.CANDIDATE) {
                 for (int n = 0; n < voters; n++) if (grants(s.nodes[n], c) && n != c.owner) out.accept(new Step(Kind.VOTE, n, i, 0));
-                if (quorum(c.promises, 1, changes)) out.accept(new Step(Kind.WIN, c.owner, i, 0));
+                if (quorum(c.promises, 1, changes) && !restsOnDoubtedLastVoter(c)) out.accept(new Step(Kind.WIN, c.owner, i, 0));
             }
             if (c.phase == Phase.LEADER) {
                 boolean started = Logs.writer(c.log, c.commit) == c.id;
@@ -196,7 +197,9 @@ final class Model {
     private void nodeSteps(State s, int n, Consumer<Step> out) {
         Node x = s.nodes[n];
         int changes = Logs.changes(x.log);
-        if (in(current(changes) | outgoing(changes), n) && !(x.lost && x.log == 0)
+        // The one that was removed from two may stand until it knows that its removal has committed, which is never.
+        boolean leftOneAlone = changes > 0 && Integer.bitCount(current(changes)) == 1 && in(outgoing(changes - 1), n);
+        if ((in(current(changes) | outgoing(changes), n) || leftOneAlone) && !(x.lost && x.log == 0)
                 && (Logs.lastId(x.log) >= x.floor || flaw == Flaw.STANDS_BELOW_FLOOR) && !mustNotStandAlone(s, n)) {
             for (int t = x.term + 1; t <= maxTerm && !majorityMayHaveHeldMore(s, n); t++) out.accept(new Step(Kind.STAND, n, -1, t));
             // A handover's message may come from any leader of the node's term, however late.
@@ -211,7 +214,10 @@ final class Model {
                 out.accept(new Step(Kind.LEAVE, n, -1, 0));
         }
         // While a node votes alone, no other need hold what its disk forgets.
-        if (Integer.bitCount(groups[0]) == 1 && Arrays.stream(s.campaigns).noneMatch(c -> Logs.changes(Logs.prefix(c.log, c.commit)) >= 2)) return;
+        for (int g = 0; g < groups.length; g++) {
+            int grown = 2 * g + 2;
+            if (Integer.bitCount(groups[g]) == 1 && Arrays.stream(s.campaigns).noneMatch(c -> Logs.changes(Logs.prefix(c.log, c.commit)) >= grown)) return;
+        }
         // Any number of disks may go back while their seals prove it, and know the log's end to be committed.
         if (unaware) {
             // With a silent old disk beside them, no rule could tell.
@@ -253,6 +259,13 @@ final class Model {
             && Arrays.stream(s.nodes).anyMatch(p -> p.votesAs() > Logs.lastId(x.log));
     }
 
+    private boolean restsOnDoubtedLastVoter(Campaign c) {
+        int changes = Logs.changes(c.log), own = 1 << c.owner;
+        if ((current(changes) | outgoing(changes)) == own || flaw == Flaw.LAST_VOTER_IS_BELIEVED) return false;
+        int sole = Integer.bitCount(current(changes)) == 1 ? current(changes) : outgoing(changes) == own ? 0 : outgoing(changes);
+        return Integer.bitCount(sole) == 1 && Logs.get(c.promises.sure, Integer.numberOfTrailingZeros(sole)) == 0;
+    }
+
     /** The pre-vote's rule, as if it heard every node. */
     private boolean majorityMayHaveHeldMore(State s, int n) {
         if (!unaware || flaw == Flaw.LAST_ENTRY_IS_IGNORED) return false;
@@ -267,8 +280,7 @@ final class Model {
     }
 
     private boolean mayResume(Node x) {
-        boolean covered = Logs.len(x.log) <= x.floor % 16 && Logs.lastId(x.log) <= x.floor;
-        return x.floor > 0 && (covered || flaw == Flaw.RESUMES_PAST_FLOOR)
+        return x.floor > 0
             && (x.standing == Standing.CATCHING_UP || flaw == Flaw.RESUMES_UNHEARD && doubtful(x))
             && (sealOf(x) == NO_SEAL || flaw == Flaw.RESUMES_WITH_SEAL);
     }
@@ -277,7 +289,8 @@ final class Model {
     private void resumeSteps(State s, int n, Consumer<Step> out) {
         Node x = s.nodes[n];
         int len = Logs.len(x.log);
-        for (int k = 0; k <= len; k++) out.accept(new Step(Kind.RESUME, n, -1, k));
+        boolean covered = len <= x.floor % 16 && Logs.lastId(x.log) <= x.floor;
+        for (int k = covered || flaw == Flaw.RESUMES_PAST_FLOOR ? 0 : len; k <= len; k++) out.accept(new Step(Kind.RESUME, n, -1, k));
         for (int i = 0; i < s.campaigns.length; i++)
             for (int k = len + 1; k <= s.campaigns[i].commit && Logs.prefix(s.campaigns[i].log, len) == x.log; k++)
                 out.accept(new Step(Kind.RESUME, n, i, k));

@@ -48,18 +48,19 @@ its disk shows. Meanwhile its log may grow by committed entries, changes of memb
 | Without this condition, an entry is lost | Found by |
 |---|---|
 | It has heard of its barrier | random walks |
-| Its floor covers its log | random walks |
+| Its floor covers whatever its log has lost | random walks |
 | Its disk still has its vote | random walks |
 | Its disk still has its floor | random walks |
 | It keeps no seal | a script, in which the seal is out of sight at the restart (`hides=1`) |
 
 Nothing was lost in 1,000,000 walks for each of six clusters: 3 voters with and without second machines, 5 with M = 1 and 2, 3 → 4 → 3 and 3 → 4 → 5. Nor in an exhaustive search of 3 voters
 with the bounds 2 / 1 / 2, which has 32M states. These searches hide no seal, and let a laggard resume even if it keeps one, which allows more than the store does.
+They were made when only a laggard whose floor covered its log could resume. The last searches of `who-counts.sh` let any do so whose log is whole.
 
 ## Old disks with seals, frozen processes and sole voters
 
 `./who-counts.sh` runs the searches for [who may vote](../../who-may-vote.md#evidence) in a few minutes, and `who-counts.txt` has its output. The other recorded searches
 were made before empty disks were added to the discount, which changes only those with five voters and M = 1.
-The three searches with `unaware=1`, in which seals know of no commit, were added later, and are at the end of that file.
+The three searches with `unaware=1`, in which seals know of no commit, were added later, and follow those in that file. Then come those of a voter that is left alone, and of restarts.
 
 **Not checked here:** JRaft, timers, `vouch`, the seal's file, and whether the cluster makes progress.

@@ -27,4 +27,13 @@ holds voters=ABCDE m=1 mixes=1 proofs=1 freezes=1 movers=5
 holds voters=ABC,ABCD,ABCDE proofs=1 freezes=1 movers=2
 holds proofs=1 unaware=1
 holds voters=ABCDE m=2 proofs=1 unaware=1
+
+alone=(script terms=5 perTerm=6 log=9 voters=AB,A,AC file=scripts/removed-voter-elects.txt)
+"${bin}java" -cp "$classes" Check "${alone[@]}" flaw=LAST_VOTER_IS_BELIEVED expect=loss || status=1
+"${bin}java" -cp "$classes" Check "${alone[@]}" || status=1
+holds voters=AB,A,AC
+holds voters=AB,A,AC movers=2
+holds resumes=1 movers=3
+holds voters=ABCDE m=2 movers=5 resumes=1
+holds voters=ABC,ABCD,BCD movers=2 resumes=1
 exit $status

@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatchUpPromise {
     private final Vote vote;
-
+    private final LogPoint lastEntry;
     private final LogPoint trustedSince;
 
-    private CatchUpPromise(Vote vote, LogPoint trustedSince) {
+    private CatchUpPromise(Vote vote, LogPoint lastEntry, LogPoint trustedSince) {
         this.vote = vote;
+        this.lastEntry = lastEntry;
         this.trustedSince = trustedSince;
     }
 
@@ -24,19 +25,23 @@ public final class CatchUpPromise {
         return trustedSince;
     }
 
-    /** Null unless the floor covers every entry that the voter may have acknowledged. Then nothing rests on its log. */
+    /** Null unless the voter had heard of its barrier, and stored that as its floor. */
     static @Nullable CatchUpPromise of(Incarnation process, Vote lastStored, LogPoint lastEntry) {
-        LogPoint floor = lastStored.floor();
-        boolean covered = floor.index() > 0 && lastEntry.index() <= floor.index() && !lastEntry.isAfter(floor);
-        return process.standing() == Standing.CATCHING_UP && covered
-                ? new CatchUpPromise(lastStored, process.trustedSince())
+        return process.standing() == Standing.CATCHING_UP && lastStored.floor().index() > 0
+                ? new CatchUpPromise(lastStored, lastEntry, process.trustedSince())
                 : null;
     }
 
-    /** Whether a disk with this vote has forgotten none of it. */
-    boolean isKeptBy(Vote stored) {
+    /** Whether a disk with this vote, whose log ends there, has forgotten none of it. Opening a log can cut off a damaged end. */
+    boolean isKeptBy(Vote stored, LogPoint logEnd) {
         boolean remembersVote = stored.term() > vote.term()
                 || (stored.term() == vote.term() && stored.candidate().equals(vote.candidate()));
-        return remembersVote && !vote.floor().isAfter(stored.floor());
+        return remembersVote
+                && !vote.floor().isAfter(stored.floor())
+                && (coversLastEntry(vote.floor()) || coversLastEntry(logEnd));
+    }
+
+    private boolean coversLastEntry(LogPoint point) {
+        return lastEntry.index() <= point.index() && !lastEntry.isAfter(point);
     }
 }

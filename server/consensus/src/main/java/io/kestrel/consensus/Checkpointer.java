@@ -2,12 +2,18 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.read.DamagedLogException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Writes checkpoints, and confirms this process once it has earned it. */
 final class Checkpointer {
+    private static final long AWAIT_REPAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final VoterContext context;
     private final DataFolder folder;
     private final SegmentLog log;
@@ -48,9 +54,23 @@ final class Checkpointer {
 
     /** The marks go and the seal comes first. An operator who sees this node ready may harm the next, and must not then find two marked. */
     private void confirm() {
+        if (!holdsWitnessedCommit()) return;
+        if (folder.isLogUnproved()) folder.claimLog();
         log.forgetLoss();
         folder.setLostData(false);
         context.sealer().onConfirmed();
         context.self().raiseTo(Standing.CONFIRMED);
+    }
+
+    /** The log now holds all that its leader knows to have been committed. If a seal knew of more, that is lost. */
+    private boolean holdsWitnessedCommit() {
+        Witness witness = folder.bootVote().witness();
+        try {
+            if (witness.isIn(log)) return true;
+            context.self().onLossProved(witness);
+        } catch (DamagedLogException _) {
+            LockSupport.parkNanos(AWAIT_REPAIR_NANOS);
+        }
+        return false;
     }
 }

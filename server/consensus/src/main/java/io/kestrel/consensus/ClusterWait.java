@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,11 +64,32 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
         // What a seal proves is no mere doubt, and an operator's word does not remove it.
         List<String> old = onOldDisks();
         List<String> doubted = those(voter -> standingOf(voter) == Standing.UNCONFIRMED && !old.contains(voter));
-        if (!couldElect(status -> doubted.contains(status.id()) ? Standing.VOUCHED : worthOf(status))) return null;
+        if (!couldElectIfVouchedFor(doubted)) return adviceToVouchAgain(doubted, address);
         return ("%s restarted with no valid seal, as after a reboot, and an old copy of a disk would look the same. "
                         + "If a missing machine is gone for good, and each node has the very disk that it last ran on, run "
                         + "`kestrel member vouch --all --connect %s`.")
                 .formatted(names(doubted), address);
+    }
+
+    /** An operator's word does not cover a run that a node hears of only afterwards, and {@code --all} passes that node over. */
+    private @Nullable String adviceToVouchAgain(List<String> doubted, String address) {
+        List<String> early = those(voter -> standingOf(voter) == Standing.UNCONFIRMED
+                && statuses.get(voter) instanceof PeerStatus status
+                && status.standing() == Standing.VOUCHED);
+        List<String> all = those(voter -> early.contains(voter) || doubted.contains(voter));
+        if (early.isEmpty() || !couldElectIfVouchedFor(all)) return null;
+        return ("%s was vouched for before it heard of a later run that its own log lacks. A power cut leaves such a log, but so "
+                        + "does an old disk, and so does a machine that has been replaced: stop that one. Only if each node has the very "
+                        + "disk that it last ran on, run %s.")
+                .formatted(
+                        names(early),
+                        all.stream()
+                                .map(voter -> "`kestrel member vouch %s --connect %s`".formatted(voter, address))
+                                .collect(Collectors.joining(" and ")));
+    }
+
+    private boolean couldElectIfVouchedFor(List<String> nodes) {
+        return couldElect(status -> nodes.contains(status.id()) ? Standing.VOUCHED : worthOf(status));
     }
 
     private List<String> onOldDisks() {
@@ -104,18 +126,22 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
         return voters.all().stream()
                 .filter(voter -> standingOf(voter) != null)
                 .map(statuses::get)
-                .anyMatch(candidate -> couldElect(candidate.lastEntry(), worth));
+                .anyMatch(candidate -> couldElect(candidate, worth));
     }
 
-    private boolean couldElect(LogPoint last, Function<PeerStatus, Standing> worth) {
+    private boolean couldElect(PeerStatus candidate, Function<PeerStatus, Standing> worth) {
+        LogPoint last = candidate.lastEntry();
         Function<String, @Nullable PeerStatus> supporters = voter -> standingOf(voter) != null
                         && statuses.get(voter) instanceof PeerStatus status
                         && !status.votesAs().isAfter(last)
                 ? status
                 : null;
-        return quorum.reached(
-                        voters,
-                        voter -> supporters.apply(voter) instanceof PeerStatus status ? worth.apply(status) : null)
+        Function<String, @Nullable Standing> votes =
+                voter -> supporters.apply(voter) instanceof PeerStatus status ? worth.apply(status) : null;
+        // By the candidate's log, since this node's may lack that change of voters.
+        String sole = quorum.mustBeTrustedFor(candidate.id(), candidate.voters());
+        return quorum.reached(voters, votes)
+                && (sole == null || quorum.elects(candidate.id(), candidate.voters(), votes))
                 && voters.everyMajorityHasOneOf(voter ->
                         supporters.apply(voter) instanceof PeerStatus status && !status.mayHaveHeldMoreThan(last));
     }

@@ -3,9 +3,11 @@ package io.kestrel.consensus;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.ImportMark;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
+import io.kestrel.consensus.seal.Consent;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
@@ -58,7 +60,13 @@ public interface Consensus extends AutoCloseable {
     static boolean changeHistory(HistoryChange change, ConsensusOptions options, SegmentLog log, PeerNetwork network) {
         DataFolder folder = DataFolder.inspect(
                 options.directory(), network.cluster(), network.self().id());
-        return change.applyTo(folder, log) && change.trusted();
+        Lineage next = change.lineage();
+        var consent =
+                new Consent(options.seals(), options.directory(), network.self().id());
+        boolean trusted = change.trusted() || consent.wasGivenTo(next);
+        // A seal outlasts the process. One that agreed alone needs nobody's copy, and has no refill to outlast.
+        boolean sealed = trusted && next.willingBoots().size() > 1 && consent.sealAtBase(next);
+        return new HistoryChange(next, trusted).applyTo(folder, log) && trusted && !sealed;
     }
 
     /** Entries through this index are committed, are on this disk, and are not given to the listener again. */
@@ -113,6 +121,11 @@ public interface Consensus extends AutoCloseable {
      */
     default void pauseFetching(Duration time) {}
 
+    /** Whether its log names no owner, as after an earlier release, and so could be another cluster's. */
+    default boolean isLogUnproved() {
+        return false;
+    }
+
     /** After {@link #close}: what the next voter in this process may {@link #resume}, if anything. */
     default @Nullable CatchUpPromise promiseToKeep() {
         return null;
@@ -127,7 +140,7 @@ public interface Consensus extends AutoCloseable {
      */
     default void withdraw() {}
 
-    /** Before {@link #start}, in a process that agreed to the history which it has just entered. */
+    /** Before {@link #start}, in a process that agreed to the history which it has just entered, and has no seal for it. */
     default void countFromBase() {}
 
     NodeStatus.Role role();

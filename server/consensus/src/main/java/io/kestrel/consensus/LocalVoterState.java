@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.raft.RaftReply;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Rejoin;
@@ -16,6 +17,7 @@ final class LocalVoterState {
     private final long stallLimitNanos;
     private final Rejoin<RaftReply> rejoin;
     private volatile LongSupplier hinderedByDamageNanos = () -> 0;
+    private volatile @Nullable Witness lostCommit;
     private volatile boolean stopped;
 
     LocalVoterState(SegmentLog log, Duration diskStallLimit, Rejoin<RaftReply> rejoin) {
@@ -38,6 +40,17 @@ final class LocalVoterState {
 
     void raiseTo(Standing standing) {
         rejoin.raiseTo(standing);
+    }
+
+    /** The cluster has gone on without this entry. The proof is on disk, so each later process finds the same. */
+    void onLossProved(Witness commit) {
+        lostCommit = commit;
+        rejoin.withdraw();
+    }
+
+    @Nullable
+    Witness lostCommit() {
+        return lostCommit;
     }
 
     void watchDamage(LongSupplier hinderedNanos) {

@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.model.Member;
 import java.util.Collection;
@@ -23,6 +24,14 @@ final class NotReadyMessages {
                         + "Start those nodes, or take them out of --voters if they were removed. If this is the very disk that it "
                         + "last ran on, run `kestrel member vouch --connect %s`.")
                 .formatted(String.join(", ", awaited), self.grpcAddress());
+    }
+
+    static String lostCommit(Witness commit) {
+        return ("its seal proved that entry %d was committed, but the cluster has gone on without it, as it does when old disks are "
+                        + "vouched for. Acknowledged events may be lost, and their positions used again, so this node serves nothing. "
+                        + "If a backup holds them, stop every voter and restore it. To accept the loss, rebuild whatever has read from "
+                        + "this cluster, move this node's folder elsewhere and start it again. See docs/membership.md.")
+                .formatted(commit.index());
     }
 
     static String unfounded(Collection<String> voters, String self, Map<String, PeerStatus> peers) {

@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
@@ -34,6 +35,7 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
                             voters.all(), context.id(), ticker.driver().peers());
         }
         if (ticker.raft() == null) return Objects.requireNonNullElse(ticker.trouble(), "it is recovering its log.");
+        if (context.self().lostCommit() instanceof Witness commit) return NotReadyMessages.lostCommit(commit);
         String diskTrouble = context.self().diskTrouble();
         if (diskTrouble != null) return diskTrouble;
         boolean caughtUp = context.self().standing() == Standing.CONFIRMED;

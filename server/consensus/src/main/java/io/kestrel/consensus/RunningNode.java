@@ -33,7 +33,7 @@ record RunningNode(
 
     @Override
     public boolean canServeAppends() {
-        return listener.canServeAppends();
+        return listener.canServeAppends() && context.self().lostCommit() == null;
     }
 
     @Override
@@ -58,7 +58,7 @@ record RunningNode(
 
     @Override
     public boolean isLogDisputed() {
-        return listener.isLogDisputed();
+        return listener.isLogDisputed() || context.self().lostCommit() != null;
     }
 
     @Override

@@ -22,8 +22,10 @@ import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.seal.Consent;
 import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -183,6 +185,11 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
+    public boolean isLogUnproved() {
+        return folder.isLogUnproved();
+    }
+
+    @Override
     public @Nullable CatchUpPromise promiseToKeep() {
         Sealer sealer = context.sealer();
         // It counts by its seal instead, which no barrier would expire if the next voter resumed without finding it.
@@ -192,7 +199,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
 
     @Override
     public void resume(CatchUpPromise promise) {
-        if (!promise.isKeptBy(folder.bootVote())) return;
+        if (!promise.isKeptBy(folder.bootVote(), lastReadableEntry())) return;
         context.self().rejoin().raiseFloor(folder.bootVote().floor());
         context.self().rejoin().raiseTo(Standing.CATCHING_UP, promise.trustedSince());
     }
@@ -293,6 +300,14 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     private LogPoint lastEntry() {
         long lastIndex = log.lastIndex();
         return new LogPoint(lastIndex, log.termAt(lastIndex));
+    }
+
+    private LogPoint lastReadableEntry() {
+        try {
+            return lastEntry();
+        } catch (DamagedLogException _) {
+            return LogPoint.START;
+        }
     }
 
     @Override
@@ -412,6 +427,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                 "An operator vouches for the disk of {}, whose standing was {}",
                 context.id(),
                 context.self().standing());
+        noteConsent();
         context.self().rejoin().vouch(lastEntry());
         return CompletableFuture.completedFuture(null);
     }
@@ -426,8 +442,17 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         }
         LOG.warn(
                 "An operator accepts the loss of whatever {} and the voters that it reaches do not hold", context.id());
+        noteConsent();
         historyMonitor.acceptLoss();
         return CompletableFuture.completedFuture(null);
+    }
+
+    /** Either word of an operator makes this process willing to begin a new history. */
+    private void noteConsent() {
+        new Consent(context.options().seals(), context.options().directory(), context.id())
+                .give(
+                        Objects.requireNonNull(history()),
+                        context.self().incarnation().boot());
     }
 
     @Override

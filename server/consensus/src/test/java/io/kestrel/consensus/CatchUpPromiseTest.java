@@ -32,9 +32,18 @@ class CatchUpPromiseTest {
 
     @ParameterizedTest(name = "a log that ends at entry {0} of term {1}: {2}")
     @CsvSource({"0, 0, true", "9, 2, true", "10, 3, true", "11, 3, false", "9, 4, false", "11, 2, false"})
-    void theFloorMustCoverTheLog(long index, long term, boolean covered) {
-        assertThat(CatchUpPromise.of(CATCHING_UP, VOTE, new LogPoint(index, term)) != null)
-                .isEqualTo(covered);
+    void theFloorMustCoverWhatTheLogHasLost(long index, long term, boolean covered) {
+        var promise = Objects.requireNonNull(CatchUpPromise.of(CATCHING_UP, VOTE, new LogPoint(index, term)));
+
+        assertThat(promise.isKeptBy(VOTE, LogPoint.START)).isEqualTo(covered);
+    }
+
+    @ParameterizedTest(name = "now it ends at entry {0} of term {1}: {2}")
+    @CsvSource({"20, 4, true", "30, 5, true", "19, 4, false", "30, 3, false"})
+    void aLogThatHadPassedTheFloorMustEndNoEarlier(long index, long term, boolean kept) {
+        var promise = Objects.requireNonNull(CatchUpPromise.of(CATCHING_UP, VOTE, new LogPoint(20, 4)));
+
+        assertThat(promise.isKeptBy(VOTE, new LogPoint(index, term))).isEqualTo(kept);
     }
 
     @ParameterizedTest(name = "{0}")
@@ -51,7 +60,7 @@ class CatchUpPromiseTest {
             String disk, long term, String candidate, long floorIndex, long floorTerm, boolean kept) {
         var promise = Objects.requireNonNull(CatchUpPromise.of(CATCHING_UP, VOTE, LogPoint.START));
 
-        assertThat(promise.isKeptBy(new Vote(term, candidate, new LogPoint(floorIndex, floorTerm))))
+        assertThat(promise.isKeptBy(new Vote(term, candidate, new LogPoint(floorIndex, floorTerm)), LogPoint.START))
                 .as(disk)
                 .isEqualTo(kept);
     }

@@ -1,6 +1,6 @@
 package io.kestrel.consensus;
 
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -9,7 +9,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An operator vouches for a node before the voter has started that knows of its last run. */
 class EarlyVouchTest {
-    /** Expected to fail, at its end only: a second word ends the wait, but the status says that no command does. */
     @Test
     void theStatusSaysThatItMustBeRepeated(@TempDir Path directory) {
         try (var cluster = TestCluster.founded(directory, 3)) {
@@ -29,15 +28,14 @@ class EarlyVouchTest {
             vouchFor(early.start());
             vouchFor(late.start());
 
-            cluster.await("it to name a way out", () -> late.waitingFor().contains("member vouch"));
-            String advice = late.waitingFor();
+            cluster.await("it to name a way out", () -> late.waitingFor().contains("member vouch n1 --connect"));
+            assertThat(late.waitingFor()).doesNotContain("No safe command", "--accept-loss");
             cluster.await("a second word to end the wait", () -> {
                 vouchFor(early);
                 return early.leads() || late.leads();
             });
             cluster.commitAmong(List.of(early, late), "b");
             cluster.assertAllHold("a", "b");
-            assumeFalse(advice.contains("No safe command"), "expected failure: " + advice);
         }
     }
 

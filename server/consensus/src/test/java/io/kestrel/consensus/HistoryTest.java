@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,8 +16,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logs that have forked, and clusters of the same name, never pass for each other. */
@@ -99,6 +103,79 @@ class HistoryTest {
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("kept");
         }
+    }
+
+    enum Restart {
+        BEFORE_IT_ENTERS,
+        WHILE_IT_IS_REFILLED
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    @EnabledOnOs(OS.LINUX)
+    void anEmptiedVoterThatRestartsNeedsNoSecondWord(Restart when) {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode survivor = cluster.nodes.getFirst();
+            TestNode emptied = acceptALossBeside(survivor, cluster);
+
+            if (when == Restart.BEFORE_IT_ENTERS) {
+                emptied.kill();
+                emptied.start().changeHistory();
+            } else {
+                cluster.wires.dropLargePacketsTo(emptied.address);
+                emptied.changeHistory();
+                cluster.await("an election", () -> survivor.consensus().role() == NodeStatus.Role.LEADER);
+                emptied.kill();
+                emptied.start();
+                cluster.wires.mend();
+            }
+
+            cluster.commit("new");
+            cluster.awaitAllConfirmed();
+        }
+    }
+
+    /** It may have made promises in the new history since, and has forgotten them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @EnabledOnOs(OS.LINUX)
+    void butNotOneThatHasRebootedOrIsRolledBackToBeforeItEntered(boolean rolledBack) throws IOException {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode survivor = cluster.nodes.getFirst();
+            TestNode emptied = acceptALossBeside(survivor, cluster);
+            emptied.kill();
+            if (rolledBack) {
+                TestCluster.copy(emptied.directory, directory.resolve("snapshot"));
+                emptied.start().changeHistory();
+                cluster.commit("new");
+                emptied.kill();
+                survivor.kill();
+                SealTest.rollBackInPlace(emptied, directory.resolve("snapshot"));
+                survivor.start();
+            } else {
+                emptied.loseSeal();
+            }
+
+            emptied.start().changeHistory();
+
+            cluster.assertNobodyIsConfirmed(List.of(emptied));
+            assertThat(emptied.consensus().details()).containsEntry("standing", "lost_data");
+        }
+    }
+
+    /** Returns the emptied voter, which has yet to follow the survivor into the new history. The third is gone. */
+    private static TestNode acceptALossBeside(TestNode survivor, TestCluster cluster) {
+        cluster.commit(LaggardTest.BACKLOG);
+        cluster.assertAllHold(LaggardTest.BACKLOG);
+        cluster.nodes.forEach(TestNode::kill);
+        TestNode emptied = cluster.others(survivor).getFirst();
+        emptied.wipe();
+        Eventually.result(survivor.start().consensus().vouch(false));
+        emptied.start();
+        cluster.await("it to meet the history", () -> emptied.consensus().history() != null);
+        Eventually.result(emptied.consensus().vouch(true));
+        survivor.changeHistory();
+        return emptied;
     }
 
     @Test

@@ -1,12 +1,10 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.log.SegmentLog;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -20,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voter that would need hours to catch up. Here the backlog simply never reaches it, while small messages do. */
 class LaggardTest {
-    private static final String[] BACKLOG =
+    static final String[] BACKLOG =
             IntStream.range(0, 30).mapToObj(i -> "e" + i).toArray(String[]::new);
 
     @TempDir
@@ -159,10 +157,7 @@ class LaggardTest {
             laggard.reopen(leader::kill);
             cluster.wires.mend();
 
-            assumeTrue(
-                    Eventually.within(
-                            Duration.ofSeconds(4), () -> laggard.consensus().confirmed()),
-                    "expected failure: it no longer counts, so nothing commits until the dead voter returns");
+            cluster.awaitAllConfirmed();
             cluster.commit("sold");
         }
     }

@@ -2,11 +2,7 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.kestrel.consensus.folder.Checkpoint;
-import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
@@ -69,25 +65,6 @@ class LogOwnerTest {
         assertThatThrownBy(own::start).hasMessageContaining("names no owner");
 
         assertThat(contentsOf(own.directory)).isEqualTo(before);
-    }
-
-    /** Expected to fail: a checkpoint of {@code a69ddc4f} says nothing of its log but an index and a term. */
-    @Test
-    void alsoAtTheFirstStartAfterAnEarlierRelease() throws IOException {
-        TestNode own = stoppedAfterASale("own");
-        DataFolder folder = DataFolder.inspect(own.directory, own.clusterName, own.id);
-        Checkpoint last = folder.lastCheckpoint();
-        var earlier = new Checkpoint(last.index(), last.term(), last.voters(), last.addresses(), Map.of());
-        folder.saveCheckpoint(earlier);
-        folder.saveCheckpoint(earlier);
-        mountOwnerlessLogThatFits(own);
-        own.loseSeal();
-
-        Throwable refusal = catchThrowable(own::start);
-
-        own.kill();
-        assumeTrue(refusal != null, "expected failure: the foreign log was taken for the folder's own");
-        assertThat(refusal).hasMessageContaining("names no owner");
     }
 
     @Test

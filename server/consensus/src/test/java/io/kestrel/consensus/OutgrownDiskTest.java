@@ -128,11 +128,24 @@ class OutgrownDiskTest {
                 () -> assertThat(founder.applied().historyChange).isNotDone());
     }
 
+    @Test
+    void itsTermDoesNotRiseWhileItWaits() {
+        markAsRefilling();
+        cluster.isolate(founder);
+        founder.start();
+        cluster.await("its log to be read", () -> founder.consensus().details().containsKey("lastIndex"));
+        long term = founder.consensus().term();
+
+        assertDoesNotLead();
+
+        assertThat(founder.consensus().term()).isEqualTo(term);
+    }
+
     private void markAsRefilling() {
         DataFolder.inspect(founder.directory, founder.clusterName, founder.id).setLostData(true);
     }
 
-    /** For long enough that JRaft's own timer, which elects a sole voter, has run out. */
+    /** For long enough that JRaft's own timer, which would elect a sole voter, has run out. */
     private void assertDoesNotLead() {
         Eventually.throughout(
                 TestCluster.A_WHILE.multipliedBy(3),

@@ -2,8 +2,6 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.seal.EarlierSeals;
 import java.io.IOException;
@@ -79,25 +77,48 @@ class ProvenOldDiskTest {
         }
     }
 
-    /** Expected to fail: the positions were used again before it returned, and it has no way to make that known. */
-    @Test
-    void aWitnessThatWasAwayDoesNotServeWhatOthersWereWronglyVouchedFor() throws IOException {
+    /** With enough new sales, the others have an entry of the very index and term that its seal names. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void aWitnessThatWasAwayDoesNotServeWhatOthersWereWronglyVouchedFor(int newSales) throws IOException {
         try (var cluster = TestCluster.sealed(directory, 3)) {
             TestNode witness = cluster.nodes.getLast();
             List<TestNode> others = cluster.others(witness);
             snapshotAndSell(cluster, cluster.nodes);
             for (TestNode node : cluster.nodes) rollBack(node);
-            others.forEach(TestNode::loseSeal);
-            others.forEach(TestNode::start);
-            cluster.await("them to go on", () -> {
-                others.forEach(node -> Eventually.result(node.consensus().vouch(false)));
-                return others.stream().allMatch(node -> node.consensus().confirmed());
-            });
+            rebootAndVouchFor(cluster, others);
+            for (int i = 0; i < newSales; i++) cluster.commit("sold again " + i);
 
+            for (int start = 0; start < 2; start++) {
+                witness.start();
+                cluster.await("it to say so", () -> witness.waitingFor().contains("gone on without it"));
+                cluster.commit("beside the witness " + start);
+                assertThat(witness.consensus().confirmed()).isFalse();
+                witness.kill();
+                witness.loseSeal();
+            }
+
+            witness.wipe();
             witness.start();
+            cluster.awaitAllConfirmed();
+        }
+    }
 
-            Throwable refusal = catchThrowable(cluster::awaitAllConfirmed);
-            assumeTrue(refusal != null, "expected failure: it follows a leader that lacks its seal's last commit");
+    @Test
+    void butOneThatWasEmptiedHealsWhateverItsSealSays() throws IOException {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode emptied = cluster.nodes.getLast();
+            List<TestNode> others = cluster.others(emptied);
+            snapshotAndSell(cluster, cluster.nodes);
+            for (TestNode node : others) rollBack(node);
+            rebootAndVouchFor(cluster, others);
+            others.forEach(TestNode::kill);
+            emptied.wipe();
+
+            emptied.start();
+            others.forEach(TestNode::start);
+
+            cluster.awaitAllConfirmed();
         }
     }
 
@@ -143,6 +164,15 @@ class ProvenOldDiskTest {
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("sold");
         }
+    }
+
+    private static void rebootAndVouchFor(TestCluster cluster, List<TestNode> nodes) {
+        nodes.forEach(TestNode::loseSeal);
+        nodes.forEach(TestNode::start);
+        cluster.await("them to go on", () -> {
+            nodes.forEach(node -> Eventually.result(node.consensus().vouch(false)));
+            return nodes.stream().allMatch(node -> node.consensus().confirmed());
+        });
     }
 
     private void snapshotAndSell(TestCluster cluster, List<TestNode> nodes) {

@@ -36,6 +36,17 @@ public final class ClosedIndexCheck {
         }
     }
 
+    /** Where its files end, without reading the rest. Null if there are none, or they are damaged. */
+    public static @Nullable ChainHead headOf(Path folder) {
+        if (!Files.exists(folder.resolve("CURRENT"))) return null;
+        try (var store = RocksStore.readOnly(folder, IndexOptions.SMALL);
+                ContentScan scan = ContentScan.of(store, _ -> false)) {
+            return scan == null ? null : scan.head();
+        } catch (DamagedIndexException _) {
+            return null;
+        }
+    }
+
     /** Takes the log's intact batches in order. After a gap it takes no more, since damage to the log is not the index's. */
     public void add(Batch batch) {
         if (contents == null || !digested.accepts(batch)) return;

@@ -12,6 +12,7 @@ import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaFile;
@@ -85,6 +86,10 @@ public final class KestrelNode implements AutoCloseable {
 
     LocalState state() {
         return runtime.state();
+    }
+
+    Healing healing() {
+        return runtime.healing();
     }
 
     Workers workers() {

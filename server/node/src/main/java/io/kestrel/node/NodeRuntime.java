@@ -23,6 +23,7 @@ import io.kestrel.node.copy.FileService;
 import io.kestrel.node.disk.DiskUpkeep;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
+import io.kestrel.node.heal.OwnerlessLog;
 import io.kestrel.node.heal.Resync;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.read.Reads;
@@ -92,6 +93,7 @@ final class NodeRuntime implements AutoCloseable {
         boolean follows = config.tree().isReadReplica();
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
         log.backgroundFailure().thenAccept(config.onFatal());
+        if (cause instanceof Restart.None && !follows) OwnerlessLog.requireToFitIndex(config, log);
         if (cause instanceof Restart.SetAside suffix) setAside(config, log, suffix);
         boolean trusted = cause instanceof Restart.NewHistory(HistoryChange change)
                 && Consensus.changeHistory(change, config.consensus(), log, network);

@@ -107,15 +107,20 @@ final class PreVote {
                 id -> all.get(id) instanceof PeerStatus voter && supports(voter, candidate)
                         ? rejoin.judge(id, voter.incarnation())
                         : null;
-        // Processes that have run all along have forgotten nothing, so a floor that they lack is from a fork.
-        if (quorum.reached(candidate.voters(), id -> votes.apply(id) == Standing.CONFIRMED ? Standing.CONFIRMED : null))
+        // Those that ran all along, or have their seals, have forgotten nothing. So a floor that they lack is from a
+        // fork.
+        if (quorum.reached(candidate.voters(), id -> isProvedWhole(votes.apply(id)) ? Standing.CONFIRMED : null))
             return true;
         // A voter may store an entry and never hear that it has committed. Then its seal gives it no floor.
         Predicate<String> neverHeldMore = id ->
                 all.get(id) instanceof PeerStatus voter && votes.apply(id) != null && !voter.mayHaveHeldMoreThan(last);
-        return quorum.reached(candidate.voters(), votes)
+        return quorum.elects(candidate.id(), candidate.voters(), votes)
                 && !highestFloor.isAfter(last)
                 && candidate.voters().everyMajorityHasOneOf(neverHeldMore);
+    }
+
+    private static boolean isProvedWhole(@Nullable Standing standing) {
+        return standing == Standing.CONFIRMED || standing == Standing.SEALED;
     }
 
     private static boolean supports(PeerStatus voter, PeerStatus candidate) {

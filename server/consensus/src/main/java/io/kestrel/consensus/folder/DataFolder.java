@@ -50,6 +50,7 @@ public final class DataFolder {
     private volatile @Nullable Identity identity;
     private volatile Checkpoint bootCheckpoint = Checkpoint.START;
     private volatile Vote recalledVote = Vote.NONE;
+    private volatile boolean logIsUnproved;
     private int nextCheckpointFile;
 
     private DataFolder(Path directory) {
@@ -67,6 +68,7 @@ public final class DataFolder {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+        logIsUnproved = history() != null && logOwnerFile.owner() == null;
     }
 
     /**
@@ -179,12 +181,18 @@ public final class DataFolder {
         }
         boolean claimed = logOwnerFile.owner() instanceof Identity owner
                 && owner.history().equals(history());
-        if (history() != null && !claimed) claimLog();
+        if (history() != null && !claimed && (!logIsUnproved || log.lastIndex() == 0)) claimLog();
+    }
+
+    /** Whether the log names no owner. One with entries is claimed only once it has taken a barrier of this history. */
+    public boolean isLogUnproved() {
+        return logIsUnproved;
     }
 
     /** Names this node and its history in the log's folder. */
     public void claimLog() {
         logOwnerFile.file().write(owner().toBytes());
+        logIsUnproved = false;
     }
 
     /** A node that has always voted alone has promised nothing to anyone but in its log. */
@@ -282,7 +290,8 @@ public final class DataFolder {
                         Stream.of(recalledVote))
                 .max(Comparator.comparingLong(Vote::term)
                         .thenComparing(Vote::floor)
-                        .thenComparing(Vote::forgotten))
+                        .thenComparing(Vote::forgotten)
+                        .thenComparingLong(each -> each.witness().index()))
                 .orElseThrow();
         return lineage() instanceof Lineage origin ? vote.withFloor(origin.base()) : vote;
     }

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.Ballot;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.LogManager;
@@ -16,6 +17,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -34,6 +36,26 @@ final class JRaftInternals extends NodeImpl {
     JRaftInternals(String group, PeerId self) {
         super(group, self);
         NodeManager.getInstance().addAddress(self.getEndpoint());
+        losePreVotes();
+    }
+
+    /**
+     * Elections begin with a pre-vote of our own. A node whose log names it alone would win JRaft's with no message, and raise
+     * its term each time that it is then forbidden to stand.
+     */
+    private void losePreVotes() {
+        try {
+            Field ballot = NodeImpl.class.getDeclaredField("prevVoteCtx");
+            ballot.setAccessible(true);
+            ballot.set(this, new Ballot() {
+                @Override
+                public boolean isGranted() {
+                    return false;
+                }
+            });
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this is not the JRaft that Kestrel was built for", e);
+        }
     }
 
     LogManager logManager() {

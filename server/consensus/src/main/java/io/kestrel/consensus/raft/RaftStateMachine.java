@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Rejoin;
@@ -85,7 +86,8 @@ final class RaftStateMachine extends StateMachineAdapter {
             byte[] payload = EntryCodec.payload(entries.getData());
             Barrier barrier = Barrier.isOne(payload) ? Barrier.parse(payload) : null;
             int format = barrier != null ? barrier.format() : EntryFormat.ofBatch(payload);
-            if (!apply(index, entries.getTerm(), format, barrier != null ? null : payload)) {
+            Witness contents = barrier != null && barrier.boots().isEmpty() ? null : Witness.of(index, payload);
+            if (!apply(index, entries.getTerm(), format, barrier != null ? null : payload, contents)) {
                 entries.setErrorAndRollback(1, new Status(RaftError.ESHUTDOWN, "this node is stopping"));
                 return;
             }
@@ -96,14 +98,14 @@ final class RaftStateMachine extends StateMachineAdapter {
 
     /** JRaft has applied through this index. It keeps changes of membership to itself, so the last may be news. */
     void onRunApplied(long index, LongUnaryOperator termAt) {
-        if (index > appliedIndex && !stopped) apply(index, termAt.applyAsLong(index), EntryFormat.OLDEST, null);
+        if (index > appliedIndex && !stopped) apply(index, termAt.applyAsLong(index), EntryFormat.OLDEST, null, null);
         raftHost.onApplied(index);
     }
 
-    private boolean apply(long index, long term, int format, byte @Nullable [] batch) {
+    private boolean apply(long index, long term, int format, byte @Nullable [] batch, @Nullable Witness contents) {
         boolean told = tell(() -> {
             raftHost.format().raiseTo(format);
-            raftHost.sealer().onCommitted(new LogPoint(index, term));
+            raftHost.sealer().onCommitted(new LogPoint(index, term), contents);
             listener.onApply(index, term, batch);
         });
         if (!told) return false;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -171,11 +172,14 @@ public final class Campaign<R> {
 
     private List<R> release(Voters voters) {
         for (Held<R> reply : held) {
-            if (reply.index > settledThrough && quorum.reached(voters, node -> promised(node, reply.index))) {
-                settledThrough = reply.index;
-            }
+            if (reply.index > settledThrough && isSettled(reply.index, voters)) settledThrough = reply.index;
         }
         return take(reply -> reply.index <= settledThrough);
+    }
+
+    private boolean isSettled(long index, Voters voters) {
+        Function<String, @Nullable Standing> replies = node -> promised(node, index);
+        return index == VOTE ? quorum.elects(self, voters, replies) : quorum.reached(voters, replies);
     }
 
     private @Nullable Standing promised(String node, long index) {

@@ -22,6 +22,24 @@ public record Quorum(int rollbackTolerance) {
         return reachedIn(voters.current(), replies) && (!voters.isChanging() || reachedIn(voters.outgoing(), replies));
     }
 
+    /** The same for votes, with rule 11. */
+    public boolean elects(String candidate, Voters voters, Function<String, @Nullable Standing> votes) {
+        String sole = mustBeTrustedFor(candidate, voters);
+        return reached(voters, votes) && (sole == null || (votes.apply(sole) instanceof Standing its && its.trusted()));
+    }
+
+    /**
+     * The node that may have gone on alone since this candidate's log ended, or null. Whoever it left behind remembers that
+     * change of voters for ever, and cannot tell how much an old disk of that node lacks. No third vote is there to refuse them.
+     */
+    public @Nullable String mustBeTrustedFor(String candidate, Voters voters) {
+        if (rollbackTolerance == 0 || voters.all().equals(List.of(candidate))) return null;
+        if (voters.current().size() == 1) return voters.current().getFirst();
+        // An addition that only the newcomer has stored can have been given up.
+        boolean joins = voters.outgoing().size() == 1 && !voters.outgoing().contains(candidate);
+        return joins ? voters.outgoing().getFirst() : null;
+    }
+
     public int toleranceAmong(int voters) {
         return Math.min(rollbackTolerance, minorityOf(voters));
     }

@@ -66,7 +66,7 @@ public final class Rejoin<R> {
         return incarnation.standing();
     }
 
-    /** Before anyone has heard of this process. It has lost data, and stays so. */
+    /** Before this process is confirmed. It has lost data, and stays so. */
     public synchronized void withdraw() {
         withdrawn = true;
         incarnation = incarnation.withStanding(Standing.LOST_DATA);

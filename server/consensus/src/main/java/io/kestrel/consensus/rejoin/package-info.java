@@ -29,8 +29,8 @@
  *       for no shorter log, its own included.
  *   <li><b>Hearing.</b> A process that hears from any voter that its barrier has committed takes that as its floor, and is
  *       no longer discounted. It is then as safe as one that holds the barrier, though it serves nothing until it does.
- *       It keeps that standing while it restarts within its process to put copied segments in place, if its floor covers
- *       its log, its vote is still on disk, and it has kept no seal.
+ *       It keeps that standing while it restarts within its process to put copied segments in place, if its floor or its
+ *       log still covers what it had stored, its vote is still on disk, and it has kept no seal.
  * </ol>
  *
  * <p>All of those count replies, and a disk from when its node voted alone would ask for none:
@@ -38,6 +38,8 @@
  * <ol start="10">
  *   <li><b>Alone.</b> A node whose log names it alone stands only once it is vouched for, or has listened for other nodes,
  *       and those on its command line have answered with no later log.
+ *   <li><b>Left alone.</b> If a candidate's log ends with a change to one voter, or with its own addition to one, that one may
+ *       have gone on alone. So its vote counts only if it is trusted.
  * </ol>
  *
  * <p>{@link Rejoin} applies them for one process.

@@ -1,6 +1,7 @@
 package io.kestrel.consensus.seal;
 
 import io.kestrel.consensus.folder.Vote;
+import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param whereabouts names the machine's boot and the folder's own files, which a copy does not share
  * @param sealedAt where the log ended when a process here was last confirmed
  * @param committed the last entry that was applied here, which the disk need not hold yet
+ * @param witness the last of those that can be known by its contents
  */
 record Seal(
         String folder,
@@ -24,9 +26,10 @@ record Seal(
         LogPoint floor,
         LogPoint lastEntry,
         LogPoint sealedAt,
-        LogPoint committed) {
-    /** 2 added the committed entry. */
-    private static final long FORMAT_VERSION = 2;
+        LogPoint committed,
+        Witness witness) {
+    /** 2 added the committed entry, and 3 the witness. */
+    private static final long FORMAT_VERSION = 3;
 
     /**
      * What an old disk is to remember of this. Only a committed entry becomes its floor: the last one may never have reached
@@ -48,6 +51,7 @@ record Seal(
         Encoder out = new Encoder(256).number(version).text(folder).text(whereabouts);
         sealedAt.writeTo(lastEntry.writeTo(floor.writeTo(out.number(votedTerm))));
         if (version > 1) committed.writeTo(out);
+        if (version > 2) witness.writeTo(out);
         return out.number(checksum(out.toBytes())).toBytes();
     }
 
@@ -64,7 +68,8 @@ record Seal(
                     LogPoint.readFrom(in),
                     LogPoint.readFrom(in),
                     LogPoint.readFrom(in),
-                    version > 1 ? LogPoint.readFrom(in) : LogPoint.START);
+                    version > 1 ? LogPoint.readFrom(in) : LogPoint.START,
+                    version > 2 ? Witness.readFrom(in) : Witness.NONE);
             return Arrays.equals(seal.toBytes(version), bytes) ? seal : null;
         } catch (MalformedException _) {
             return null;

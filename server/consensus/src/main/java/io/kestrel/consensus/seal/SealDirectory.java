@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Where a machine keeps its seals, one for each node of each history. */
 public record SealDirectory(Path path) {
     private static final String SUFFIX = ".seal";
+    private static final String CONSENT_SUFFIX = ".consent";
     private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
 
     /** The one that systemd gives a service, or else one for this user in shared memory. */
@@ -48,6 +49,16 @@ public record SealDirectory(Path path) {
 
     public void removeSealsOf(Path dataFolder) {
         sealsOf(dataFolder).forEach(SealDirectory::remove);
+        consentsOf(dataFolder).forEach(SealDirectory::remove);
+    }
+
+    /** @param history the one that the node is willing to leave */
+    Path consentOf(UUID history, String node) {
+        return path.resolve(node + "-" + history + CONSENT_SUFFIX);
+    }
+
+    List<Path> consentsOf(Path dataFolder) {
+        return findConsents(nameOf(dataFolder)::equals);
     }
 
     /** Not by the folder, so that a process which runs this node from any other removes this one's seal. */
@@ -78,6 +89,7 @@ public record SealDirectory(Path path) {
                     && !found.permissions().contains(PosixFilePermission.OTHERS_WRITE);
             if (!ours) return "another user can write to it";
             find(seal -> Files.notExists(Path.of(seal.folder()))).forEach(SealDirectory::remove);
+            findConsents(folder -> Files.notExists(Path.of(folder))).forEach(SealDirectory::remove);
             return null;
         } catch (IOException | UncheckedIOException | UnsupportedOperationException e) {
             return e.toString();
@@ -117,9 +129,24 @@ public record SealDirectory(Path path) {
     }
 
     private List<Path> find(Predicate<Seal> test) {
+        return list(SUFFIX, file -> read(file) instanceof Seal seal && test.test(seal));
+    }
+
+    /** Each begins with a line that names its data folder. */
+    private List<Path> findConsents(Predicate<String> byFolder) {
+        return list(CONSENT_SUFFIX, file -> {
+            try {
+                return Files.readAllLines(file).stream().limit(1).anyMatch(byFolder);
+            } catch (IOException _) {
+                return false;
+            }
+        });
+    }
+
+    private List<Path> list(String suffix, Predicate<Path> test) {
         try (Stream<Path> files = Files.list(path)) {
-            return files.filter(file -> file.toString().endsWith(SUFFIX))
-                    .filter(file -> read(file) instanceof Seal seal && test.test(seal))
+            return files.filter(file -> file.toString().endsWith(suffix))
+                    .filter(test)
                     .toList();
         } catch (NoSuchFileException _) {
             return List.of();

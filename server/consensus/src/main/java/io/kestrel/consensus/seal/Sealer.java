@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Vote;
+import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.SegmentLog;
 import java.io.IOException;
@@ -36,6 +37,7 @@ public final class Sealer implements AutoCloseable {
     private LogPoint lastEntry = LogPoint.START;
     private LogPoint inherited = LogPoint.START;
     private LogPoint committed = LogPoint.START;
+    private Witness witness = Witness.NONE;
     private boolean confirmed;
     private boolean closed;
     private boolean hasSealed;
@@ -72,17 +74,22 @@ public final class Sealer implements AutoCloseable {
         }
         file = own;
         directory.removeSealsOfOtherHistories(dataFolder, own, identity.node());
+        new Consent(directory, dataFolder, identity.node()).endOutside(identity.history());
         Seal found = SealDirectory.read(own);
         String doubt = found == null ? null : forgottenSince(found, log);
+        // Emptying a node is how an operator gives up what it had committed, so then the seal does not keep it from
+        // serving.
+        boolean emptied = identity.lostData() && log.lastIndex() == 0;
+        Witness witnessed = found == null || emptied ? Witness.NONE : found.witness();
         if (found != null && doubt != null) {
             forgotten = doubt;
-            vote = found.bind(storedVote, identity.node());
+            vote = found.bind(storedVote, identity.node()).havingWitnessed(witnessed);
             recall.accept(vote);
         } else if (found != null) {
             doubt = doubtAbout(found, identity);
             // A leader confirms an entry that the others hold, even if its own disk never gets it.
             if (found.committed().isAfter(LogPoint.later(lastEntry, vote.floor()))) {
-                vote = storedVote.withFloor(found.committed());
+                vote = storedVote.withFloor(found.committed()).havingWitnessed(witnessed);
                 recall.accept(vote);
             }
         }
@@ -93,6 +100,7 @@ public final class Sealer implements AutoCloseable {
         }
         inherited = found.sealedAt();
         committed = found.committed();
+        witness = found.witness();
         open(own);
         return inherited;
     }
@@ -111,10 +119,15 @@ public final class Sealer implements AutoCloseable {
         write();
     }
 
-    /** Comes before any client hears of that entry. */
-    public synchronized void onCommitted(LogPoint entry) {
+    /**
+     * Comes before any client hears of that entry.
+     *
+     * @param contents null if they would not tell it from another log's
+     */
+    public synchronized void onCommitted(LogPoint entry, @Nullable Witness contents) {
         if (!entry.isAfter(committed)) return;
         committed = entry;
+        if (contents != null) witness = contents;
         write();
     }
 
@@ -232,7 +245,8 @@ public final class Sealer implements AutoCloseable {
         // Only a confirmed process knows that the node has not run elsewhere since.
         LogPoint sealedAt = confirmed ? lastEntry : inherited;
         ByteBuffer bytes = ByteBuffer.wrap(
-                new Seal(folderName, whereabouts, vote.term(), vote.floor(), lastEntry, sealedAt, committed).toBytes());
+                new Seal(folderName, whereabouts, vote.term(), vote.floor(), lastEntry, sealedAt, committed, witness)
+                        .toBytes());
         while (bytes.hasRemaining()) target.write(bytes, bytes.position());
     }
 

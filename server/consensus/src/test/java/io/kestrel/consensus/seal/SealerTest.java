@@ -83,7 +83,7 @@ class SealerTest {
     void whatItProvesForgottenIsStoredBeforeItGoes() {
         sealer.onVoteStored(new Vote(3, "n2"));
         append(2);
-        sealer.onCommitted(new LogPoint(2, 1));
+        sealer.onCommitted(new LogPoint(2, 1), null);
         append(3);
         log.truncateAfter(1);
         sealer.close();
@@ -95,13 +95,13 @@ class SealerTest {
                 .isInstanceOf(UncheckedIOException.class);
 
         assertThat(restart(Vote.NONE)).isNull();
-        assertThat(recalled).containsExactly(new Vote(3, "n1", new LogPoint(2, 1), new LogPoint(3, 1)));
+        assertThat(recalled).containsExactly(new Vote(3, "n1", new LogPoint(2, 1)).havingForgotten(new LogPoint(3, 1)));
         assertThat(SealDirectory.usual().sealsOf(folder)).isEmpty();
     }
 
     @Test
     void aCommitThatNeverReachedThisDiskBecomesItsFloorAndTheSealStillCounts() {
-        sealer.onCommitted(new LogPoint(2, 1));
+        sealer.onCommitted(new LogPoint(2, 1), null);
 
         assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
 
@@ -116,7 +116,7 @@ class SealerTest {
 
         restart(Vote.NONE);
 
-        assertThat(recalled).containsExactly(new Vote(1, "n1", LogPoint.START, new LogPoint(2, 1)));
+        assertThat(recalled).containsExactly(new Vote(1, "n1", LogPoint.START).havingForgotten(new LogPoint(2, 1)));
     }
 
     @Test

@@ -2,8 +2,6 @@ package io.kestrel.consensus.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.MembershipChange;
@@ -13,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each of these once gave an acknowledged position to another sale, which the checker would notice. Where the fix is in
@@ -57,27 +57,92 @@ class LostSaleScenariosTest {
         });
     }
 
-    /** Expected to fail: two voters discount no vote, and neither of these knows that one of them ever voted alone. */
+    /** Two voters discount no vote, and neither of these knows that one of them ever voted alone. */
     @Test
     void aDiskFromWhenTwoVotedMakesNoMajorityWithTheOneThatWasRemoved() {
-        var cluster = SimulatedCluster.of(0, 2);
-        Machine kept = cluster.leader();
-        Machine removed = cluster.others(kept).getFirst();
-        Disk ofTwo = kept.disk;
-        cluster.awaitEnd(cluster.ask(kept, MembershipChange.Kind.REMOVE, removed.id));
-        grow(cluster);
-        kept.cutPower();
-        kept.disk = ofTwo;
-        for (String added : List.of("n3", "n4"))
-            List.of(kept, removed).forEach(machine -> cluster.network.cut(machine, cluster.machine(added)));
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 2);
+            Machine kept = cluster.leader();
+            Machine removed = cluster.others(kept).getFirst();
+            Disk ofTwo = kept.disk;
+            cluster.awaitEnd(cluster.ask(kept, MembershipChange.Kind.REMOVE, removed.id));
+            grow(cluster);
+            kept.cutPower();
+            kept.disk = ofTwo;
+            for (String added : List.of("n3", "n4"))
+                List.of(kept, removed).forEach(machine -> cluster.network.cut(machine, cluster.machine(added)));
 
-        kept.start();
+            kept.start();
 
-        Throwable loss = catchThrowable(() -> cluster.runFor(5000));
-        if (loss == null) return;
-        assertThat(loss)
-                .hasMessageFindingMatch("leads without a committed entry|has two leaders|applied another entry");
-        abort("expected failure: an old disk and a removed voter that was never emptied elect a leader");
+            cluster.runFor(5000);
+            heal(cluster);
+        });
+    }
+
+    @Test
+    void norDoesOneFromWhenItVotedAloneWithANewcomerWhoseAdditionWasGivenUp() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 1);
+            Machine founder = cluster.leader();
+            Machine newcomer = cluster.newMachine();
+            cluster.whenVotersChange = () -> founder.diskStalled = true;
+            cluster.ask(founder, MembershipChange.Kind.ADD, newcomer.id);
+            cluster.await(
+                    "the newcomer to store its addition",
+                    5000,
+                    () -> newcomer.disk.log().size() > founder.disk.log().size()
+                            && newcomer.running().raft.voters().isChanging()
+                            && newcomer.disk.log().size()
+                                    == newcomer.running().raft.lastIndex());
+            cluster.whenVotersChange = () -> {};
+            cluster.machines.forEach(Machine::kill);
+            Disk alone = founder.disk;
+            founder.cure();
+            founder.start();
+            cluster.awaitHealth();
+            grow(cluster);
+            founder.cutPower();
+            founder.disk = alone;
+            founder.namedVoters = List.of("n3", "n4");
+            for (String added : founder.namedVoters)
+                List.of(founder, newcomer).forEach(machine -> cluster.network.cut(machine, cluster.machine(added)));
+
+            List.of(founder, newcomer).forEach(Machine::start);
+
+            cluster.runFor(5000);
+            heal(cluster);
+        });
+    }
+
+    /** It holds and hears just what that old disk does, unless it has kept its seal. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soTheVoterThatStaysNeedsItsSealOrAnOperatorIfItStopsWithinTheRemoval(boolean keepsSeal) {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 2);
+            Machine kept = cluster.leader();
+            Machine removed = cluster.others(kept).getFirst();
+            cluster.whenVotersChange = () -> kept.diskStalled = true;
+            cluster.ask(kept, MembershipChange.Kind.REMOVE, removed.id);
+            cluster.await(
+                    "the removal to begin",
+                    5000,
+                    () -> removed.running().raft.voters().isChanging());
+            cluster.whenVotersChange = () -> {};
+            if (keepsSeal) kept.kill();
+            else kept.cutPower();
+            kept.cure();
+
+            kept.start();
+
+            if (!keepsSeal) {
+                cluster.runFor(5000);
+                assertThat(kept.isConfirmed()).isFalse();
+                kept.running().vouch();
+            }
+            cluster.await("it to count", 2000, kept::isConfirmed);
+            cluster.awaitHealth();
+        });
     }
 
     @Test
@@ -196,6 +261,19 @@ class LostSaleScenariosTest {
             var cluster = SimulatedCluster.of(seed, 3);
             Machine forked = cluster.followers().getFirst();
             forked.kill();
+            forked.seal = new Machine.Seal(forked.disk, LogPoint.START, new LogPoint(20, 99));
+            forked.disk = Disk.EMPTY;
+
+            heal(cluster);
+        });
+    }
+
+    @Test
+    void norOneWhoseProcessesHaveRestartedWithTheirSeals() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 3);
+            Machine forked = cluster.followers().getFirst();
+            cluster.machines.forEach(Machine::kill);
             forked.seal = new Machine.Seal(forked.disk, LogPoint.START, new LogPoint(20, 99));
             forked.disk = Disk.EMPTY;
 

@@ -84,10 +84,9 @@ final class Machine {
     /** As a willing voter does once a loss has been accepted. Its log is no later than {@code base}. */
     void enterHistory(LogPoint base) {
         kill();
-        seal = null;
         disk = disk.whole().withFloor(cluster.has(Bug.KEPT_LOG_IS_NO_FLOOR) ? LogPoint.START : base);
+        seal = new Seal(disk, base, LogPoint.START);
         start();
-        running().rejoin.raiseTo(Standing.VOUCHED, base);
     }
 
     /** The machine hangs, and the node is started on another, with an empty disk. */

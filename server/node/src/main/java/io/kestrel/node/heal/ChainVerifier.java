@@ -41,6 +41,9 @@ final class ChainVerifier {
     private volatile @Nullable Fingerprint agreedAt;
     private volatile boolean condemned;
     private volatile boolean disputed;
+    /** Its log names no owner, and no majority has yet backed what this node had applied. */
+    private volatile boolean mayBeForeign;
+
     private long lastRoundNanos = System.nanoTime() - BEFORE_CONFIRMATION_NANOS;
 
     /** Kept until it is decided, so that voters who lag a little are not always asked for more than they have. */
@@ -54,6 +57,7 @@ final class ChainVerifier {
         this.voters = voters;
         this.incidents = incidents;
         this.resync = resync;
+        mayBeForeign = consensus.isLogUnproved();
     }
 
     boolean isAgreed() {
@@ -61,7 +65,7 @@ final class ChainVerifier {
     }
 
     boolean isDisputed() {
-        return disputed || condemned;
+        return disputed || condemned || mayBeForeign;
     }
 
     /** The last entry that was found to be the majority's; null while this replica must not serve. */
@@ -83,8 +87,10 @@ final class ChainVerifier {
         if (consensus.role() == NodeStatus.Role.REPLICA) return trustParent();
         if (!consensus.confirmed()) {
             // Already now, so that a different log is withdrawn before it can win an election and be copied.
-            if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS)
+            if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS) {
                 disputed = compareThrough(log.lastIndex()) == ChainVerdict.DISPUTED;
+                if (mayBeForeign && !disputed && !condemned) mayBeForeign = !isBackedThrough(consensus.bootIndex());
+            }
             return SOON_NANOS;
         }
         long index = undecidedIndex != 0 ? undecidedIndex : consensus.durableIndex();
@@ -93,6 +99,7 @@ final class ChainVerifier {
         undecidedIndex = verdict == ChainVerdict.AGREED || own == null ? 0 : index;
         if (verdict == ChainVerdict.AGREED && own != null) {
             agreedAt = own;
+            mayBeForeign = false;
             agreements++;
         }
         disputed = verdict == ChainVerdict.DISPUTED;
@@ -140,6 +147,19 @@ final class ChainVerifier {
                 .filter(verdict -> verdict == ChainVerdict.DIFFERENT || verdict == ChainVerdict.DISPUTED)
                 .findFirst()
                 .orElse(ChainVerdict.UNKNOWN);
+    }
+
+    /** A voter that holds less is asked for as much as it has, since it may be the only other one that is left. */
+    private boolean isBackedThrough(long index) {
+        Round round = judge(index);
+        if (round.verdict() != ChainVerdict.UNKNOWN) return round.verdict() == ChainVerdict.AGREED;
+        return round.heard().values().stream()
+                .flatMap(other -> Stream.concat(
+                        Stream.ofNullable(other.fingerprint()).map(Fingerprint::index),
+                        Stream.of(other.committedIndex()).filter(committed -> committed > 0)))
+                .filter(common -> common < index)
+                .distinct()
+                .anyMatch(common -> judge(common).verdict() == ChainVerdict.AGREED);
     }
 
     /** The voters that would make a majority against this log may not have that entry yet. */

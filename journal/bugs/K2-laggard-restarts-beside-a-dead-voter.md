@@ -1,0 +1,21 @@
+# K2. A voter that restarted while it caught up stopped commits beside a dead one
+
+## How it showed
+
+Of three voters one was dead, and another was being refilled. That one restarted to put a later round of copied segments
+in place, and no longer counted. Nothing committed until the dead voter returned.
+
+## Cause
+
+`CatchUpPromise` outlasted the restart only while the voter's floor covered its log, since opening a log can cut off a
+damaged end. An earlier round takes the log past the floor.
+
+## Fix
+
+The promise also names the last entry, and is kept if the reopened log ends no earlier. The model loses an entry without
+that condition, and none with it.
+
+## Test
+
+`LaggardTest.theLeaderDiesWhileTheLaggardRestartsAfterALaterRoundOfCopying`, which appends entries to the closed log in
+place of copying segments, and `CatchUpPromiseTest`.

@@ -1,0 +1,131 @@
+package io.kestrel.node;
+
+import static io.kestrel.node.ScriptedNode.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.consensus.folder.Checkpoint;
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.seal.SealDirectory;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.model.Event;
+import io.kestrel.node.state.LocalState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first start after {@code a69ddc4f}, whose logs name no owner and whose checkpoints name only an index and a term. */
+class OwnerlessLogTest {
+    private static final LogOptions OPTIONS = LogOptions.tiny().withSegmentBytes(64 << 10);
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSoleVoterRefusesAForeignLogWhoseTermsFit(boolean withEvents) throws IOException {
+        try (var voters = new InProcessVoters(root, 1)) {
+            voters.sell(2);
+            stopAsEarlierRelease(voters, "n1");
+            mountForeignLog(voters.folder("n1"), withEvents);
+
+            assertThatThrownBy(() -> voters.start("n1")).hasMessageContainingAll("names no owner", "another log");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void votersThatAllStartOnTheirOwnLogsServe(int count) throws IOException {
+        try (var voters = new InProcessVoters(root, count)) {
+            List<String> ids = List.of("n1", "n2", "n3").subList(0, count);
+            voters.sell(2);
+            for (String id : ids) stopAsEarlierRelease(voters, id);
+
+            ids.forEach(voters::start);
+
+            awaitSales(voters, ids, 2);
+            for (String id : ids)
+                assertThat(voters.folder(id).resolve("log/owner")).exists();
+        }
+    }
+
+    @Test
+    void aForeignLogDoesNotWinAnElectionBeforeItsChainHasBeenCompared() throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            List<String> ids = List.of("n1", "n2", "n3");
+            voters.sell(2);
+            awaitSales(voters, ids, 2);
+            ChainHead sold = voters.node("n1").state().log().head();
+            for (String id : ids) stopAsEarlierRelease(voters, id);
+            mountForeignLog(voters.folder("n1"), true);
+
+            voters.start("n1");
+            // Nobody has answered, so it cannot have heard of a difference.
+            assertThat(voters.node("n1").healing().isDisputed()).isTrue();
+            List.of("n2", "n3").forEach(voters::start);
+
+            awaitSales(voters, ids, 2);
+            for (String id : ids)
+                assertThat(voters.node(id).state().log().batchAt(2).head()).isEqualTo(sold);
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    private static void awaitSales(InProcessVoters voters, List<String> ids, long sales) {
+        await(() -> ids.stream()
+                .map(voters::status)
+                .allMatch(status -> status.ready() && status.head().value() == sales));
+    }
+
+    private static void stopAsEarlierRelease(InProcessVoters voters, String id) throws IOException {
+        Path place = voters.folder(id);
+        LocalState state = voters.node(id).state();
+        await(() -> state.indexer().reached() == 2 && state.applied().durableThrough() == 2);
+        long applied = state.log().lastIndex();
+        await(() -> DataFolder.inspect(place, "test", id).lastCheckpoint().index() >= applied);
+        voters.stop(id);
+        DataFolder folder = DataFolder.inspect(place, "test", id);
+        Checkpoint last = folder.lastCheckpoint();
+        var earlier = new Checkpoint(last.index(), last.term(), last.voters(), last.addresses(), Map.of());
+        folder.saveCheckpoint(earlier);
+        folder.saveCheckpoint(earlier);
+        Files.delete(place.resolve("log/owner"));
+        SealDirectory.usual().removeSealsOf(place);
+    }
+
+    /** With the terms of the node's own log and none of its entries, and then one of a later term than any voter's. */
+    private void mountForeignLog(Path folder, boolean withEvents) throws IOException {
+        Path place = folder.resolve("log");
+        List<Long> terms = new ArrayList<>();
+        try (SegmentLog own = SegmentLog.open(place, OPTIONS)) {
+            for (long index = 1; index <= own.lastIndex(); index++) terms.add(own.termAt(index));
+        }
+        terms.add(terms.getLast() + 5);
+        Files.move(place, root.resolve("own-log"));
+        try (SegmentLog foreign = SegmentLog.open(place, OPTIONS)) {
+            for (long term : terms) {
+                long index = foreign.lastIndex() + 1;
+                var append = EncodedAppend.of("foreign " + index, List.of(Event.of("Foreign")));
+                byte[] batch =
+                        Batch.seal(foreign.head(), term, index, List.of(append)).bytes();
+                foreign.append(List.of(
+                        withEvents
+                                ? new LogEntry(index, term, LogEntry.Kind.BATCH, batch)
+                                : new LogEntry(index, term, LogEntry.Kind.NO_OP, new byte[0])));
+            }
+        }
+        SegmentLog.open(place, OPTIONS).close();
+    }
+}
