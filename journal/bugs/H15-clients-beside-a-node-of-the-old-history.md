@@ -26,9 +26,10 @@ history for 3 s, while no node of its own had a leader.
 
 ## Cost
 
-A client that has an address of another cluster may be told `OTHER_HISTORY` while its own has no leader.
+A client that had an address of another cluster could be told `OTHER_HISTORY` while its own had no leader. That has
+[since been fixed](stray-address-passes-for-a-restore.md).
 
 ## Review
 
 Beside a real replica of the old history, 60 new Java clients began with a read of either kind, a scan, a subscription or
-a status. None pinned the old history. The cost above stands, by reading: it is an error, and never a wrong answer.
+a status. None pinned the old history.

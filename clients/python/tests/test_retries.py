@@ -165,6 +165,49 @@ def test_an_idle_subscription_ends_once_a_fresh_read_finds_another_history(monke
         next(deliveries)
 
 
+class Leaderless(k.Client):
+    """Voters n1 to n3 have no leader until the `foreign` addresses have been asked a few times."""
+
+    def __init__(self, seeds: list[str], foreign: list[str]) -> None:
+        super().__init__(*seeds, history=HISTORY)
+        self.foreign = foreign
+        self.denials = 0
+
+    def _perform(self, step: Step) -> object:
+        led = self.denials >= 5
+        if isinstance(step, Sleep):
+            return None
+        if isinstance(step, Subscribe):
+            return Mock()
+        if isinstance(step, Receive):
+            answer: Message = pb.Delivery(through=7)
+        elif step.address in self.foreign:
+            self.denials += 1
+            return admin_pb2.NodeStatus(node="x", leader="x", ready=True, history=str(uuid4())).SerializeToString()
+        elif step.method.endswith("Status"):
+            voters = [admin_pb2.Member(id=f"n{n}", grpc_address=f"n{n}:1", voter=True) for n in (1, 2, 3)]
+            status = admin_pb2.NodeStatus(node=step.address[:2], ready=True, history=str(HISTORY), members=voters)
+            return status.SerializeToString()
+        else:
+            answer = COMMITTED if step.method.endswith("Append") else FREE
+        if not led:
+            raise Setback("no leader", refused=True)
+        return answer.SerializeToString()
+
+
+@pytest.mark.parametrize("foreign", ["stray:1", "n3:1"])
+def test_an_address_of_another_cluster_is_not_believed_while_its_own_has_no_leader(foreign: str) -> None:
+    seeds = ["n1:1", "n2:1", foreign]
+    assert Leaderless(seeds, [foreign]).append(SALE) == k.Committed(5, 5)
+    assert Leaderless(seeds, [foreign]).read(k.Query.of("SeatSold")).head == 3
+    assert next(Leaderless(seeds, [foreign]).deliveries()).through == 7
+
+
+def test_one_voter_that_a_restore_has_left_behind_does_not_hide_it() -> None:
+    with pytest.raises(k.Invalid, match="has history"):
+        Leaderless(["n1:1", "n2:1", "n3:1"], ["n2:1", "n3:1"]).append(SALE)
+
+
 def test_a_subscription_cannot_begin_beyond_the_head() -> None:
     with pytest.raises(k.Invalid) as raised:
         next(Scripted(LOST, pb.ReadResult(head=9), pb.Delivery(through=10)).deliveries(after=10))

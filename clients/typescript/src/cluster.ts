@@ -10,7 +10,7 @@ const URGENT_REFRESH_MILLIS = 50;
 const STATUS_TIMEOUT_MILLIS = 5_000;
 /** A node that has owed its status for this long is used only if there is no other. */
 const SILENT_MILLIS = 750;
-/** Longer than an election, during which a stray address of another cluster may be the only one that has a leader. */
+/** Long enough for the client's own voters to answer, beside a stray address of another cluster. */
 const SUPPLANTED_MILLIS = 3_000;
 
 const UNUSABLE = 0;
@@ -171,13 +171,28 @@ export class Cluster {
 
   #noteIfSupplanted(): void {
     const nodes = [...this.#nodes.values()];
-    const denial = nodes.find((node) => node.denial?.code === "OTHER_HISTORY")?.denial;
+    const denial = nodes.find((node) => node.denial?.code === "OTHER_HISTORY" && !this.#isStray(node))?.denial;
     const led = nodes.some(({ status }) => status?.ready && (status.leader || status.role === NodeStatus_Role.LEADER));
     const now = performance.now();
     // What was found before the client fell idle says nothing of the time between.
     const earlier =
       this.#supplanted && now - this.#supplanted.confirmed < 2 * REFRESH_MILLIS ? this.#supplanted : undefined;
     this.#supplanted = denial && !led ? { denial, since: earlier?.since ?? now, confirmed: now } : undefined;
+  }
+
+  /**
+   * Beside an address of another cluster the client's own voters are still there, though they may have no leader. A
+   * restore may leave one behind too, so it takes a majority of them to outweigh one of their own addresses.
+   */
+  #isStray(foreign: Node): boolean {
+    const votersOf = (status: NodeStatus) => status.members.filter((member) => member.voter);
+    const own = [...this.#nodes.values()]
+      .flatMap(({ status }) => status ?? [])
+      .filter((status) => votersOf(status).some(({ id }) => id === status.node));
+    const count = new Set(own.map(({ node }) => node)).size;
+    return own
+      .map(votersOf)
+      .some((voters) => count > voters.length / 2 || voters.every((voter) => voter.grpcAddress !== foreign.address));
   }
 
   #learn(node: Node, status: NodeStatus): void {

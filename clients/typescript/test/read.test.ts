@@ -1,6 +1,6 @@
 import { InvalidError, Kestrel, UnavailableError, type StoredEvent } from "@kestrel/client";
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { BREAK, HANG, HISTORY, scripted, stored } from "./scripted-node.js";
 
 async function positions(events: AsyncIterable<StoredEvent> | StoredEvent[], most = Infinity): Promise<number[]> {
@@ -79,6 +79,32 @@ test("a restore is noticed beside a replica of the old history", { timeout: 60_0
   Object.assign(replica.status, { ready: false, role: 0 });
   const kestrel = new Kestrel([voter.address, replica.address], { history: HISTORY, timeout: 30_000 });
   t.after(() => kestrel.close());
+  await assert.rejects(kestrel.read([]), { code: "OTHER_HISTORY" });
+});
+
+/** Three voters that have no leader and fail every read, and a client that knows them. */
+async function leaderless(t: TestContext, ...otherAddresses: string[]) {
+  const voters = await Promise.all([0, 1, 2].map(() => scripted(t, { read: [BREAK] })));
+  const members = voters.map(({ address }, n) => ({ id: `n${n}`, grpcAddress: address, voter: true }));
+  voters.forEach(({ status }, n) => Object.assign(status, { node: `n${n}`, role: 0, members }));
+  const seeds = [...voters.map(({ address }) => address), ...otherAddresses];
+  const kestrel = new Kestrel(seeds, { history: HISTORY, timeout: 30_000 });
+  t.after(() => kestrel.close());
+  return { kestrel, voters };
+}
+
+const ANOTHER_CLUSTER = { history: "0194a3c0-0000-7000-8000-000000000002", role: 1 };
+
+test("addresses of another cluster are not believed while the client's own has no leader", async (t) => {
+  const stray = await scripted(t, {});
+  const { kestrel, voters } = await leaderless(t, stray.address);
+  for (const { status } of [stray, voters[2]!]) Object.assign(status, ANOTHER_CLUSTER);
+  await assert.rejects(kestrel.read([], { timeout: 5_000 }), { name: "UnavailableError" });
+});
+
+test("one voter that a restore has left behind does not hide it", async (t) => {
+  const { kestrel, voters } = await leaderless(t);
+  for (const { status } of voters.slice(1)) Object.assign(status, ANOTHER_CLUSTER);
   await assert.rejects(kestrel.read([]), { code: "OTHER_HISTORY" });
 });
 

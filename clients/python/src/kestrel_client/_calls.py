@@ -63,7 +63,7 @@ def _attempt(
             raise _wire.declined(result.declined)
         case "invalid":
             invalid = _wire.invalid(result.invalid)
-            cluster.found_invalid(address, invalid)
+            yield from cluster.found_invalid(address, invalid, budget)
             raise invalid
         case "refused":
             setback = refusal(result.refused)

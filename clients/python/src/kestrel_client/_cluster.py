@@ -15,6 +15,8 @@ from ._steps import Budget, Call, Metadata, Setback, Steps
 
 # How often to ask who leads, and how long a node that has failed is not sought out as the leader.
 _REVIEW_SECONDS = 5.0
+# How long a node gets to say that the client's history is still there.
+_WITNESS_SECONDS = 1.0
 
 
 class Cluster:
@@ -27,6 +29,7 @@ class Cluster:
         self._token = token
         self._lock = threading.Lock()
         self._failed_at = dict.fromkeys(self._seeds, -math.inf)
+        self._silent_at: dict[str, float] = {}
         self._current: str | None = None
         self._review_at = 0.0
         self.history = history
@@ -81,7 +84,7 @@ class Cluster:
             self.failed(address, budget, started)
             raise
         except Invalid as invalid:
-            self.found_invalid(address, invalid)
+            yield from self.found_invalid(address, invalid, budget)
             raise
         return reply
 
@@ -89,10 +92,44 @@ class Cluster:
         budget.note_failure(time.monotonic() - started)
         self.avoid(address)
 
-    def found_invalid(self, address: str, invalid: Invalid) -> None:
+    def found_invalid(self, address: str, invalid: Invalid, budget: Budget) -> Steps[None]:
+        """Raises a `Setback` if the node does not speak for the client's cluster."""
         # It may be one stray node, and the next call may find the right ones.
         if invalid.kind in ("OTHER_HISTORY", "UNAUTHENTICATED"):
             self.avoid(address)
+        if invalid.kind == "OTHER_HISTORY" and (yield from self._may_be_stray(address, budget)):
+            raise Setback(f"{address} has another history, and may belong to another cluster", refused=True)
+
+    def _may_be_stray(self, foreign: str, budget: Budget) -> Steps[bool]:
+        """Beside an address of another cluster the client's own voters are still there, if with no leader."""
+        with self._lock:
+            # A machine that was lost would otherwise use up the time of every call.
+            lately = time.monotonic() - _REVIEW_SECONDS
+            self._silent_at = {a: at for a, at in self._silent_at.items() if at > lately}
+            others = [a for a in self._failed_at if a != foreign and a not in self._silent_at]
+        own_voters = set()
+        for address in others:
+            started, timeout = time.monotonic(), min(_WITNESS_SECONDS, budget.left())
+            try:
+                request = admin_pb2.StatusRequest()
+                reply = yield Call(address, "/kestrel.v1.Admin/Status", request, self.metadata(), timeout)
+            except (Setback, Invalid):
+                waited = time.monotonic() - started
+                if waited > _WITNESS_SECONDS / 2:
+                    with self._lock:
+                        self._silent_at[address] = time.monotonic()
+                elif waited >= timeout / 2:
+                    return True  # the call had too little time left to tell
+                continue
+            status = admin_pb2.NodeStatus.FromString(reply)
+            voters = {member.id: member.grpc_address for member in status.members if member.voter}
+            # A read replica proves nothing, since it outlives a restore.
+            if status.history == str(self.history) and status.node in voters:
+                own_voters.add(status.node)
+                # A restore may leave a voter behind too, so only a majority outweighs one of their own addresses.
+                if foreign not in voters.values() or len(own_voters) > len(voters) / 2:
+                    return True
+        return False
 
     def _status(self, address: str, budget: Budget) -> Steps[admin_pb2.NodeStatus]:
         reply = yield from self.call(address, "Admin/Status", admin_pb2.StatusRequest(), budget)
@@ -108,5 +145,6 @@ class Cluster:
                 kept = self._seeds if status.leader and all(voters) else self._failed_at
                 self._failed_at = {a: self._failed_at.get(a, -math.inf) for a in [*kept, *voters] if a}
                 return status
-        self.avoid(address)
-        raise Invalid("OTHER_HISTORY", "history", f"{address} has history {status.history}, not {self.history}")
+        other = Invalid("OTHER_HISTORY", "history", f"{address} has history {status.history}, not {self.history}")
+        yield from self.found_invalid(address, other, budget)
+        raise other

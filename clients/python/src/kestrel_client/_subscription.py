@@ -59,7 +59,14 @@ class Subscription:
                 if self._stream is not None and self._cluster.metadata() != self._metadata:
                     self.close()
                     continue
-                self._cluster.found_invalid(self._address, invalid)
+                if self._stream is None:
+                    raise  # from a call, which has looked into it
+                try:
+                    yield from self._cluster.found_invalid(self._address, invalid, Budget(math.inf))
+                except Setback:
+                    self.close()
+                    yield pauses.pause()
+                    continue
                 raise
         return None
 

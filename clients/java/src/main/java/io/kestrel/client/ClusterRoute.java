@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +37,7 @@ final class ClusterRoute extends Route {
     private static final int OTHER_HISTORIES_TO_BELIEVE = 3;
 
     private final Members members;
+    private final Strays strays = new Strays(this);
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
     private final ConcurrencyLimit limit;
@@ -258,6 +260,11 @@ final class ClusterRoute extends Route {
         UUID heard = UUID.fromString(text);
         if (history == null) history = heard;
         return heard.equals(history);
+    }
+
+    @Override
+    CompletableFuture<Boolean> isStray(Node foreign) {
+        return strays.include(foreign);
     }
 
     @Override

@@ -238,6 +238,15 @@ final class Exchange implements Stream.Listener {
         newestAnsweredTick = Math.max(newestAnsweredTick, attempt.startTick);
         underWay[attempt.call.kind.ordinal()]--;
         stalledTicks[attempt.call.kind.ordinal()] = 0;
+        if (answer instanceof Answer.ToAnyCall any
+                && any.result() instanceof AppendResult.Invalid invalid
+                && invalid.kind() == AppendResult.Invalid.Kind.OTHER_HISTORY) {
+            Answer refusal = new Answer.ToAnyCall(Failures.ofAStray(node).asRefusal());
+            route.isStray(node).thenAccept(stray -> settle(attempt, stray ? refusal : answer));
+        } else settle(attempt, answer);
+    }
+
+    private void settle(Attempt attempt, Answer answer) {
         if (!route.settle(attempt.call, answer, attempt.number) && attempt.isCurrent())
             route.attemptFailed(attempt.call, node);
     }

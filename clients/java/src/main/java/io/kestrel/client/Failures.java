@@ -30,6 +30,10 @@ final class Failures {
         };
     }
 
+    static UnavailableException ofAStray(Node node) {
+        return unavailable(node.address + " belongs to another cluster");
+    }
+
     static UnavailableException unavailable(String reason) {
         return new UnavailableException(reason, Duration.ZERO);
     }

@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.kestrel.client.transport.Stream;
+import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.protocol.direct.EventPage;
 import java.io.IOException;
@@ -257,7 +258,10 @@ final class Feed<T> {
         dropLeg();
         node.shun(Node.SHUN_TICKS);
         problem = why.getMessage();
-        pauseOrEnd(why);
+        if (why instanceof InvalidRequestException invalid && invalid.answer().kind() == Invalid.Kind.OTHER_HISTORY) {
+            resumeAtTick = Long.MAX_VALUE;
+            route.isStray(node).thenAccept(stray -> pauseOrEnd(stray ? Failures.ofAStray(node) : why));
+        } else pauseOrEnd(why);
     }
 
     private void pauseOrEnd(RuntimeException why) {

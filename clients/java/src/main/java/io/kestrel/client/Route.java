@@ -98,6 +98,11 @@ abstract class Route {
         return true;
     }
 
+    /** Whether a node that has another history is merely of another cluster. It completes on the loop. */
+    CompletableFuture<Boolean> isStray(Node foreign) {
+        return CompletableFuture.completedFuture(false);
+    }
+
     /** A message arrived, with whatever it says about the cluster. */
     void heard(Node node, Wire.Replies replies, boolean fromAnotherHistory) {}
 

@@ -8,6 +8,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Group;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -42,6 +43,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     final AtomicInteger appends = new AtomicInteger();
     final AtomicInteger reads = new AtomicInteger();
     final AtomicInteger streams = new AtomicInteger();
+    final AtomicInteger otherHistories = new AtomicInteger();
     final AtomicLong eventsStreamed = new AtomicLong();
 
     volatile boolean voter = true;
@@ -141,6 +143,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                     else if (!pin.isEmpty() && !pin.equals(replies.getHistory()))
                         reply.getInvalidBuilder().setKind(Wire.Invalid.Kind.OTHER_HISTORY);
                     else answer(request, reply);
+                    if (reply.hasInvalid()) otherHistories.incrementAndGet();
                     if (reply.getAnswerCase() != Wire.Reply.AnswerCase.ANSWER_NOT_SET) replies.addReplies(reply);
                 }
                 if (!frozen) out.onNext(replies.build());
@@ -202,6 +205,16 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
 
     @Override
     public void subscribe(Wire.SubscribeRequest request, StreamObserver<Wire.Delivery> out) {
+        if (!ready) {
+            out.onError(CallErrors.toStatus(Failures.unavailable("not ready")));
+            return;
+        }
+        if (!request.getHistory().isEmpty() && !request.getHistory().equals(history())) {
+            otherHistories.incrementAndGet();
+            var invalid = new AppendResult.Invalid(AppendResult.Invalid.Kind.OTHER_HISTORY, "history", "is another");
+            out.onError(CallErrors.toStatus(new InvalidRequestException(invalid)));
+            return;
+        }
         Query query = FromWire.query(request.getQuery());
         AtomicLong through = new AtomicLong(request.getAfter());
         keepSending(out, () -> {
