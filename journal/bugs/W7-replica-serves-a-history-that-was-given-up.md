@@ -33,3 +33,10 @@ A new peer call, `FIRST_BATCH`. An earlier release refuses it, and then counts o
 The first fix left restores out: with one known address of three restored from a backup, the replica stayed ready with
 the lost sale. `itStopsServingIfThatHistoryWasRestoredFromItsOwn` failed until `FirstBatch` was added. A replica that
 can reach no voter of the new history still cannot know.
+
+A shared first batch did not say which history was the later. So a voter's disk from before the restore stopped a healthy
+replica that had no parent, and the status advised emptying it. Now the voter must also have a leader, or a later last
+event. `itGoesOnIfAVoterReturnsWithTheHistoryThatItsOwnWasRestoredFrom` failed until then, and
+`itStopsServingThoughTheRestoredVoterHasNoLeader` guards the other side. Until the restored cluster's first event the
+order cannot be seen: an old disk can then still stop a replica until a leader is heard, and a restored voter with no
+leader does not.

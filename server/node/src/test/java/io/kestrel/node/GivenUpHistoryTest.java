@@ -65,6 +65,48 @@ class GivenUpHistoryTest {
     }
 
     @Test
+    void itStopsServingThoughTheRestoredVoterHasNoLeader() throws IOException {
+        try (var nodes = withReplica()) {
+            List<Batch> backup = List.of(nodes.node("r4").state().applied().batchAt(1));
+            nodes.sellThrough("n1", "seat:lost");
+            await(() -> nodes.status("r4").head().value() == 2);
+            nodes.stop("r4");
+            VOTERS.forEach(nodes::stop);
+            nodes.restoreAll(backup);
+            nodes.sellThrough("n3", "seat:new");
+            await(() -> nodes.status("n3").head().value() == 2);
+            VOTERS.forEach(nodes::stop);
+
+            nodes.startReplica("r4");
+            nodes.start("n3");
+
+            await(() -> String.valueOf(nodes.status("r4").waitingFor()).contains("its voters now have history"));
+        }
+    }
+
+    @Test
+    void itGoesOnIfAVoterReturnsWithTheHistoryThatItsOwnWasRestoredFrom() throws IOException {
+        try (var nodes = new WholeNodes(directory)) {
+            nodes.found();
+            nodes.sellThrough("n3", "seat:kept");
+            await(() -> nodes.status("n3").head().value() == 1);
+            List<Batch> backup = List.of(nodes.node("n3").state().applied().batchAt(1));
+            VOTERS.forEach(nodes::stop);
+            Path oldDisk = nodes.disk("n3");
+            nodes.restoreAll(backup);
+            nodes.sellThrough("n3", "seat:new");
+            nodes.startReplica("r4");
+            await(() -> nodes.status("r4").ready() && nodes.status("r4").head().value() == 2);
+            VOTERS.forEach(nodes::stop);
+
+            nodes.mount("n3", oldDisk);
+            nodes.start("n3");
+
+            assertStays(nodes, true);
+        }
+    }
+
+    @Test
     void itGoesOnIfThatOtherClusterHasEventsToo() {
         try (var nodes = withReplica()) {
             VOTERS.forEach(nodes::stop);

@@ -71,10 +71,20 @@ final class WholeNodes implements AutoCloseable {
                 KestrelNode.start(config(id, address(id), true, Objects.requireNonNull(folders.get(id)), addresses)));
     }
 
+    Path disk(String id) {
+        return Objects.requireNonNull(folders.get(id));
+    }
+
+    /** For its next start. */
+    void mount(String id, Path disk) {
+        folders.put(id, disk);
+    }
+
     void startReplica(String id) {
+        Path folder = folders.computeIfAbsent(id, _ -> newFolder());
         running.put(
                 id,
-                KestrelNode.start(config(id, freeAddress(), false, newFolder(), Map.of())
+                KestrelNode.start(config(id, freeAddress(), false, folder, Map.of())
                         .withTree(new TreeOptions(List.copyOf(addresses.values()), 8, Duration.ZERO))));
     }
 
@@ -85,12 +95,22 @@ final class WholeNodes implements AutoCloseable {
 
     /** The same, from a backup. */
     void restoreAt(String id, List<Batch> backup) throws IOException {
+        foundAlone(id, restored(backup));
+    }
+
+    /** Every voter, at its own address. */
+    void restoreAll(List<Batch> backup) throws IOException {
+        for (String id : VOTERS) mount(id, restored(backup));
+        found();
+    }
+
+    private Path restored(List<Batch> backup) throws IOException {
         Path folder = newFolder();
         try (BackupRestorer restorer = BackupRestorer.begin(folder)) {
             backup.forEach(restorer::add);
             restorer.finish();
         }
-        foundAlone(id, folder);
+        return folder;
     }
 
     private void foundAlone(String id, Path folder) {

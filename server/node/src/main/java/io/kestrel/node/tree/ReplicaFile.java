@@ -117,9 +117,9 @@ public final class ReplicaFile {
         Predicate<String> differs =
                 address -> network.historyAt(address) instanceof UUID theirs && !theirs.equals(known.history);
         boolean outvoted = known.voters.stream().filter(differs).count() > known.voters.size() / 2;
-        // A shared first batch does not say which history is the later. But a voter of this one has moved on from it.
+        // A cluster that was restored from this one at other addresses may be a mere copy, so only a voter of this one counts.
         Predicate<String> followsThis = address -> Descent.isShownAt(address, known.history, network, ASK_LIMIT)
-                || (known.voters.contains(address) && firstBatch.isSharedWith(address, ASK_LIMIT));
+                || (known.voters.contains(address) && firstBatch.showsARestoreAt(address, ASK_LIMIT));
         return (outvoted ? known.voters : contacts())
                 .stream()
                         .filter(differs)

@@ -45,7 +45,7 @@ public final class ReplicaTree implements AutoCloseable {
                 config.onFatal());
         if (consensus instanceof ReadReplica replica) replica.passOnThrough(feeder);
         if (source instanceof VoterFeedSource root) root.serveSummary(feeder::subtree);
-        if (self.voter()) new FirstBatch(network, state.log()).serve();
+        if (self.voter()) new FirstBatch(network, state.log()).serve(() -> consensus.leader() != null);
         feeder.start();
         network.serve(PeerServices.FEED, request -> feeder.answer(FeedRequest.decode(request)));
     }
