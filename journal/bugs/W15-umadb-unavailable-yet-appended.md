@@ -17,7 +17,8 @@ compatibility.md now says which failures leave the outcome open, and how to rese
 ## Test
 
 `UmaDbTest.anAppendWhoseConnectionBrokeIsUnavailableYetCommitsAndItsResendIsStoredOnce` shows the case and the remedy.
-As only the document changed, it passed before too.
+It then requires the guide to name that code among those after which the append may have committed, and so fails on the
+old guide.
 
 ## Review
 

@@ -15,6 +15,9 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.node.api.Caller;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -65,7 +68,7 @@ class UmaDbTest extends GatewayTest {
     }
 
     @Test
-    void anAppendWhoseConnectionBrokeIsUnavailableYetCommitsAndItsResendIsStoredOnce() {
+    void anAppendWhoseConnectionBrokeIsUnavailableYetCommitsAndItsResendIsStoredOnce() throws IOException {
         Uma.AppendRequest.Builder sale = Uma.AppendRequest.newBuilder().addEvents(sold().setEventType("Held"));
         ManagedChannel doomed = connect();
         Caller before = store.lastCaller;
@@ -80,6 +83,9 @@ class UmaDbTest extends GatewayTest {
         await("it to commit", () -> store.events().size() == 1);
         assertThat(append(sale)).isEqualTo(1);
         assertThat(store.events()).hasSize(1);
+        // No server can prevent that, so the guide must not promise otherwise.
+        assertThat(Files.readString(Path.of("../../docs/compatibility.md")).replaceAll("\\s+", " "))
+                .containsPattern("After [^.]*`UNAVAILABLE`[^.]* the append may have committed");
     }
 
     @Test
