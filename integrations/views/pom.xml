@@ -39,10 +39,11 @@
       <artifactId>kestrel-postgres</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- For one trigger, which only H2 itself loads. -->
     <dependency>
       <groupId>com.h2database</groupId>
       <artifactId>h2</artifactId>
-      <scope>test</scope>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>com.zaxxer</groupId>

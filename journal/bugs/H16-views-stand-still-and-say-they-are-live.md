@@ -17,24 +17,30 @@ An instance knows the sessions that it is using, and ends any other that bears i
 checkpoint is behind what that worker has committed. The label holds the number of the checkpoints' table. A transaction
 that has lasted longer than a lease shows as the status's problem.
 
-Nobody takes over from a handler that hangs: it cannot be told from a slow one, which would then never finish.
+After two leases in one transaction, an instance that has a peer abandons it (`Attempt`): another thread rolls it back,
+which frees the checkpoint, and it can never commit, whatever the handler does when it wakes. The instance gives up its
+lease until the handler returns. A hang cannot be told from slow work, so the instance then doubles its limit, and a
+slow handler finishes in the end. A lone instance abandons nothing.
 
 ## Test
 
 `PostgresViewTest.anInstanceEndsItsOwnSessionThatItHasLost` and `aNamesakeInAnotherSchemaIsLeftAlone`, and in
 `ViewFailureBehaviour`, `aViewWhoseDatabaseHasGoneBackAppliesTheLostEventsThoughNoMoreCome` and
-`aHandlerThatHangsShowsAsAProblem`. Each fails without the fix.
+`aHandlerThatHangsShowsAsAProblem`. Each fails without the fix. So does `anotherInstanceTakesOverFromAHandlerThatHangs`,
+whose handler writes again when it wakes. `aHandlerThatIsSlowInEveryInstanceFinishes` guards the doubling.
 
 ## Cost
 
 One more query at each renewal of the lease. The label has changed, so while instances of both builds run, neither ends
-a frozen transaction of the other.
+a frozen transaction of the other. A transaction that needs over two leases is wasted a few times in each instance, whose
+limit then stays raised until it is restarted.
 
 ## Review
 
 By reading, it holds. `aRetryFreesATag...` now gives its retry a lease of its own, and asserts what it did, so it is as
 strict.
 
-## Still open
+## Limits
 
-`ViewFailureBehaviour.anotherInstanceTakesOverFromAHandlerThatHangs` is expected to fail.
+Nobody takes over from a `retryParked` that hangs, since its caller is waiting for that very transaction. Nor from a
+statement that hangs inside H2, which the rollback must wait for; on PostgreSQL the other instances end its session.

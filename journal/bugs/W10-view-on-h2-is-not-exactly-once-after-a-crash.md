@@ -6,8 +6,9 @@ Copies of the file, taken as `kill -9` would leave it, now and then held tables 
 
 ## Cause
 
-H2 can recover a part of a transaction; as far as we can tell, because it saves its tables and its undo log one after
-another while transactions go on. The view trusted its checkpoint.
+H2 can recover a part of a transaction. To save, it takes the root of each table, index and undo log one after another
+(`MVStore.collectChangedMapRoots`), while transactions go on. Its background writer does that, but so does any session
+that finds too much unsaved, or runs `CHECKPOINT` or DDL. The view trusted its checkpoint.
 
 ## Fix
 
@@ -17,12 +18,25 @@ the log. Any other is refused, since a rebuild would repeat what its handler has
 an H2 server, which could crash unnoticed, is always refused. A file of an earlier build is trusted if it holds no
 lease.
 
-The file itself can still be torn, so each SQL view fails unless the file is marked or in use, and its version has a
-checkpoint. Who uses the file is in a table that H2 keeps only in memory. So an instance also notices that H2 has closed
-and recovered the file under it, and stops. Refusing every H2 file lost, since it stops views that have never crashed.
+The file itself can still be torn, so while it is in use each of a view's tables has a trigger, `H2Guard`, which fails
+every query unless a row vouches for the table. H2 keeps those rows only in memory, like the list of who uses the file.
+So an instance also notices that H2 has closed and recovered the file under it, and stops. Refusing every H2 file lost,
+since it stops views that have never crashed.
 
-**Still open:** after a crash, a reader of a version's own table (`seats_v1`), or of a table that the view does not
-declare, may see a part of a transaction. The first lasts until the rebuild, and the second until someone mends it.
+**Still open:** after a crash, a reader of a table that the view does not declare may see a part of a transaction, until
+someone mends it. The view cannot know those tables, and H2 tears the application's own transactions in the same way.
+
+## Why not at the cause
+
+Saves can be kept out of the view's writes by holding H2's own lock for saves around each statement and commit, which
+spares the handler's own time. [StoreLock.java](../paths/h2-after-a-crash/StoreLock.java) tries that on H2 2.4.240, for
+30 seconds. Without the lock 174 of 1,227 copies were torn, and with it none of 1,211.
+
+But other sessions ask for that lock while they hold others, which the view's statement may need. With `WRITE_DELAY=0`
+and an application that inserts into an identity column of its own, H2 deadlocked for good after 352 commits, in
+`Sequence.flush`. By reading, a shortage of memory takes the same path at any setting. Any way of making savers wait has
+that cycle, and letting them go on tears the file. It would take a change in H2: writers must pause while the roots are
+taken. A frozen database is worse than a rebuild, so the guard stays.
 
 ## Test
 
@@ -32,7 +46,8 @@ waits for the rebuilt view's first rows, where it expected them at once.
 ## Cost
 
 After a crash, or an exit that did not close it, a view on an H2 file is rebuilt or refused. Its readers get errors
-until then. The file gains three small tables, and its views keep one connection of their pool, since a close by the
+until then. A crashed file's tables give an error also to a program that lacks `H2Guard`; a closed file has no triggers.
+The file gains four small tables, and its views keep one connection of their pool, since a close by the
 last connection would look like a failure. Each piece of work makes one more small query.
 
 ## Review
@@ -58,5 +73,8 @@ crashes, of which 6 were torn. It is as strict for the SQL views and for a start
 own tables unless asked to, and those stay open. By reading, `ViewFaultsTest` only gained an assertion, and `H2FileTest`
 still requires that a refused start leaves the rows alone.
 
-The guarding query gave the same rows as its table at each of H2's four higher isolation levels, and for 19 of 20 column
-types. The exception is a cost: through the SQL view, a `CHAR(n)` value comes without its trailing spaces.
+At first only the SQL views were guarded, by a `UNION` that took the trailing spaces from a `CHAR(n)`. The triggers have
+replaced it, and `H2FileTest.aReaderOfAVersionsOwnTableGetsNoAnswerAfterACrashEither` fails without them. A rebuilt
+version's guard against old snapshots had the same flaw, and is now a bound on `_ROWID_`
+(`ViewVersionBehaviour.readersOfARebuiltViewGetItsValuesUnchanged`). On H2 2.4.240, 15,000 random queries over random
+indexes gave the same rows through it as from the table, and each failed when the guard was meant to.

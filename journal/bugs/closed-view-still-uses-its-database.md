@@ -22,3 +22,9 @@ It waits for those threads too, within the same ten seconds.
 
 While the cluster is silent, closing can take as long as the view's lease, and at most ten seconds. If that uses up the
 time in which an H2 file is marked as closed, its view may need a rebuild.
+
+## Review
+
+Two callers still did not wait: one whose thread had been interrupted, and one that closed while another thread was
+closing. Both now do. `closingWaitsOnAThreadThatWasInterrupted` and `closingWaitsThoughAnotherThreadHasBegunToClose`
+failed before. A handler that outlasts the ten seconds can still use the database, as `close` says.

@@ -51,6 +51,7 @@ public class Main {
                 boolean isTorn;
                 try (Connection open = DriverManager.getConnection(url)) {
                     found = report(asAReader(url));
+                    open.createStatement().execute("DROP TRIGGER IF EXISTS kestrel_guard_sales_v1; DROP TRIGGER IF EXISTS kestrel_guard_recent_v1");
                     isTorn = fault(url, "_v1") != null;
                 }
                 if (isTorn) torn++;
@@ -88,8 +89,12 @@ public class Main {
     }
 
     static String asAReader(String url) throws SQLException {
+        return asAReader(url, "") instanceof String fault ? fault : asAReader(url, "_v1");
+    }
+
+    static String asAReader(String url, String suffix) throws SQLException {
         try {
-            return fault(url, "");
+            return fault(url, suffix);
         } catch (SQLException e) {
             if (!"55000".equals(e.getSQLState()) || !e.getMessage().contains("must be rebuilt")) throw e;
             return null;

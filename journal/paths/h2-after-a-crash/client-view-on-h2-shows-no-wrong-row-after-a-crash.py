@@ -5,7 +5,7 @@ That script takes a reader's error for a failure to set up. Here a reader of a c
 up to the checkpoint, or the error that the view must be rebuilt. Beyond that script, the view is then started on the first
 copy and on each whose own tables (sales_v1, recent_v1) are torn. It must be refused or right, and with rebuildAfterACrash()
 it must be right. At least one copy must be torn, or nothing was shown.
-With RAW=1 torn tables count as the bug themselves, which is what remains open."""
+The same holds for a reader of those tables. With RAW=1 torn tables count as the bug even behind their guards."""
 import client_lib
 from client_lib import *
 

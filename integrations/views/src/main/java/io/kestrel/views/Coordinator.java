@@ -3,6 +3,7 @@ package io.kestrel.views;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Position;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ final class Coordinator {
     private volatile boolean ownsFirstPartition;
     private volatile boolean closed;
 
+    /** How long a transaction may last. A hang cannot be told from slow work, so it doubles until that fits. */
+    private Duration patience;
+
     /** So that a renewal that is under way cannot bring back a lease that was given up. */
     private final Object leaseLock = new Object();
 
@@ -40,6 +44,7 @@ final class Coordinator {
         this.database = database;
         this.leases = leases;
         this.onCommit = onCommit;
+        this.patience = view.lease().multipliedBy(2);
     }
 
     /** Starting from the name's hash spreads views of one partition over the instances. */
@@ -47,13 +52,19 @@ final class Coordinator {
         return peers.get(Math.floorMod((long) view.hashCode() + partition, peers.size()));
     }
 
-    /** Renews the lease, and starts and stops workers to match those who hold one. */
+    /**
+     * Renews the lease, and starts and stops workers to match those who hold one. While a handler hangs it gives the lease up
+     * instead, unless no other instance could take over.
+     */
     void renew(UUID history) {
         String found = null;
         try {
             List<Leases.Holder> live = database.autoCommitted(sql -> {
+                boolean standsAside = hasOverdueWork() && hasPeers(sql);
+                if (standsAside) abandonOverdueWork();
                 synchronized (leaseLock) {
-                    if (!closed) leases.renew(sql);
+                    if (standsAside) leases.release(sql);
+                    else if (!closed) leases.renew(sql);
                 }
                 return leases.live(sql);
             });
@@ -103,6 +114,22 @@ final class Coordinator {
         }
     }
 
+    private boolean hasOverdueWork() {
+        return workers.values().stream().anyMatch(worker -> worker.isOverdue(patience));
+    }
+
+    private boolean hasPeers(Sql sql) throws SQLException {
+        return leases.peers(leases.live(sql)).stream().anyMatch(peer -> !peer.equals(leases.instance()));
+    }
+
+    private void abandonOverdueWork() {
+        boolean abandoned = false;
+        for (PartitionWorker worker : workers.values()) abandoned |= worker.abandonAfter(patience);
+        if (!abandoned) return;
+        LOG.warn("{} has spent over {} on one transaction, and leaves its work to the others", view, patience);
+        patience = patience.multipliedBy(2);
+    }
+
     /**
      * Another instance has fenced it off, or the database has gone back. A worker would notice only at its next write. If the
      * partition is still this instance's, a new one claims it from where it really is.
@@ -130,7 +157,7 @@ final class Coordinator {
                     !peers.isEmpty() && assignee(view.name(), partition, peers).equals(leases.instance());
             if (partition == 0) ownsFirstPartition = mine;
             PartitionWorker worker = workers.get(partition);
-            if (worker != null && mine && found == null) found = worker.trouble();
+            if (worker != null && (mine || worker.isOverdue(patience)) && found == null) found = worker.trouble();
             if (worker != null && !mine) worker.stop();
             // A new worker waits for the old one's end, so that a slow handler cannot make threads pile up.
             if (worker != null && !worker.hasEnded()) continue;

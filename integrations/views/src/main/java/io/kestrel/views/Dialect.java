@@ -49,6 +49,9 @@ interface Dialect {
         return Set.of();
     }
 
+    /** Follows the making of a version's copy of a table, before anything is written to it. */
+    default void created(Sql sql, String table) throws SQLException {}
+
     default boolean hasSchemaLock() {
         return false;
     }

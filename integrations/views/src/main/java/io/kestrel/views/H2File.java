@@ -1,6 +1,5 @@
 package io.kestrel.views;
 
-import io.kestrel.model.Position;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * One instance's use of an H2 database that is kept in a file. H2 saves its tables and its undo log one after another while
  * transactions go on, so after a crash the file may hold a part of one, and a checkpoint proves nothing. So the views in a file
  * are trusted only if the last of them marked it as it closed. Otherwise each must be built again from the log, and
- * until then its SQL views fail.
+ * until then {@link H2Guard} fails its readers.
  */
 final class H2File extends H2Dialect {
     private static final Logger LOG = LoggerFactory.getLogger(H2File.class);
@@ -65,14 +64,9 @@ final class H2File extends H2Dialect {
                 "H2 has closed its file under this view, which is like a crash. Start the view again.");
     }
 
-    /** After a crash there is neither a user nor a mark, and from the next start until the rebuild there is no checkpoint. */
     @Override
-    public String forReaders(String copy, Checkpoints version, Position floor) {
-        String sound = "(EXISTS (SELECT 1 FROM " + USERS + ") OR EXISTS (SELECT 1 FROM " + CLOSED + ")) AND "
-                + hasReached(version, floor);
-        String why =
-                "The view must be rebuilt, since it was not closed, or this transaction began before it was rebuilt.";
-        return failingUnless(sound, copy, "55000", why);
+    public void created(Sql sql, String table) throws SQLException {
+        H2Guard.vouchFor(sql, table);
     }
 
     /** Drops what a crash has left of this view, so that it starts anew. Call it in a schema change. */
@@ -138,6 +132,7 @@ final class H2File extends H2Dialect {
             if (rowsIn(sql, USERS) == 1) {
                 sync(sql);
                 sql.update("INSERT INTO " + CLOSED + " VALUES (1)");
+                H2Guard.detachFromTheSound(sql);
                 sync(sql);
             }
             return sql.update("DELETE FROM " + USERS + " WHERE instance_id = ?", instance) > 0;
@@ -151,8 +146,9 @@ final class H2File extends H2Dialect {
         sql.execute(
                 "CREATE TABLE IF NOT EXISTS " + IN_DOUBT + " (view_name VARCHAR, view_version INTEGER, stage VARCHAR,"
                         + " fingerprint VARCHAR, table_names VARCHAR)");
+        H2Guard.prepare(sql);
         if (!exists(sql, "kestrel_view_versions")) return;
-        guardReaders(sql);
+        guardTables(sql, wasClosed);
         if (wasClosed) return;
         sql.update("DELETE FROM " + CLOSED);
         sql.execute("INSERT INTO " + IN_DOUBT + " SELECT * FROM kestrel_view_versions");
@@ -163,13 +159,14 @@ final class H2File extends H2Dialect {
         }
     }
 
-    /** The SQL views of an earlier build would show whatever a crash has left. */
-    private void guardReaders(Sql sql) throws SQLException {
-        for (Versions.Row live : Versions.live(sql)) {
-            Checkpoints version = new Checkpoints(live.view(), live.version());
-            for (String table : live.tables()) {
-                String copy = Tables.copyName(table, live.version());
-                if (exists(sql, copy)) replaceSqlView(sql, table, forReaders(copy, version, Position.START));
+    /** After a crash they have their guards already, unless an earlier build made them. */
+    private static void guardTables(Sql sql, boolean areSound) throws SQLException {
+        for (Versions.Row version : Versions.ofAllViews(sql)) {
+            for (String table : version.tables()) {
+                String copy = Tables.copyName(table, version.version());
+                if (!exists(sql, copy)) continue;
+                if (areSound) H2Guard.vouchFor(sql, copy);
+                else H2Guard.attach(sql, copy);
             }
         }
     }

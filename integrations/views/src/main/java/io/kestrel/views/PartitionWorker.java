@@ -36,7 +36,7 @@ final class PartitionWorker {
     private volatile @Nullable String trouble;
     private volatile boolean hasClaimed;
     private volatile Position position = Position.START;
-    private volatile @Nullable Long applyingSinceNanos;
+    private volatile @Nullable Attempt attempt;
 
     private int batchSize;
     private int eventFailures;
@@ -80,13 +80,26 @@ final class PartitionWorker {
         NANOSECONDS.timedJoin(thread, deadlineNanos - System.nanoTime());
     }
 
+    /** Gives up a transaction that has lasted this long, and stops. Returns whether it did. */
+    boolean abandonAfter(Duration patience) {
+        Attempt now = attempt;
+        if (now == null || now.isAbandoned() || !now.hasLasted(patience)) return false;
+        stop();
+        now.abandon(thread.getName() + "-rollback");
+        return true;
+    }
+
+    /** Whether its transaction has lasted this long, or has been given up but has yet to end. */
+    boolean isOverdue(Duration patience) {
+        Attempt now = attempt;
+        return now != null && (now.isAbandoned() || now.hasLasted(patience));
+    }
+
     /** What keeps this worker from the database or the log, if anything does. */
     @Nullable
     String trouble() {
-        Long since = applyingSinceNanos;
-        if (trouble != null
-                || since == null
-                || System.nanoTime() - since < view.lease().toNanos()) return trouble;
+        Attempt now = attempt;
+        if (trouble != null || now == null || !now.hasLasted(view.lease())) return trouble;
         return "Partition " + partition + " has spent longer than a lease on the events after position " + position
                 + ". Its handler, or the database, may hang.";
     }
@@ -154,11 +167,12 @@ final class PartitionWorker {
     }
 
     private boolean apply(List<StoredEvent> batch, Position to) throws Exception {
-        applyingSinceNanos = System.nanoTime();
+        Attempt begun = new Attempt();
+        attempt = begun;
         try {
-            return writer.apply(position, batch, to);
+            return writer.apply(position, batch, to, begun);
         } finally {
-            applyingSinceNanos = null;
+            attempt = null;
         }
     }
 

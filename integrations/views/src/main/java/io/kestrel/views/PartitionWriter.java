@@ -44,14 +44,15 @@ final class PartitionWriter {
      * Applies the partition's events between two positions. Returns false, having done nothing, if the checkpoint is not this
      * instance's or not at {@code from}.
      */
-    boolean apply(Position from, List<StoredEvent> events, Position to) throws Exception {
-        return database.transaction(sql -> {
+    boolean apply(Position from, List<StoredEvent> events, Position to, Attempt attempt) throws Exception {
+        Database.Work<Boolean> work = sql -> {
             if (!holdsCheckpointAt(sql, from)) return false;
             List<StoredEvent> due = mayHaveParked && !events.isEmpty() ? parkThoseHeldUp(sql, events) : events;
             handle(view, sql, due);
             checkpoints.advance(sql, partition, to);
             return true;
-        });
+        };
+        return database.transaction(sql -> attempt.run(sql, work));
     }
 
     /** Passes an event without applying it. The result is as for {@link #apply}. */

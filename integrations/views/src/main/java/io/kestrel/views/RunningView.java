@@ -47,6 +47,7 @@ public final class RunningView implements AutoCloseable {
     private final Coordinator coordinator;
     private final PositionWatcher watcher;
     private final ScheduledExecutorService timers;
+    private volatile boolean closed;
     private volatile @Nullable String whyNotLive;
     private volatile @Nullable Position headATickAgo;
 
@@ -192,19 +193,25 @@ public final class RunningView implements AutoCloseable {
     /** Lets transactions that are under way finish, for up to ten seconds, and hands its partitions to the other instances. */
     @Override
     public void close() {
-        if (timers.isShutdown()) return;
+        if (closed) return;
+        // A thread that was told to stop often closes things next. Its interrupt would cut the waits short, and close H2's file.
+        boolean interrupted = Thread.interrupted();
         long deadlineNanos = System.nanoTime() + LONGEST_CLOSE.toNanos();
         timers.shutdown();
         watcher.close();
         try {
             coordinator.close(deadlineNanos);
-            // The caller may close the database next.
+            // The caller may close the database next, even if another thread began to close the view.
             timers.awaitTermination(deadlineNanos - System.nanoTime(), NANOSECONDS);
             watcher.awaitEnd(deadlineNanos);
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+            interrupted = true;
         }
-        if (file != null) file.close(deadlineNanos);
+        synchronized (timers) {
+            if (!closed && file != null) file.close(deadlineNanos);
+            closed = true;
+        }
+        if (interrupted) Thread.currentThread().interrupt();
     }
 
     private void keepLease() {

@@ -53,7 +53,7 @@ record Versions(View view, Dialect dialect) {
         if (known.stream().anyMatch(row -> row.version() > view.version() && row.stage() != Stage.BUILDING)) return;
 
         requireOwnTables(sql);
-        Tables.create(sql, view);
+        Tables.create(sql, view, dialect);
         Checkpoints.of(view).create(sql, view.partitioning().count());
         sql.update(
                 """
@@ -110,9 +110,8 @@ record Versions(View view, Dialect dialect) {
         return retired.stream().map(Row::version).toList();
     }
 
-    /** Of all views. */
-    static List<Row> live(Sql sql) throws SQLException {
-        return sql.query(SELECT + " WHERE stage = 'LIVE'", Versions::row);
+    static List<Row> ofAllViews(Sql sql) throws SQLException {
+        return sql.query(SELECT, Versions::row);
     }
 
     /** A view's versions in another table that has the same columns. */

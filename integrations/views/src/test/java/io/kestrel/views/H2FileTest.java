@@ -44,8 +44,9 @@ class H2FileTest extends ViewFixture {
         assertThatThrownBy(() -> start(plain))
                 .isInstanceOf(ViewException.class)
                 .hasMessageContaining("rebuildAfterACrash");
-        assertThat(database.select("SELECT steps FROM seats_v1")).containsExactly("1");
         assertReadersFail();
+        database.execute("DROP TRIGGER kestrel_guard_seats_v1");
+        assertThat(database.select("SELECT steps FROM seats_v1")).containsExactly("1");
         awaitRows(start(counting()), last, "A:1");
     }
 
@@ -56,7 +57,7 @@ class H2FileTest extends ViewFixture {
         awaitRows(first, append("A:1"), "A:1");
         first.close();
         database.execute("CREATE OR REPLACE VIEW seats AS SELECT * FROM seats_v1");
-        database.execute("DROP TABLE kestrel_view_closed, kestrel_view_in_doubt, kestrel_view_users");
+        database.execute("DROP TABLE kestrel_view_closed, kestrel_view_in_doubt, kestrel_view_users, kestrel_view_sound");
 
         awaitRows(start(plain), append("A:2"), "A:12");
         crash();
@@ -141,13 +142,41 @@ class H2FileTest extends ViewFixture {
         awaitRows(start(counting()), last, "A:12");
     }
 
-    /** Expected to fail: only the SQL views are guarded, and not the tables behind them, or others that a handler writes to. */
     @Test
     void aReaderOfAVersionsOwnTableGetsNoAnswerAfterACrashEither() throws Exception {
         awaitRows(start(counting()), append("A:1"), "A:1");
         crash();
 
-        Throwable refusal = catchThrowable(() -> database.select("SELECT steps FROM seats_v1"));
+        assertThatThrownBy(() -> database.select("SELECT steps FROM seats_v1")).hasMessageContaining("must be rebuilt");
+        assertThatThrownBy(() -> database.number("SELECT COUNT(*) FROM seats_v1"))
+                .hasMessageContaining("must be rebuilt");
+    }
+
+    @Test
+    void aGuardedTableCanBeAlteredAndReadByAnyUserAndAClosedFileHasNoGuard() throws Exception {
+        RunningView running = start(counting());
+        awaitRows(running, append("A:1"), "A:1");
+        database.execute("ALTER TABLE seats_v1 ALTER COLUMN steps SET DATA TYPE CHAR(3)");
+        database.execute("CREATE USER reader PASSWORD ''; GRANT SELECT ON seats TO reader");
+
+        try (Connection reader = DriverManager.getConnection(database.pool().getJdbcUrl(), "reader", "")) {
+            assertThat(new Sql(reader).query("SELECT steps FROM seats", row -> row.getString(1)))
+                    .containsExactly("1  ");
+        }
+        running.close();
+        assertThat(database.select("SELECT TRIGGER_NAME FROM INFORMATION_SCHEMA.TRIGGERS"))
+                .isEmpty();
+    }
+
+    /** Expected to fail: a view guards only the tables that it declares. */
+    @Test
+    void aReaderOfATableThatTheViewDoesNotDeclareGetsNoAnswerAfterACrashEither() throws Exception {
+        database.execute("CREATE TABLE outbox (step VARCHAR)");
+        View view = seats().onEvent((event, sql) -> sql.update("INSERT INTO outbox VALUES (?)", data(event)));
+        awaitRows(start(view), append("A:1"));
+        crash();
+
+        Throwable refusal = catchThrowable(() -> database.select("SELECT step FROM outbox"));
         assumeTrue(refusal != null, "expected failure: the table is read, though the crash may have torn it");
     }
 

@@ -10,6 +10,8 @@ class LayeringTest {
     @Test
     void viewsNeedOnlyThePublicClientAndJdbc() {
         noClasses()
+                .that()
+                .doNotHaveSimpleName("H2Guard") // a trigger, which is loaded only for an H2 file
                 .should()
                 .dependOnClassesThat()
                 .resideOutsideOfPackages(

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +40,29 @@ abstract class ViewDeliveryBehaviour extends ViewFixture {
 
     @Test
     void closingWaitsForThoseOfItsThreadsThatUseTheDatabase() throws Exception {
+        assertWaitsForItsThreads(RunningView::close);
+    }
+
+    @Test
+    void closingWaitsOnAThreadThatWasInterrupted() throws Exception {
+        assertWaitsForItsThreads(view -> {
+            Thread.currentThread().interrupt();
+            view.close();
+            assertThat(Thread.interrupted()).isTrue();
+        });
+    }
+
+    @Test
+    void closingWaitsThoughAnotherThreadHasBegunToClose() throws Exception {
+        assertWaitsForItsThreads(view -> {
+            CompletableFuture<Position> never = view.reached(Position.END);
+            Thread.ofPlatform().start(view::close);
+            eventually().until(never::isDone);
+            view.close();
+        });
+    }
+
+    private void assertWaitsForItsThreads(Consumer<RunningView> close) throws Exception {
         AtomicBoolean stall = new AtomicBoolean();
         CountDownLatch stalled = new CountDownLatch(1);
         CountDownLatch mayGoOn = new CountDownLatch(1);
@@ -56,9 +80,9 @@ abstract class ViewDeliveryBehaviour extends ViewFixture {
         RunningView view = start(seats().onEvent(this::apply), slow);
         awaitRows(view, append("A:1"), "A:1");
         stall.set(true);
-        stalled.await();
+        assertThat(stalled.await(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
 
-        CompletableFuture<Void> closed = CompletableFuture.runAsync(view::close);
+        CompletableFuture<Void> closed = CompletableFuture.runAsync(() -> close.accept(view), Thread.ofPlatform()::start);
         try {
             assertThatThrownBy(() -> closed.get(MOMENT.toMillis(), TimeUnit.MILLISECONDS))
                     .isInstanceOf(TimeoutException.class);
@@ -153,9 +177,9 @@ abstract class ViewDeliveryBehaviour extends ViewFixture {
         List<StoredEvent> batch = List.of(new StoredEvent(to, 0, event("A:1")));
 
         assertThat(next.claim()).contains(from);
-        assertThat(old.apply(from, batch, to)).isFalse();
-        assertThat(next.apply(from, batch, to)).isTrue();
-        assertThat(next.apply(from, batch, to)).isFalse();
+        assertThat(old.apply(from, batch, to, new Attempt())).isFalse();
+        assertThat(next.apply(from, batch, to, new Attempt())).isTrue();
+        assertThat(next.apply(from, batch, to, new Attempt())).isFalse();
         assertThat(rows()).containsExactly("A:1");
     }
 

@@ -3,7 +3,6 @@ package io.kestrel.views;
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -248,22 +248,41 @@ abstract class ViewFailureBehaviour extends ViewFixture {
     void anotherInstanceTakesOverFromAHandlerThatHangs() throws Exception {
         AtomicInteger hanging = new AtomicInteger();
         CompletableFuture<Void> released = new CompletableFuture<>();
-        start(seats().partitionedBy("seat:", 2).onEvent((event, sql) -> {
+        RunningView hung = start(seats().partitionedBy("seat:", 2).onEvent((event, sql) -> {
+            apply(event, sql);
+            sql.query("SELECT 1", _ -> true);
             hanging.incrementAndGet();
             released.join();
+            // Its checkpoint is no longer locked by now, so nothing but the abandonment keeps this from committing.
             apply(event, sql);
         }));
         try {
             Position last = append("A:1", "D:2");
-            eventually().until(() -> hanging.get() > 0);
+            eventually().until(() -> hanging.get() == 2);
 
             RunningView healthy = start(seats().partitionedBy("seat:", 2).onEvent(this::apply));
 
-            assumeTrue(
-                    healthy.await(last, healthy.view().lease().multipliedBy(3)),
-                    "expected failure: the instance whose handler hangs keeps its lease, and the view stands still");
+            awaitRows(healthy, last, "A:1", "D:2");
+            eventually().untilAsserted(() -> assertThat(hung.status().problem()).contains("handler"));
         } finally {
             released.complete(null);
         }
+        eventually().until(() -> hung.status().instances() == 2);
+        hung.close();
+        assertThat(rows()).containsExactly("A:1", "D:2");
+    }
+
+    @Test
+    void aHandlerThatIsSlowInEveryInstanceFinishes() throws Exception {
+        Duration lease = Duration.ofSeconds(1);
+        View slow = seats().lease(lease).onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            Thread.sleep(lease.multipliedBy(3));
+            apply(event, sql);
+        });
+        RunningView first = start(slow);
+        start(slow);
+        eventually().until(() -> first.status().instances() == 2);
+
+        awaitRows(first, append("A:1"), "A:1");
     }
 }

@@ -158,6 +158,19 @@ abstract class ViewVersionBehaviour extends ViewFixture {
     }
 
     @Test
+    void readersOfARebuiltViewGetItsValuesUnchanged() throws Exception {
+        View.Builder padded = seats().table("codes", "code CHAR(3) PRIMARY KEY");
+        View first = padded.onEvent((event, sql) -> sql.update("INSERT INTO {codes} VALUES (?)", data(event)));
+        awaitRows(start(first), append("A:1", "A:2"));
+        RunningView rebuilt = start(first.toBuilder()
+                .version(2)
+                .onEvent((event, sql) -> sql.update("INSERT INTO {codes} VALUES (?)", data(event))));
+        eventually().until(() -> rebuilt.status().state() == State.LIVE);
+
+        assertThat(database.select("SELECT code FROM codes ORDER BY code DESC")).containsExactly("2  ", "1  ");
+    }
+
+    @Test
     void aReaderWhoseSnapshotTheSwitchCannotSeeGetsAnErrorAndNotAHalfBuiltView() throws Exception {
         Position last = append("A:1");
         awaitRows(start(seats().onEvent((_, _) -> {})), last);
