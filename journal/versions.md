@@ -20,6 +20,7 @@ The protocol needs no agreement beyond one connection: each end names a range in
 
 **What is tested.** `VersionsTest` runs this release beside an imagined next one. `RollingUpgradeTest` moves real processes from format 1 to 2 under load, where
 the old release is this one held to format 1: no release that speaks protocol 2 and lacks format 2 was ever made. `EarlierReleasesTest` opens folders and a backup that `4f49d9d` wrote.
-No message has two layouts yet, so nothing chooses by the agreed protocol.
+`PreviousReleaseTest` runs the real jars of `a69ddc4f` beside this build. No message has two layouts yet, so nothing chooses by the agreed protocol: protocol 3 only
+[adds calls, and fields at the end](bugs/peer-calls-had-no-version.md).
 
 **Wrong guess.** We thought that adding a field to the end of the vote file needed no new version, since `4f49d9d` would skip it. That is the danger: it would skip a promise.

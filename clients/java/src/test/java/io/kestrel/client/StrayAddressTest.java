@@ -88,7 +88,11 @@ class StrayAddressTest {
     }
 
     private KestrelClient connect(FakeNode... seeds) {
-        List<String> addresses = List.of(seeds).stream().map(node -> node.address).toList();
-        return KestrelClient.builder(addresses).history(own.history).timeout(PATIENCE).build();
+        List<String> addresses =
+                List.of(seeds).stream().map(node -> node.address).toList();
+        return KestrelClient.builder(addresses)
+                .history(own.history)
+                .timeout(PATIENCE)
+                .build();
     }
 }

@@ -194,7 +194,8 @@ public final class RunningView implements AutoCloseable {
     @Override
     public void close() {
         if (closed) return;
-        // A thread that was told to stop often closes things next. Its interrupt would cut the waits short, and close H2's file.
+        // A thread that was told to stop often closes things next. Its interrupt would cut the waits short, and close
+        // H2's file.
         boolean interrupted = Thread.interrupted();
         long deadlineNanos = System.nanoTime() + LONGEST_CLOSE.toNanos();
         timers.shutdown();

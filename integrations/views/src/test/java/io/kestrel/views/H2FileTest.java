@@ -57,7 +57,8 @@ class H2FileTest extends ViewFixture {
         awaitRows(first, append("A:1"), "A:1");
         first.close();
         database.execute("CREATE OR REPLACE VIEW seats AS SELECT * FROM seats_v1");
-        database.execute("DROP TABLE kestrel_view_closed, kestrel_view_in_doubt, kestrel_view_users, kestrel_view_sound");
+        database.execute(
+                "DROP TABLE kestrel_view_closed, kestrel_view_in_doubt, kestrel_view_users, kestrel_view_sound");
 
         awaitRows(start(plain), append("A:2"), "A:12");
         crash();

@@ -20,8 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 
@@ -82,7 +82,8 @@ abstract class ViewDeliveryBehaviour extends ViewFixture {
         stall.set(true);
         assertThat(stalled.await(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
 
-        CompletableFuture<Void> closed = CompletableFuture.runAsync(() -> close.accept(view), Thread.ofPlatform()::start);
+        CompletableFuture<Void> closed =
+                CompletableFuture.runAsync(() -> close.accept(view), Thread.ofPlatform()::start);
         try {
             assertThatThrownBy(() -> closed.get(MOMENT.toMillis(), TimeUnit.MILLISECONDS))
                     .isInstanceOf(TimeoutException.class);

@@ -22,17 +22,21 @@ import java.util.Objects;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Files that an earlier build really wrote. They are never made again: every build must open these very bytes. Three
+ * Files that earlier builds really wrote. They are never made again: every build must open these very bytes. Three
  * voters sold seats 1 to 240 under the keys order-1 to order-240, and were killed. The backup was taken after seat 200.
  */
 class EarlierReleasesTest extends RealProcessTest {
     private static final String CLUSTER = "local-30dc2615";
 
-    @Test
-    void itsDataFoldersOpenAndMoveToTheNewestFormat() throws IOException {
-        Path folder = unpack();
+    @ParameterizedTest
+    @ValueSource(strings = {"4f49d9d", "a69ddc4f"})
+    void itsDataFoldersOpenAndMoveToTheNewestFormat(String release) throws IOException {
+        Path folder = unpack(release);
         ClusterOptions options = ClusterOptions.in(folder).light();
         LocalCluster.prepare(options).save();
         Path file = folder.resolve("cluster.json");
@@ -49,21 +53,22 @@ class EarlierReleasesTest extends RealProcessTest {
         assertThat(kestrel("verify").succeeded().out()).isNotEmpty();
     }
 
-    @Test
-    void itsBackupRestores() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"4f49d9d, backup, 200", "a69ddc4f, backup, 200", "a69ddc4f, archive, 240"})
+    void itsBackupRestores(String release, String copy, int sales) throws IOException {
         Path restored = dir.resolve("restored");
-        String backup = unpack().resolve("backup").toString();
+        String backup = unpack(release).resolve(copy).toString();
         CommandRun.of("restore", backup, "--dir", restored.toString(), "--nodes", "1", "--base-port", "0")
                 .succeeded();
 
         start(ClusterOptions.in(restored).light());
 
-        assertHoldsSales(200);
+        assertHoldsSales(sales);
     }
 
     @Test
     void aBackupFromALaterReleaseIsNotCalledDamaged() throws IOException, NoSuchAlgorithmException {
-        Path backup = unpack().resolve("backup");
+        Path backup = unpack("4f49d9d").resolve("backup");
         Path batches = backup.resolve("00000000000000000001.batches");
         ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(batches));
         // The first batch's length, its hash, and then its format.
@@ -91,10 +96,10 @@ class EarlierReleasesTest extends RealProcessTest {
         assertThat(committed(client.append(sale("new", "ada"))).first().value()).isEqualTo(count + 1);
     }
 
-    private Path unpack() throws IOException {
+    private Path unpack(String release) throws IOException {
         Path folder = dir.resolve("earlier");
         try (var zip = new ZipInputStream(
-                Objects.requireNonNull(getClass().getResourceAsStream("/earlier-releases/4f49d9d.zip")))) {
+                Objects.requireNonNull(getClass().getResourceAsStream("/earlier-releases/" + release + ".zip")))) {
             for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
                 Path file = folder.resolve(entry.getName());
                 Files.createDirectories(file.getParent());

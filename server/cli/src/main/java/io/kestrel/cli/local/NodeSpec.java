@@ -94,12 +94,13 @@ public record NodeSpec(
         return Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
     }
 
-    /** Runs the node in the foreground, from any directory, with this process's Java and class path. */
+    /** Runs the node in the foreground, from any directory, with this process's Java, and its class path unless a flag gives one. */
     public List<String> command(String cluster, String voters) {
         List<String> command = new ArrayList<>(prefix);
         command.add(java());
         command.addAll(jvmFlags);
-        command.addAll(List.of("-cp", classPath(), mainClass, "node"));
+        if (!jvmFlags.contains("-cp")) command.addAll(List.of("-cp", classPath()));
+        command.addAll(List.of(mainClass, "node"));
         command.addAll(List.of("--id", id, "--cluster", cluster, "--data", dataDir.toString()));
         command.addAll(List.of("--grpc", grpc, "--http", http, "--peer", peer));
         if (!advertisedPeer.equals(peer)) command.addAll(List.of("--advertise-peer", advertisedPeer));

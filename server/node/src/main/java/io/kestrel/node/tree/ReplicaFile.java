@@ -117,7 +117,8 @@ public final class ReplicaFile {
         Predicate<String> differs =
                 address -> network.historyAt(address) instanceof UUID theirs && !theirs.equals(known.history);
         boolean outvoted = known.voters.stream().filter(differs).count() > known.voters.size() / 2;
-        // A cluster that was restored from this one at other addresses may be a mere copy, so only a voter of this one counts.
+        // A cluster that was restored from this one at other addresses may be a mere copy, so only a voter of this one
+        // counts.
         Predicate<String> followsThis = address -> Descent.isShownAt(address, known.history, network, ASK_LIMIT)
                 || (known.voters.contains(address) && firstBatch.showsARestoreAt(address, ASK_LIMIT));
         return (outvoted ? known.voters : contacts())

@@ -1,0 +1,78 @@
+package io.kestrel.cli.process;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.NodeSpec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The jars of the release that clusters are upgraded from. They are built once, from this repository's history. */
+record PreviousRelease(Path lib) {
+    static final String COMMIT = "a69ddc4f";
+    static final int NEWEST_PROTOCOL = 2;
+    static final int NEWEST_FORMAT = 3;
+
+    private static final Path ROOT = Path.of("../..");
+
+    /** A shallow clone, or a copy of the sources, lacks the commit. That skips the test, even in CI. */
+    static PreviousRelease findOrBuild() throws IOException {
+        Path cache = Path.of(Objects.requireNonNullElse(
+                System.getenv("XDG_CACHE_HOME"), System.getProperty("user.home") + "/.cache"));
+        Path lib = cache.resolve("kestrel-release-" + COMMIT);
+        if (!Files.isDirectory(lib)) {
+            skipWithoutTheCommit();
+            build(Files.createDirectories(cache), lib);
+        }
+        return new PreviousRelease(lib);
+    }
+
+    NodeSpec runs(NodeSpec node) {
+        return node.plusJvmFlags("-cp", classPath());
+    }
+
+    /** Runs one of its commands, which must succeed. */
+    void kestrel(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(NodeSpec.java(), "-cp", classPath(), NodeSpec.MAIN_CLASS));
+        command.addAll(List.of(arguments));
+        Toolchain.run(ROOT, command.toArray(String[]::new));
+    }
+
+    private String classPath() {
+        return lib.toAbsolutePath().resolve("kestrel.jar").toString();
+    }
+
+    private static void skipWithoutTheCommit() {
+        try {
+            Toolchain.run(ROOT, "git", "cat-file", "-e", COMMIT + "^{tree}");
+        } catch (AssertionError | UncheckedIOException lacking) {
+            new Skips(Skips.HERE.folder(), false)
+                    .forLackOf(
+                            COMMIT, "The upgrade from " + COMMIT + " was not tested: git does not have that commit.");
+        }
+    }
+
+    /** The jars appear in one rename, so a build that was cut short leaves nothing to trip over. */
+    private static void build(Path cache, Path lib) throws IOException {
+        Path sources = Files.createTempDirectory(cache, "kestrel-sources-").toAbsolutePath();
+        try {
+            Toolchain.run(ROOT, "git", "archive", "--output", sources + "/sources.tar", COMMIT);
+            Toolchain.run(sources, "tar", "-xf", "sources.tar");
+            String maven = "mvn -B -q -Pdist -Dmaven.test.skip -pl server/cli -am package";
+            List<String> command = new ArrayList<>(List.of("env", "JAVA_HOME=" + System.getProperty("java.home")));
+            command.addAll(List.of(maven.split(" ")));
+            Toolchain.run(sources, command.toArray(String[]::new));
+            Files.move(sources.resolve("server/cli/target/lib"), lib, ATOMIC_MOVE);
+        } catch (IOException e) {
+            // Another checkout may have been quicker.
+            if (!Files.isDirectory(lib)) throw e;
+        } finally {
+            Folders.delete(sources);
+        }
+    }
+}
