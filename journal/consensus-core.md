@@ -28,7 +28,8 @@ the longest pause fell from 29 s (at 12 million) to 0.1 s.
 - The cause may be no node's fault, such as one huge entry on slow links. So a leader that gave way counts as unfit for a time that doubles,
   and the voters run out of successors.
 - That was not enough. See [giving way in vain](#giving-way-in-vain).
-- Not covered: appends that hang before they reach the sequencer, while the node is ready and its log's writes return.
+- Appends that never reach the sequencer need watches of their own: [probes, and timed reads](bugs/H3-leader-that-cannot-be-called-or-read.md).
+- The penalty [ends once giving way has helped](bugs/H8-old-penalties-keep-a-sick-leader.md).
 
 A leader hands over before it is removed. That alone leaves the wedge, since a voter that is being removed can win an election during the change.
 So such a node may also stand, as in the Raft thesis, which JRaft does not allow by itself.

@@ -65,6 +65,7 @@ final class CoreDriver {
         context.network().serve(ConsensusServices.PEER_STATUS, request -> {
             PeerStatus caller = PeerStatus.parse(request);
             if (caller.history() != null) lastCaller = caller;
+            step(core -> core.onAskedForStatusBy(caller.id()));
             return CompletableFuture.completedFuture(status().toBytes());
         });
         context.network().onControlLaneClosed(peer -> step(core -> core.onDisconnected(peer)));

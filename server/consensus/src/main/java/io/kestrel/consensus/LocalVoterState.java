@@ -80,6 +80,10 @@ final class LocalVoterState {
         return log.pendingWriteNanos();
     }
 
+    long oldestPendingRead() {
+        return log.pendingReads().oldest();
+    }
+
     void stop() {
         stopped = true;
     }

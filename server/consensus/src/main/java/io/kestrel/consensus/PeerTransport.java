@@ -4,19 +4,28 @@ import io.kestrel.consensus.core.CoreTransport;
 import io.kestrel.consensus.core.Heartbeat;
 import io.kestrel.consensus.core.HeartbeatResponse;
 import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.peer.PeerCallException;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Carries the core's heartbeats and questions, on the control lane. */
+/** Carries the core's heartbeats and questions. */
 record PeerTransport(VoterContext context, StepRunner steps, Supplier<PeerStatus> ownStatus) implements CoreTransport {
+    /** More than a jumbo frame holds, and random so that it is sent as it is. */
+    private static final byte[] PROBE = new byte[10_000];
+
+    static {
+        new SplittableRandom(0).nextBytes(PROBE);
+    }
+
     @Override
     public Collection<String> peers() {
         Set<String> ids = context.addresses().ids(context.network());
@@ -38,6 +47,14 @@ record PeerTransport(VoterContext context, StepRunner steps, Supplier<PeerStatus
                 .whenComplete((status, _) -> steps.run(() -> onStatus.accept(status))));
     }
 
+    /** No entries go from a follower to its leader, so that lane is free. Every release refuses this call, which is an answer. */
+    @Override
+    public void probe(String leader, Consumer<Boolean> onAnswered) {
+        steps.afterwards(() -> call(context.addressOf(leader), Lane.ENTRIES, ConsensusServices.NOTHING, PROBE)
+                .whenComplete((_, failure) ->
+                        steps.run(() -> onAnswered.accept(failure == null || PeerCallException.wasRefused(failure)))));
+    }
+
     /** Not from within a step. The question carries this node's status, from which an empty node hears of the history. */
     CompletableFuture<PeerStatus> askStatusAt(@Nullable String address) {
         return call(address, ConsensusServices.PEER_STATUS, ownStatus.get().toBytes())
@@ -55,9 +72,13 @@ record PeerTransport(VoterContext context, StepRunner steps, Supplier<PeerStatus
     }
 
     private CompletableFuture<byte[]> call(@Nullable String address, int service, byte[] request) {
+        return call(address, Lane.CONTROL, service, request);
+    }
+
+    private CompletableFuture<byte[]> call(@Nullable String address, Lane lane, int service, byte[] request) {
         return address == null
                 ? CompletableFuture.failedFuture(Raft.unavailable("no address is known"))
-                : context.network().call(address, Lane.CONTROL, service, request, timeout());
+                : context.network().call(address, lane, service, request, timeout());
     }
 
     private Duration timeout() {

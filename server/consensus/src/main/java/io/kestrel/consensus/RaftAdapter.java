@@ -75,6 +75,11 @@ record RaftAdapter(Raft raft, StepRunner steps, Executor pool, Consumer<Throwabl
     }
 
     @Override
+    public boolean hasOutsizeBatchInFlight() {
+        return raft.hasOutsizeBatchInFlight();
+    }
+
+    @Override
     public void learnCommit(LogPoint committed) {
         steps.afterwards(() -> raft.learnCommit(committed));
     }

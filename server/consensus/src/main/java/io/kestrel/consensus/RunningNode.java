@@ -32,6 +32,16 @@ record RunningNode(
     }
 
     @Override
+    public long oldestPendingRead() {
+        return Math.min(context.self().oldestPendingRead(), listener.oldestPendingRead());
+    }
+
+    @Override
+    public long appliedPosition() {
+        return listener.appliedPosition();
+    }
+
+    @Override
     public boolean canServeAppends() {
         return listener.canServeAppends() && context.self().lostCommit() == null;
     }

@@ -3,7 +3,12 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.model.Event;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -93,6 +98,49 @@ class FitnessToLeadTest {
             leader.sequencerIsStuck = true;
 
             cluster.commitAmong(cluster.others(leader), "a");
+        }
+    }
+
+    @Test
+    void aLeaderThatNobodyCanCallGivesWay() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode leader = cluster.leader();
+
+            cluster.wires.shutPort(leader.address);
+
+            cluster.commitAmong(cluster.others(leader), "a");
+        }
+    }
+
+    /** Its heartbeats are answered, and no append arrives that could stall. */
+    @Test
+    void soDoesOneThatNoLargePacketReaches() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode leader = cluster.leader();
+
+            cluster.wires.dropLargePacketsTo(leader.address);
+
+            cluster.commitAmong(cluster.others(leader), "a");
+        }
+    }
+
+    @Test
+    void aBatchIsOutsizeOnlyUntilItHasBeenApplied() {
+        var patient = new TestCluster(directory, 2);
+        patient.tuning = options -> options.withElectionTimeout(Duration.ofSeconds(5));
+        try (var cluster = patient.startAndFound()) {
+            TestNode leader = cluster.leader();
+            long term = leader.applied().leaderTerm;
+            Event large = Event.of("large").withData("x".repeat(100_000));
+            cluster.wires.dropLargePacketsFrom(leader.address);
+
+            Batch batch =
+                    Batch.seal(leader.applied().head, term, 1, List.of(EncodedAppend.of("large", List.of(large))));
+            leader.consensus().propose(term, batch.bytes(), () -> {});
+
+            assertThat(leader.raft().hasOutsizeBatchInFlight()).isTrue();
+            cluster.wires.mend();
+            cluster.await("it to end", () -> !leader.raft().hasOutsizeBatchInFlight());
         }
     }
 }

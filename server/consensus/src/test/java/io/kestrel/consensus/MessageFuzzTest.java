@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.Heartbeat;
 import io.kestrel.consensus.core.HeartbeatResponse;
+import io.kestrel.consensus.core.HeartbeatResponse.Calls;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
@@ -70,7 +71,7 @@ class MessageFuzzTest {
         fuzz(PEER_STATUS, PeerStatus::toBytes, PeerStatus::parse);
         fuzz(new Heartbeat("n1", "n2", 3, 4, false), Heartbeat::toBytes, Heartbeat::parse);
         fuzz(
-                new HeartbeatResponse(INCARNATION, 3, 4, Health.STALLED, false, true, 5),
+                new HeartbeatResponse(INCARNATION, 3, 4, Health.STALLED, false, true, 5, Calls.REACH_NEITHER),
                 HeartbeatResponse::toBytes,
                 HeartbeatResponse::parse);
     }

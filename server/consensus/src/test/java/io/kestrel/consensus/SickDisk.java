@@ -2,9 +2,10 @@ package io.kestrel.consensus;
 
 import io.kestrel.disks.DiskHealth;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
 
-/** A disk whose writes and syncs a test can stall or fail. When it is full, only a write finds that out. */
+/** A disk whose reads, writes and syncs a test can stall or fail. When it is full, only a write finds that out. */
 final class SickDisk implements DiskHealth {
     enum State {
         WELL,
@@ -14,6 +15,12 @@ final class SickDisk implements DiskHealth {
     }
 
     volatile State state = State.WELL;
+    volatile boolean readsHang;
+
+    @Override
+    public void beforeRead(Path file, long offset) {
+        while (readsHang) LockSupport.parkNanos(2_000_000);
+    }
 
     @Override
     public void beforeWritingBytes(boolean growsTheFile) throws IOException {

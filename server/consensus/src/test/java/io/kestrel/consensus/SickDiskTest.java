@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -160,6 +161,23 @@ class SickDiskTest {
             diskOf(leader).state = State.WELL;
             leader.kill();
             cluster.commit("a");
+        }
+    }
+
+    @Test
+    void aLeaderWhoseLogCannotBeReadInTimeGivesWay() throws IOException {
+        try (var cluster = threeVoters()) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode leader = cluster.leader();
+            diskOf(leader).readsHang = true;
+            var read = CompletableFuture.supplyAsync(() -> leader.log().event(1), Thread.ofPlatform()::start);
+            try {
+                cluster.commitAmong(cluster.others(leader), "b");
+            } finally {
+                diskOf(leader).readsHang = false;
+                read.join();
+            }
         }
     }
 }

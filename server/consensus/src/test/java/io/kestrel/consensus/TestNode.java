@@ -80,6 +80,11 @@ final class TestNode {
         }
 
         @Override
+        public long appliedPosition() {
+            return head.position();
+        }
+
+        @Override
         public void onHistoryChange(HistoryChange change) {
             historyChange.complete(change);
         }

@@ -24,6 +24,7 @@ public final class Wires {
     private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
     private final Set<String> blackHoles = ConcurrentHashMap.newKeySet();
     private final Set<String> starved = ConcurrentHashMap.newKeySet();
+    private final Set<String> shut = ConcurrentHashMap.newKeySet();
     private final Map<String, Duration> delays = new ConcurrentHashMap<>();
 
     /** As with a broken MTU: a write by this address of more than a packet's worth hangs, and all behind it. */
@@ -34,6 +35,11 @@ public final class Wires {
     /** The same, for writes to this address. */
     public void dropLargePacketsTo(String address) {
         starved.add(address);
+    }
+
+    /** As a firewall does: nothing passes on connections that are made to this address, and its own still work. */
+    public void shutPort(String address) {
+        shut.add(address);
     }
 
     public void cutOneWay(String from, String to) {
@@ -50,6 +56,7 @@ public final class Wires {
         cuts.clear();
         blackHoles.clear();
         starved.clear();
+        shut.clear();
     }
 
     /** Both directions are policed at the end that connects, which knows both addresses. */
@@ -115,7 +122,7 @@ public final class Wires {
         }
 
         private void waitWhileCut(String from, String to) throws IOException {
-            waitWhile(() -> cuts.contains(List.of(from, to)));
+            waitWhile(() -> cuts.contains(List.of(from, to)) || shut.contains(remote));
         }
 
         private void waitWhile(BooleanSupplier blocked) throws IOException {

@@ -26,6 +26,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.PendingReads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -312,6 +313,10 @@ public final class EventIndex implements AutoCloseable {
     }
 
     /** Flushes what the log has synced, and closes the files. Questions under way finish or throw. */
+    public PendingReads pendingReads() {
+        return database.pendingReads();
+    }
+
     @Override
     public void close() {
         close(true);

@@ -6,6 +6,7 @@ import io.kestrel.log.batch.EventRecord;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.PendingReads;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.read.SequentialReadDetector;
@@ -252,6 +253,10 @@ public final class SegmentLog implements AutoCloseable {
     /** How long the write in progress has taken so far; 0 if there is none. */
     public long pendingWriteNanos() {
         return writer.pendingNanos();
+    }
+
+    public PendingReads pendingReads() {
+        return catalog.files.pendingReads;
     }
 
     @Override

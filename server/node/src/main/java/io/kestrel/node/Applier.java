@@ -2,7 +2,9 @@ package io.kestrel.node;
 
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.raft.CommitListener;
+import io.kestrel.index.EventIndex;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.io.PendingReads;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.state.LocalState;
@@ -61,6 +63,18 @@ record Applier(
     @Override
     public long sequencingProgress() {
         return appends.sequencingRounds();
+    }
+
+    @Override
+    public long appliedPosition() {
+        return state.applied().head().position();
+    }
+
+    @Override
+    public long oldestPendingRead() {
+        return state.indexer().index() instanceof EventIndex index
+                ? index.pendingReads().oldest()
+                : PendingReads.NONE;
     }
 
     @Override

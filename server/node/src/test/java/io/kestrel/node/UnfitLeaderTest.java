@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.log.io.PendingReads;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
@@ -23,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -90,6 +92,20 @@ class UnfitLeaderTest {
         for (int i = 0; i < 100; i++) sellThrough(follower);
 
         assertThat(leader()).isNotSameAs(stuck);
+    }
+
+    /** No append reaches its sequencer meanwhile. */
+    @Test
+    void aLeaderGivesWayWhenAReadOfItsIndexHangs() {
+        KestrelNode sick = leader();
+        PendingReads reads =
+                Objects.requireNonNull(sick.state().indexer().index()).pendingReads();
+
+        int hung = reads.begin();
+
+        await(() -> !leader().equals(sick));
+        reads.end(hung);
+        sellThrough(sick);
     }
 
     @Test

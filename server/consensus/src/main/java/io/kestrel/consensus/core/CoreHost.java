@@ -12,6 +12,9 @@ public interface CoreHost {
     /** How long the write in progress has taken so far; 0 if there is none. */
     long pendingWriteNanos();
 
+    /** Tells the oldest unfinished read of its log or index from every other. {@code PendingReads.NONE} if there is none. */
+    long oldestPendingRead();
+
     /** Whether, if it led, this node would take appends now. */
     boolean canServeAppends();
 
@@ -20,6 +23,9 @@ public interface CoreHost {
 
     /** Changes whenever some have been. */
     long sequencingProgress();
+
+    /** Changes whenever events are applied. */
+    long appliedPosition();
 
     /** The voters on its command line. */
     Collection<String> namedVoters();

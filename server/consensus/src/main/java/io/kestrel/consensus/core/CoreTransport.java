@@ -12,4 +12,7 @@ public interface CoreTransport {
     void send(Heartbeat heartbeat, Consumer<@Nullable HeartbeatResponse> onResponse);
 
     void askStatus(String peer, Consumer<@Nullable PeerStatus> onStatus);
+
+    /** A call that takes several full packets, as an append may, and that waits behind nothing which a client has sent. */
+    void probe(String leader, Consumer<Boolean> onAnswered);
 }

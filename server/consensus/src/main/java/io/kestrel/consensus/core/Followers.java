@@ -1,5 +1,6 @@
 package io.kestrel.consensus.core;
 
+import io.kestrel.consensus.core.HeartbeatResponse.Calls;
 import io.kestrel.consensus.rejoin.Campaign;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Standing;
@@ -101,6 +102,22 @@ final class Followers {
                 .reached(
                         env.raft().voters(),
                         voter -> voter.equals(env.id()) ? env.rejoin().standing() : worth(voter, recent(voter)));
+    }
+
+    /** Whether this node and the followers that can call it are a majority. */
+    boolean canBeCalledByAMajority() {
+        return env.isMajority(
+                env.raft().voters(),
+                voter -> voter.equals(env.id())
+                        || (recent(voter) instanceof HeartbeatResponse response
+                                && response.calls() == Calls.REACH_LEADER));
+    }
+
+    /** Whether some follower has stalled as leader a while ago, and the fit ones are no majority without such. */
+    boolean majorityNeedsASuspect() {
+        Voters voters = env.raft().voters();
+        return voters.all().stream().anyMatch(voter -> isFit(voter, response -> response.health() == Health.SUSPECT))
+                && !env.isMajority(voters, voter -> isFit(voter, response -> response.health() == Health.FIT));
     }
 
     /** Whether some voter's process began after this time. */

@@ -16,7 +16,17 @@ public record HeartbeatResponse(
         Health health,
         boolean reachesFitMajority,
         boolean wellConnected,
-        long uptimeNanos) {
+        long uptimeNanos,
+        Calls calls) {
+    /** What a follower knows of who can be called. */
+    public enum Calls {
+        /** Its own calls do, as far as it knows. An earlier release never knows better. */
+        REACH_LEADER,
+        /** They do not, but this follower and the voters that call it are a majority. */
+        REACH_ONLY_THIS_NODE,
+        REACH_NEITHER
+    }
+
     public byte[] toBytes() {
         return incarnation
                 .writeTo(new Encoder())
@@ -26,6 +36,8 @@ public record HeartbeatResponse(
                 .flag(reachesFitMajority)
                 .flag(wellConnected)
                 .number(uptimeNanos)
+                // Last, where an earlier release does not look.
+                .choice(calls)
                 .toBytes();
     }
 
@@ -38,6 +50,7 @@ public record HeartbeatResponse(
                 in.choice(Health.values()),
                 in.flag(),
                 in.flag(),
-                in.number());
+                in.number(),
+                in.hasMore() ? in.choice(Calls.values()) : Calls.REACH_LEADER);
     }
 }

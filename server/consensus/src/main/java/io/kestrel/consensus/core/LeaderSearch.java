@@ -14,7 +14,7 @@ final class LeaderSearch {
     private static final long URGENT_NANOS = 1000 * MILLISECOND;
 
     private static final long SEARCHING_INTERVAL_NANOS = 50 * MILLISECOND;
-    private static final long RESTING_INTERVAL_NANOS = 500 * MILLISECOND;
+    static final long RESTING_INTERVAL_NANOS = 500 * MILLISECOND;
 
     private final Environment env;
     private final PeerPoller poller;

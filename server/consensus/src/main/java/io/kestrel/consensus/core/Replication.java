@@ -42,6 +42,9 @@ public interface Replication {
     /** Entries that a leader has called committed, and that are not yet applied here. */
     long entriesBehind();
 
+    /** See {@link OutsizeBatches}. */
+    boolean hasOutsizeBatchInFlight();
+
     /** This entry is committed. It counts only once the log holds it, with that term. */
     void learnCommit(LogPoint committed);
 

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.core;
 
+import io.kestrel.consensus.core.HeartbeatResponse.Calls;
 import io.kestrel.consensus.rejoin.Standing;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ final class StepDownPolicy {
      */
     record StepDown(@Nullable String successor, long limitNanos, String reason) {}
 
+    private record Stall(boolean mayBeItsLoad, String reason) {}
+
     private final Environment env;
     private final Fitness fitness;
     private final Followers followers;
@@ -32,6 +35,7 @@ final class StepDownPolicy {
     private final long firstIndex;
     private final long electedNanos;
     private final long pauseBeganNanos;
+    private long outsizeNanos = Long.MIN_VALUE;
     private boolean hasServed;
 
     StepDownPolicy(
@@ -49,11 +53,12 @@ final class StepDownPolicy {
     @Nullable
     StepDown decide(boolean handingOver) {
         // Each of these keeps time, so each is asked.
-        boolean stalled = isStalled(handingOver);
+        Stall stall = stall(handingOver);
         StepDown unfit = forBeingUnfit();
         boolean slow = slowness.isSlow();
         if (handingOver) return null;
-        if (stalled && forStalling() instanceof StepDown stepDown) return stepDown;
+        if (stall != null && forStalling(stall) instanceof StepDown stepDown) return stepDown;
+        if (forBeingUncallable() instanceof StepDown stepDown) return stepDown;
         if (unfit != null) return unfit;
         return slow && followers.bestSuccessor(HeartbeatResponse::wellConnected) instanceof String nearer
                 ? new StepDown(
@@ -61,13 +66,28 @@ final class StepDownPolicy {
                 : null;
     }
 
-    private boolean isStalled(boolean handingOver) {
+    private @Nullable Stall stall(boolean handingOver) {
         long applied = env.raft().appliedIndex();
         long inLog = applying.stalledNanos(!handingOver && env.raft().lastIndex() > applied, applied, env.now());
         long beforeLog = sequencing.stalledNanos(
                 !handingOver && env.node().hasAppendsWaiting(), env.node().sequencingProgress(), env.now());
-        long stalledNanos = Math.max(inLog, beforeLog);
-        return stalledNanos > env.electionTimeoutNanos() * 3 / 2 || prolongsThePause(stalledNanos);
+        if (env.raft().hasOutsizeBatchInFlight()) outsizeNanos = env.now();
+        if (isTooLong(fitness.pendingReadNanos()))
+            return new Stall(false, "a read from its disk has not returned. Check the device");
+        if (!isTooLong(Math.max(inLog, beforeLog))) return null;
+        // A batch that has committed can still hold up the sequencer, which waits for the index.
+        long loadSinceNanos = env.now() - (beforeLog > inLog ? beforeLog + env.electionTimeoutNanos() : 0);
+        return new Stall(
+                outsizeNanos >= loadSinceNanos,
+                "appends wait and none commits, though a majority is healthy. Check its disk, and its network for large packets");
+    }
+
+    /** Where leaders have stalled before, all may be short of cores. So it waits longer before it counts on those. */
+    private boolean isTooLong(long stalledNanos) {
+        long timeout = env.electionTimeoutNanos();
+        return stalledNanos > timeout * 11 / 6
+                || (stalledNanos > timeout * 3 / 2 && !followers.majorityNeedsASuspect())
+                || prolongsThePause(stalledNanos);
     }
 
     /**
@@ -87,7 +107,7 @@ final class StepDownPolicy {
     }
 
     /** The leader is to blame only if there is a healthy majority. Otherwise no other leader would do better. */
-    private @Nullable StepDown forStalling() {
+    private @Nullable StepDown forStalling(Stall stall) {
         String successor = followers.bestSuccessor(HeartbeatResponse::reachesFitMajority);
         boolean othersCanElect = successor != null;
         if (!othersCanElect
@@ -95,14 +115,27 @@ final class StepDownPolicy {
                         env.raft().voters(), voter -> voter.equals(env.id()) || followers.isFit(voter, _ -> true)))
             successor = successorThatHolds(env.raft().lastIndex());
         if (successor == null) return null;
-        fitness.onStalledAsLeader();
+        fitness.onStalledAsLeader(stall.mayBeItsLoad);
         // A handover must first bring the successor level, and sending entries may be just what this node cannot do.
         boolean resigns =
                 othersCanElect && env.raft().commitIndex() < env.raft().lastIndex();
+        return new StepDown(resigns ? null : successor, handOverLimitNanos(), stall.reason);
+    }
+
+    /**
+     * Its own connections may work while nobody gets in, and then no append arrives to stall. One follower's word is never
+     * enough: as long as those that can call make a majority with this node, it stays.
+     */
+    private @Nullable StepDown forBeingUncallable() {
+        if (followers.canBeCalledByAMajority()) return null;
+        String successor = followers.bestSuccessor(
+                response -> response.calls() == Calls.REACH_ONLY_THIS_NODE && response.reachesFitMajority());
+        if (successor == null) return null;
+        fitness.onStalledAsLeader(false);
         return new StepDown(
-                resigns ? null : successor,
+                successor,
                 handOverLimitNanos(),
-                "appends wait and none commits, though a majority is healthy. Check its disk, and its network for large packets");
+                "the other voters cannot call it. Check its firewall, its network for large packets, and the address that they have for it");
     }
 
     private @Nullable StepDown forBeingUnfit() {

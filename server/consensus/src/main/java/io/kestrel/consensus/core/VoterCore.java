@@ -21,6 +21,7 @@ public final class VoterCore {
     private final LeaderSearch search;
     private final SoleVoter soleVoter;
     private final MembershipChanges changes;
+    private final CallWatch callWatch;
     private final StallTimer applying = new StallTimer();
 
     /** Of the last term that this node has led. */
@@ -39,11 +40,13 @@ public final class VoterCore {
         fitness = new Fitness(env);
         search = new LeaderSearch(env, poller, this::status);
         changes = new MembershipChanges(env);
+        callWatch = new CallWatch(env);
         soleVoter = new SoleVoter(env, poller);
     }
 
     /** Call it every few milliseconds. */
     public void tick() {
+        fitness.tick(leader() != null);
         if (leader() instanceof Leader leader) {
             timer.onHeartbeat(env.id(), leader.term);
             leader.tick();
@@ -57,6 +60,7 @@ public final class VoterCore {
         pauseNanos = applying.stalledNanos(true, env.raft().appliedIndex(), env.now());
         wellConnected = SlowLeaderDetector.isWellConnected(env, poller);
         reachesFitMajority = search.reachesFitMajorityWithout(timer.leader());
+        callWatch.tick(timer.leader());
     }
 
     public HeartbeatResponse onHeartbeat(Heartbeat heartbeat) {
@@ -77,7 +81,8 @@ public final class VoterCore {
                 fitness.healthAsFollower(),
                 reachesFitMajority,
                 wellConnected,
-                env.now());
+                env.now(),
+                callWatch.reportTo(heartbeat.leader()));
     }
 
     /** Raft has taken entries, or a heartbeat of its own, from this leader. */
@@ -93,6 +98,10 @@ public final class VoterCore {
     /** This node has refused a candidate whose log ends before its own, and has voted for no other in that term. */
     public void onCandidateBehind(long term) {
         if (term == env.raft().term()) timer.onCandidateBehind(term);
+    }
+
+    public void onAskedForStatusBy(String peer) {
+        callWatch.onAskedBy(peer);
     }
 
     /** The first sign that a peer's process has died. */

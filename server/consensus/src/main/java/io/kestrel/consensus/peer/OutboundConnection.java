@@ -71,13 +71,14 @@ final class OutboundConnection {
                 Call call = calls.remove(frame.call());
                 if (call != null) call.answer.complete(frame.payload());
             }
-            case REFUSED, FAILED ->
-                fail(
-                        frame.call(),
-                        new String(frame.payload(), StandardCharsets.UTF_8),
-                        frame.type() == Frame.Type.FAILED);
+            case REFUSED -> fail(frame.call(), PeerCallException.refusal(address + ": " + reasonIn(frame)));
+            case FAILED -> fail(frame.call(), reasonIn(frame), true);
             case HELLO, PING, REQUEST, PACKED -> throw new ProtocolException("unexpected " + frame.type());
         }
+    }
+
+    private static String reasonIn(Frame frame) {
+        return new String(frame.payload(), StandardCharsets.UTF_8);
     }
 
     void tick(long nowNanos) {
@@ -107,8 +108,11 @@ final class OutboundConnection {
     }
 
     private void fail(long id, String reason, boolean mayHaveArrived) {
+        fail(id, new PeerCallException(address + ": " + reason, mayHaveArrived));
+    }
+
+    private void fail(long id, PeerCallException why) {
         Call call = calls.remove(id);
-        if (call != null)
-            call.answer.completeExceptionally(new PeerCallException(address + ": " + reason, mayHaveArrived));
+        if (call != null) call.answer.completeExceptionally(why);
     }
 }

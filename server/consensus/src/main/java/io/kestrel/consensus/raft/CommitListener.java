@@ -2,6 +2,7 @@ package io.kestrel.consensus.raft;
 
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.io.PendingReads;
 import org.jspecify.annotations.Nullable;
 
 /** Hears what was committed. Calls come in order from one thread; one that throws is fatal to the node. */
@@ -57,6 +58,16 @@ public interface CommitListener {
 
     default long sequencingProgress() {
         return 0;
+    }
+
+    /** Of the last event that has been applied. */
+    default long appliedPosition() {
+        return 0;
+    }
+
+    /** As {@link PendingReads#oldest}, for the files other than the log that appends depend on. */
+    default long oldestPendingRead() {
+        return PendingReads.NONE;
     }
 
     /** More of the applied entries may be on the disk now, and more entries are about to arrive. */

@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import io.kestrel.consensus.core.OutsizeBatches;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
@@ -46,6 +47,7 @@ public final class Raft {
     private record KnownVoters(ConfigurationEntry source, Voters voters) {}
 
     final Rejoin<RaftReply> rejoin;
+    private final OutsizeBatches outsizeBatches = new OutsizeBatches();
     private final String id;
     private final RaftHost raftHost;
     private final CommitListener listener;
@@ -227,9 +229,15 @@ public final class Raft {
     }
 
     public void propose(long term, byte[] batch, Runnable onDropped) {
+        Runnable onEnded = outsizeBatches.onProposed(term, batch.length);
         submit(term, batch, status -> {
+            onEnded.run();
             if (!status.isOk()) onDropped.run();
         });
+    }
+
+    public boolean hasOutsizeBatchInFlight() {
+        return outsizeBatches.isOneInFlight();
     }
 
     public CompletableFuture<Long> propose(long term, Barrier barrier) {

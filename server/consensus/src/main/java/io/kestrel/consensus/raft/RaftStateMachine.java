@@ -93,6 +93,7 @@ final class RaftStateMachine extends StateMachineAdapter {
             }
             if (barrier != null) rejoin.onApplied(barrier, new LogPoint(index, entries.getTerm()));
             if (entries.done() instanceof Awaited awaited) awaited.applied.complete(index);
+            else if (entries.done() != null) entries.done().run(Status.OK());
         }
     }
 

@@ -9,6 +9,7 @@ import static io.kestrel.consensus.rejoin.Standing.SEALED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.consensus.core.HeartbeatResponse.Calls;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Voters;
@@ -205,7 +206,8 @@ class LeaderTest {
 
     @Test
     void aStalledLeaderHandsOverToAVoterThatReachesAFitMajority() {
-        var olderButCutOff = new HeartbeatResponse(new Incarnation(2, CONFIRMED), 1, 100, Health.FIT, false, true, 9);
+        var olderButCutOff = new HeartbeatResponse(
+                new Incarnation(2, CONFIRMED), 1, 100, Health.FIT, false, true, 9, Calls.REACH_LEADER);
         world.appendsWait = true;
         world.lead(1000, peer -> peer.equals("n2") ? fit() : olderButCutOff);
 
@@ -215,7 +217,8 @@ class LeaderTest {
     @Test
     void aStalledLeaderThatNobodyCouldReplaceIsStillReplacedForBeingUnfit() {
         world.voters = Voters.of(List.of("n1", "n2", "n3", "n4", "n5"));
-        var alone = new HeartbeatResponse(new Incarnation(2, CONFIRMED), 1, 100, Health.FIT, false, true, 1);
+        var alone = new HeartbeatResponse(
+                new Incarnation(2, CONFIRMED), 1, 100, Health.FIT, false, true, 1, Calls.REACH_LEADER);
         Function<String, @Nullable HeartbeatResponse> oneIsFit =
                 peer -> peer.equals("n2") ? alone : response(CONFIRMED, Health.IMPAIRED, 100, 1);
         world.appendsWait = true;

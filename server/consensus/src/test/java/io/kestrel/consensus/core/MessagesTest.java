@@ -2,6 +2,7 @@ package io.kestrel.consensus.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.core.HeartbeatResponse.Calls;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -31,7 +32,7 @@ class MessagesTest {
         var voters = new Voters(List.of("n1"), List.of("n2"));
         var status = new PeerStatus("n9", PROCESS, PROFILE, 3, new LogPoint(4, 2), voters, "n1", true, Health.SUSPECT);
         var heartbeat = new Heartbeat("n1", "n2", 3, 4, true);
-        var response = new HeartbeatResponse(PROCESS, 3, 4, Health.STALLED, false, true, 5);
+        var response = new HeartbeatResponse(PROCESS, 3, 4, Health.STALLED, false, true, 5, Calls.REACH_NEITHER);
         var barrier = new Barrier(Set.of(1L, 2L), List.of("n1"), Map.of("n4", "a:4"), 0).withFormat(2);
 
         assertThat(PeerStatus.parse(status.toBytes())).isEqualTo(status);
@@ -55,6 +56,14 @@ class MessagesTest {
         PeerStatus earlier = PeerStatus.parse(Arrays.copyOf(bytes, bytes.length - LogPoint.BYTES));
 
         assertThat(earlier.profile().seals()).isEqualTo(PROFILE.seals().havingForgotten(LogPoint.START));
+    }
+
+    @Test
+    void andItsResponseToAHeartbeatWhichSaysNothingOfCalls() {
+        byte[] bytes = new HeartbeatResponse(PROCESS, 3, 4, Health.FIT, true, true, 5, Calls.REACH_NEITHER).toBytes();
+
+        assertThat(HeartbeatResponse.parse(Arrays.copyOf(bytes, bytes.length - 1)))
+                .isEqualTo(new HeartbeatResponse(PROCESS, 3, 4, Health.FIT, true, true, 5, Calls.REACH_LEADER));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.core;
 
+import io.kestrel.consensus.core.HeartbeatResponse.Calls;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Campaign;
 import io.kestrel.consensus.rejoin.Incarnation;
@@ -9,6 +10,7 @@ import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.log.io.PendingReads;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -63,7 +65,8 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     }
 
     static HeartbeatResponse response(Standing standing, Health health, long durableIndex, long uptime) {
-        return new HeartbeatResponse(new Incarnation(2, standing), 1, durableIndex, health, true, true, uptime);
+        return new HeartbeatResponse(
+                new Incarnation(2, standing), 1, durableIndex, health, true, true, uptime, Calls.REACH_LEADER);
     }
 
     static HeartbeatResponse fit() {
@@ -239,6 +242,26 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     @Override
     public long pendingWriteNanos() {
         return 0;
+    }
+
+    @Override
+    public void probe(String leader, Consumer<Boolean> onAnswered) {
+        onAnswered.accept(true);
+    }
+
+    @Override
+    public long oldestPendingRead() {
+        return PendingReads.NONE;
+    }
+
+    @Override
+    public long appliedPosition() {
+        return 0;
+    }
+
+    @Override
+    public boolean hasOutsizeBatchInFlight() {
+        return false;
     }
 
     @Override

@@ -14,7 +14,11 @@ enum Ailment {
     DISK_STALLED,
     DISK_FULL,
     CANNOT_SERVE,
-    SEQUENCER_STUCK;
+    SEQUENCER_STUCK,
+    READS_HANG,
+    DISK_HUNG,
+    UNCALLABLE,
+    GETS_NO_LARGE_PACKETS;
 
     void strike(Machine machine, SimulatedCluster cluster) {
         Network network = cluster.network;
@@ -37,6 +41,16 @@ enum Ailment {
             case DISK_FULL -> machine.diskFull = true;
             case CANNOT_SERVE -> machine.cannotServe = true;
             case SEQUENCER_STUCK -> machine.sequencerStuck = true;
+            case GETS_NO_LARGE_PACKETS -> machine.getsNoLargePackets = true;
+            case READS_HANG -> machine.readsHang = true;
+            case DISK_HUNG -> {
+                machine.readsHang = true;
+                machine.diskStalled = true;
+            }
+            case UNCALLABLE -> {
+                machine.uncallable = true;
+                machine.refusesCalls = cluster.random.nextBoolean();
+            }
         }
     }
 }

@@ -248,12 +248,16 @@ class FitnessScenariosTest {
         assertThat(penaltyAfterAStall()).isBetween(5900L, 6000L);
     }
 
+    /** No sale commits meanwhile, which would end it early. */
     private long penaltyAfterAStall() {
         cluster.awaitEnd(cluster.ask(cluster.leader(), MembershipChange.Kind.TRANSFER, leader.id));
         leader.sequencerStuck = true;
+        cluster.await("a sale to wait", 1000, leader.running()::hasAppendsWaiting);
+        cluster.hasClients = false;
         cluster.await("it to give way", 2000, () -> !leader.leads());
         leader.sequencerStuck = false;
         long millis = cluster.await("the penalty to end", 60_000, () -> leader.health() != Health.IMPAIRED);
+        cluster.hasClients = true;
         cluster.runFor(100);
         return millis;
     }

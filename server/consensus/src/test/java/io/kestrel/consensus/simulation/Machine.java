@@ -35,7 +35,16 @@ final class Machine {
     /** Its writes do not return. */
     boolean diskStalled;
 
+    /** Nor do its reads, of which every sale needs one before it reaches the sequencer. */
+    boolean readsHang;
+
     boolean diskFull;
+
+    /** As behind a firewall: its own calls are answered, but no peer's or client's gets in. */
+    boolean uncallable;
+
+    /** Such calls fail at once, and do not time out. */
+    boolean refusesCalls;
 
     /** As while it rebuilds its index. */
     boolean cannotServe;
@@ -45,6 +54,9 @@ final class Machine {
 
     /** As with a wrong MTU: all that it sends arrives, except sales. */
     boolean dropsLargePackets;
+
+    /** The same, on the way in. */
+    boolean getsNoLargePackets;
 
     /** Added to each sync. */
     long slowDiskNanos;
@@ -114,10 +126,13 @@ final class Machine {
 
     void cure() {
         diskStalled = false;
+        readsHang = false;
         diskFull = false;
+        uncallable = false;
         cannotServe = false;
         sequencerStuck = false;
         dropsLargePackets = false;
+        getsNoLargePackets = false;
         slowDiskNanos = 0;
         extraDelayNanos = 0;
         if (process != null) process.resume();

@@ -22,6 +22,7 @@ final class Network {
     private final Deque<Call> recentCalls = new ArrayDeque<>();
     private final SimulatedCluster cluster;
     private final Set<List<String>> cuts = new HashSet<>();
+    private final Set<List<Machine>> blockedCalls = new HashSet<>();
 
     Network(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -36,12 +37,18 @@ final class Network {
         cutOneWay(other, one);
     }
 
+    /** Calls in the other direction are still answered. */
+    void blockCalls(Machine from, Machine to) {
+        blockedCalls.add(List.of(from, to));
+    }
+
     void isolate(Machine machine) {
         cluster.others(machine).forEach(other -> cut(machine, other));
     }
 
     void mend() {
         cuts.clear();
+        blockedCalls.clear();
     }
 
     /**
@@ -69,9 +76,35 @@ final class Network {
             call.fail.run();
         });
         send(caller.machine, target, () -> {
-            if (target.process instanceof NodeProcess callee) callee.run(() -> handler.accept(callee, reply));
-            else reply.accept(null);
+            if (isBlocked(caller.machine, target)) {
+                if (target.refusesCalls) reply.accept(null);
+            } else if (target.process instanceof NodeProcess callee) {
+                callee.run(() -> handler.accept(callee, reply));
+            } else {
+                reply.accept(null);
+            }
         });
+    }
+
+    /** It draws no random number, so that a seed which once showed a bug keeps its schedule. */
+    void probe(NodeProcess caller, Machine target, Consumer<Boolean> onAnswered) {
+        Machine from = caller.machine;
+        long roundTripNanos = Scheduler.MILLISECOND + from.extraDelayNanos + target.extraDelayNanos;
+        boolean passes = !isBlocked(from, target)
+                && !from.dropsLargePackets
+                && !target.getsNoLargePackets
+                && !cuts.contains(List.of(from.id, target.id))
+                && !cuts.contains(List.of(target.id, from.id));
+        if (passes && target.process instanceof NodeProcess callee)
+            callee.run(() -> caller.after(roundTripNanos, () -> onAnswered.accept(true)));
+        else
+            caller.after(
+                    target.refusesCalls ? roundTripNanos : 2 * cluster.electionTimeoutNanos,
+                    () -> onAnswered.accept(false));
+    }
+
+    private boolean isBlocked(Machine from, Machine to) {
+        return to.uncallable || blockedCalls.contains(List.of(from, to));
     }
 
     void closeConnectionsOf(Machine dead) {

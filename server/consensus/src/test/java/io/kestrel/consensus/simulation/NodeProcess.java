@@ -16,6 +16,7 @@ import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.log.io.PendingReads;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -44,6 +45,7 @@ final class NodeProcess implements CoreHost, CoreTransport {
     private long awakeNanos;
     private long writeBeganNanos;
     private long salesSequenced;
+    private long hungRead = PendingReads.NONE;
     private boolean salesWait;
     private boolean confirming;
 
@@ -72,6 +74,7 @@ final class NodeProcess implements CoreHost, CoreTransport {
 
     private void tick() {
         awakeNanos += TICK_NANOS;
+        if (!machine.readsHang) hungRead = PendingReads.NONE;
         core.tick();
         raft.tick();
         if (rejoin.hasForfeited()) {
@@ -162,7 +165,13 @@ final class NodeProcess implements CoreHost, CoreTransport {
                 || !raft.hasStarted(raft.term())
                 || !machine.isConfirmed()
                 || machine.cannotServe
+                || machine.uncallable
+                || machine.getsNoLargePackets
                 || machine.diskFull) return;
+        if (machine.readsHang) {
+            hungRead = Math.min(hungRead, awakeNanos);
+            return;
+        }
         salesWait = machine.sequencerStuck;
         if (salesWait) return;
         salesSequenced++;
@@ -200,6 +209,16 @@ final class NodeProcess implements CoreHost, CoreTransport {
     @Override
     public long pendingWriteNanos() {
         return awaitingSync.isEmpty() ? 0 : awakeNanos - writeBeganNanos;
+    }
+
+    @Override
+    public long oldestPendingRead() {
+        return hungRead;
+    }
+
+    @Override
+    public long appliedPosition() {
+        return raft.appliedSales;
     }
 
     @Override
@@ -266,7 +285,19 @@ final class NodeProcess implements CoreHost, CoreTransport {
     @Override
     public void askStatus(String peer, Consumer<@Nullable PeerStatus> onStatus) {
         cluster.polls++;
-        cluster.network.<PeerStatus>call(this, peer, (asked, reply) -> reply.accept(asked.core.status()), onStatus);
+        cluster.network.<PeerStatus>call(
+                this,
+                peer,
+                (asked, reply) -> {
+                    asked.core.onAskedForStatusBy(machine.id);
+                    reply.accept(asked.core.status());
+                },
+                onStatus);
+    }
+
+    @Override
+    public void probe(String leader, Consumer<Boolean> onAnswered) {
+        cluster.network.probe(this, cluster.machine(leader), onAnswered);
     }
 
     @Override

@@ -33,6 +33,10 @@ final class SimulatedCluster {
     Runnable whenVotersChange = () -> {};
     boolean hasClients = true;
     boolean dropsBarriers;
+
+    /** While it is not 0, each leader is offered a sale that takes this long to send. */
+    long hugeSaleNanos;
+
     long heartbeats;
     long polls;
 

@@ -35,6 +35,8 @@ final class StandInLeader {
     private final Map<String, Progress> followers = new TreeMap<>();
     private final Map<Integer, Consumer<Completion>> awaited = new TreeMap<>();
     private long syncedIndex;
+    private int hugeIndex;
+    private long hugeArrivesNanos;
     private boolean deposed;
     private @Nullable String successor;
 
@@ -83,6 +85,19 @@ final class StandInLeader {
         else awaited.put(append(barrier, null), onApplied);
     }
 
+    /** A client sends the huge sale again and again, until it has committed. The small ones go first. */
+    void appendSale() {
+        int index = append(null, null);
+        if (cluster.hugeSaleNanos == 0 || hugeIndex != 0) return;
+        hugeIndex = index + 1;
+        hugeArrivesNanos = process.nanos() + cluster.hugeSaleNanos;
+        append(null, null);
+    }
+
+    boolean hasHugeSaleInFlight() {
+        return hugeIndex > log.appliedIndex();
+    }
+
     int append(@Nullable Barrier barrier, @Nullable Voters voters) {
         if (voters != null && !voters.equals(raft.voters())) cluster.onVotersChanging();
         log.merge(log.entries().size(), List.of(new Entry(term, cluster.time.nextSerial(), barrier, voters)));
@@ -113,10 +128,14 @@ final class StandInLeader {
         progress.sentNanos = process.nanos();
         int previousIndex = progress.nextIndex - 1;
         var previous = new LogPoint(previousIndex, log.termAt(previousIndex));
-        List<Entry> entries = List.copyOf(log.entries()
-                .subList(previousIndex, Math.min(log.entries().size(), previousIndex + ENTRIES_A_MESSAGE)));
+        int sendable = process.nanos() < hugeArrivesNanos
+                ? hugeIndex - 1
+                : log.entries().size();
+        List<Entry> entries = List.copyOf(
+                log.entries().subList(previousIndex, Math.min(sendable, previousIndex + ENTRIES_A_MESSAGE)));
         long commitIndex = log.commitIndex();
-        boolean dropped = process.machine.dropsLargePackets && entries.stream().anyMatch(Entry::isSale);
+        boolean dropped = (process.machine.dropsLargePackets || cluster.machine(peer).getsNoLargePackets)
+                && entries.stream().anyMatch(Entry::isSale);
         cluster.network.<Response>call(
                 process,
                 peer,
@@ -182,6 +201,7 @@ final class StandInLeader {
     }
 
     void onApplied(int index, Entry entry) {
+        if (index == hugeIndex) cluster.hugeSaleNanos = 0;
         if (awaited.remove(index) instanceof Consumer<Completion> onApplied)
             process.after(0, () -> onApplied.accept(new Completion.Succeeded(index)));
         if (!(entry.voters() instanceof Voters voters)) return;

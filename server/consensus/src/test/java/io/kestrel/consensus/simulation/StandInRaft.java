@@ -33,6 +33,7 @@ final class StandInRaft implements Replication {
     record Response(Incarnation from, long term, boolean accepted, int lastIndex) {}
 
     final StandInLog log;
+    long appliedSales;
 
     private final NodeProcess process;
     private final SimulatedCluster cluster;
@@ -220,6 +221,7 @@ final class StandInRaft implements Replication {
             int index = log.appliedIndex();
             process.onCommitted(new LogPoint(index, entry.term()));
             cluster.checker.onApplied(id, index, entry);
+            if (entry.isSale()) appliedSales++;
             if (entry.barrier() instanceof Barrier barrier)
                 rejoin.onApplied(barrier, new LogPoint(index, entry.term()));
             if (leader != null && entry.term() == term) {
@@ -230,8 +232,13 @@ final class StandInRaft implements Replication {
         if (appliedIndex() > before) process.core.onApplied(appliedIndex());
     }
 
+    @Override
+    public boolean hasOutsizeBatchInFlight() {
+        return leader != null && leader.hasHugeSaleInFlight();
+    }
+
     void proposeSale() {
-        if (leader != null) leader.append(null, null);
+        if (leader != null) leader.appendSale();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.kestrel.index.rocks;
 
 import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.log.io.PendingReads;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +64,11 @@ public interface IndexStore extends AutoCloseable {
     }
 
     Path folder();
+
+    /** Each is one look-up, or one step of a scan. */
+    default PendingReads pendingReads() {
+        return PendingReads.UNWATCHED;
+    }
 
     <T> T get(byte[] key, Decoder<T> decoder);
 

@@ -3,6 +3,7 @@ package io.kestrel.index.rocks;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.log.io.PendingReads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,6 +41,7 @@ public final class RocksStore implements IndexStore {
     final Path folder;
     final RocksSettings settings;
 
+    private final PendingReads pendingReads = new PendingReads();
     private final StampedLock gate = new StampedLock();
     private final Set<RocksIterator> keptIterators = ConcurrentHashMap.newKeySet();
     private @Nullable RocksDB rocks;
@@ -121,7 +123,36 @@ public final class RocksStore implements IndexStore {
 
     @Override
     public <T> T get(byte[] key, Decoder<T> decoder) {
-        return call(open -> decoder.decode(open.get(settings.reads, key)));
+        return call(open -> decoder.decode(lookUp(open, key)));
+    }
+
+    private byte @Nullable [] lookUp(RocksDB open, byte[] key) throws RocksDBException {
+        int noted = pendingReads.begin();
+        try {
+            return open.get(settings.reads, key);
+        } finally {
+            pendingReads.end(noted);
+        }
+    }
+
+    /** Any move of an iterator may read the disk. */
+    private void move(Runnable step) {
+        int noted = pendingReads.begin();
+        try {
+            step.run();
+        } finally {
+            pendingReads.end(noted);
+        }
+    }
+
+    private Entries seek(RocksIterator iterator, byte[] firstKey) {
+        move(() -> iterator.seek(firstKey));
+        return new Iterated(iterator);
+    }
+
+    @Override
+    public PendingReads pendingReads() {
+        return pendingReads;
     }
 
     /** It fills the cache, or it would read each filter again for every few keys. */
@@ -151,8 +182,7 @@ public final class RocksStore implements IndexStore {
     public <T> T scan(byte[] firstKey, Cache cache, Scan<T> scan) {
         return call(open -> {
             try (RocksIterator iterator = open.newIterator(cache == Cache.FILL ? settings.reads : settings.scans)) {
-                iterator.seek(firstKey);
-                return scan.over(new Iterated(iterator));
+                return scan.over(seek(iterator, firstKey));
             }
         });
     }
@@ -170,8 +200,7 @@ public final class RocksStore implements IndexStore {
                         iterator = open.newIterator(settings.reads);
                         keptIterators.add(iterator);
                     }
-                    iterator.seek(firstKey);
-                    return scan.over(new Iterated(iterator));
+                    return scan.over(seek(iterator, firstKey));
                 });
             }
 
@@ -180,8 +209,7 @@ public final class RocksStore implements IndexStore {
                 return call(_ -> {
                             if (iterator == null || !iterator.isOwningHandle() || !iterator.isValid())
                                 return Optional.<T>empty();
-                            if (forwards) iterator.next();
-                            else iterator.prev();
+                            move(forwards ? iterator::next : iterator::prev);
                             return Optional.of(scan.over(new Iterated(iterator)));
                         })
                         .orElse(null);
@@ -207,8 +235,7 @@ public final class RocksStore implements IndexStore {
                 return call(_ -> {
                     if (!iterator.isOwningHandle())
                         throw new UncheckedIOException(new IOException("the index in " + folder + " was reopened"));
-                    iterator.seek(firstKey);
-                    return scan.over(new Iterated(iterator));
+                    return scan.over(seek(iterator, firstKey));
                 });
             }
 
@@ -228,7 +255,13 @@ public final class RocksStore implements IndexStore {
         }
     }
 
-    private record Iterated(RocksIterator iterator) implements Entries {
+    private final class Iterated implements Entries {
+        private final RocksIterator iterator;
+
+        Iterated(RocksIterator iterator) {
+            this.iterator = iterator;
+        }
+
         @Override
         public byte @Nullable [] key() throws RocksDBException {
             if (iterator.isValid()) return iterator.key();
@@ -243,7 +276,7 @@ public final class RocksStore implements IndexStore {
 
         @Override
         public void next() {
-            iterator.next();
+            move(iterator::next);
         }
     }
 

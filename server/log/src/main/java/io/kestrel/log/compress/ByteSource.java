@@ -1,6 +1,7 @@
 package io.kestrel.log.compress;
 
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.PendingReads;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
@@ -11,9 +12,13 @@ public interface ByteSource {
     byte[] read(long offset, int length) throws IOException;
 
     static ByteSource of(FileChannel file) {
+        return of(file, PendingReads.UNWATCHED);
+    }
+
+    static ByteSource of(FileChannel file, PendingReads pending) {
         return (offset, length) -> {
             byte[] bytes = new byte[length];
-            int filled = Disk.read(file, offset, bytes, 0);
+            int filled = Disk.read(file, offset, bytes, 0, pending);
             return filled == length ? bytes : Arrays.copyOf(bytes, filled);
         };
     }

@@ -22,8 +22,14 @@ public final class BadSectors {
     /** Like {@link Disk#read}, but fails only if a bad sector lies in the very range. */
     public static int readExactly(Path path, FileChannel file, long offset, byte[] target, int from)
             throws IOException {
+        return readExactly(path, file, offset, target, from, PendingReads.UNWATCHED);
+    }
+
+    public static int readExactly(
+            Path path, FileChannel file, long offset, byte[] target, int from, PendingReads pending)
+            throws IOException {
         try {
-            return Disk.read(file, offset, target, from);
+            return Disk.read(file, offset, target, from, pending);
         } catch (IOException e) {
             if (!Disk.isUnreadable(e) || !path.getFileSystem().equals(FileSystems.getDefault())) throw e;
             byte[] rest = new byte[target.length - from];

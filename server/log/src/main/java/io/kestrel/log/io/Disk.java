@@ -171,12 +171,22 @@ public final class Disk {
 
     /** Fills {@code target} from {@code from} on, and returns how much of it is filled: less if the file ends. */
     public static int read(FileChannel file, long offset, byte[] target, int from) throws IOException {
+        return read(file, offset, target, from, PendingReads.UNWATCHED);
+    }
+
+    public static int read(FileChannel file, long offset, byte[] target, int from, PendingReads pending)
+            throws IOException {
         int filled = from;
         while (filled < target.length) {
             var part = ByteBuffer.wrap(target, filled, Math.min(MAX_CALL_BYTES, target.length - filled));
-            int read = file.read(part, offset + filled - from);
-            if (read < 0) break;
-            filled += read;
+            int noted = pending.begin();
+            try {
+                int read = file.read(part, offset + filled - from);
+                if (read < 0) break;
+                filled += read;
+            } finally {
+                pending.end(noted);
+            }
         }
         return filled;
     }

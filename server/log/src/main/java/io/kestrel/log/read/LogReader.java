@@ -279,11 +279,15 @@ public final class LogReader {
         if (table != null && table.isProven()) return table;
         if (table != null && !proven) return new Offsets.Unverified(table);
         if (!(span.next() instanceof Segment next)) return null;
-        if (!proven)
-            return new Offsets.Unverified(new OffsetIndexFile(catalog.files.offsetIndex(segment), segment, next, 0));
+        if (!proven) return new Offsets.Unverified(offsetIndexFile(segment, next, 0));
         return catalog.segmentDigests.at(next.firstIndex() - 1) instanceof Long segmentDigest
-                ? new OffsetIndexFile(catalog.files.offsetIndex(segment), segment, next, segmentDigest)
+                ? offsetIndexFile(segment, next, segmentDigest)
                 : null;
+    }
+
+    private OffsetIndexFile offsetIndexFile(Segment segment, Segment next, long segmentDigest) throws IOException {
+        return new OffsetIndexFile(
+                catalog.files.offsetIndex(segment), catalog.files.pendingReads, segment, next, segmentDigest);
     }
 
     private <T> @Nullable T tryOnce(SegmentCatalog.Span span, boolean proven, Attempt<T> attempt) throws IOException {

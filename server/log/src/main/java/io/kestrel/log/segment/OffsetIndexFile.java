@@ -3,6 +3,7 @@ package io.kestrel.log.segment;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.NonBlockingFile;
+import io.kestrel.log.io.PendingReads;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * digest:4} for each entry. Checksums and digests are masked with the segment's {@linkplain SegmentDigests digest}, so another log's
  * offset index vouches for nothing. It needs no checksum or version of its own, because one that misleads is rebuilt.
  */
-public record OffsetIndexFile(FileChannel file, Segment segment, Segment next, long segmentDigest) implements Offsets {
+public record OffsetIndexFile(FileChannel file, PendingReads pending, Segment segment, Segment next, long segmentDigest)
+        implements Offsets {
     static final int EVENT_BYTES = 8;
     static final int ENTRY_BYTES = 12;
 
@@ -84,7 +86,7 @@ public record OffsetIndexFile(FileChannel file, Segment segment, Segment next, l
     private byte[] bytesAt(long offset, int length) throws IOException {
         byte[] bytes = new byte[length];
         Arrays.fill(bytes, (byte) UNKNOWN);
-        Disk.read(file, offset, bytes, 0);
+        Disk.read(file, offset, bytes, 0, pending);
         return bytes;
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.log.segment;
 
+import io.kestrel.log.io.PendingReads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,6 +18,7 @@ public final class OpenFiles implements Closeable {
     private record Key(Segment segment, boolean offsetIndex) {}
 
     public final NonBlockingFiles nonBlocking;
+    public final PendingReads pendingReads = new PendingReads();
 
     private final Path directory;
     private final int capacity;
@@ -69,7 +71,7 @@ public final class OpenFiles implements Closeable {
         while (true) {
             if (closed) throw new IOException("the log is closed");
             long forgottenBefore = forgotten;
-            SegmentFile fresh = SegmentFile.open(file);
+            SegmentFile fresh = SegmentFile.open(file, pendingReads);
             SegmentFile kept;
             SegmentFile surplus;
             synchronized (this) {

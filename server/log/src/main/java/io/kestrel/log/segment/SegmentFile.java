@@ -6,6 +6,7 @@ import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.log.compress.HeaderRecovery;
 import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.PendingReads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -22,16 +23,27 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentFile implements Closeable {
     private final Path path;
     private final FileChannel channel;
+    private final PendingReads pending;
     private volatile @Nullable CompressedFile compressed;
     private volatile boolean formIsKnown;
 
-    private SegmentFile(Path path, FileChannel channel) {
+    private SegmentFile(Path path, FileChannel channel, PendingReads pending) {
         this.path = path;
         this.channel = channel;
+        this.pending = pending;
     }
 
     public static SegmentFile open(Path file) throws IOException {
-        return new SegmentFile(file, FileChannel.open(file));
+        return open(file, PendingReads.UNWATCHED);
+    }
+
+    static SegmentFile open(Path file, PendingReads pending) throws IOException {
+        int noted = pending.begin();
+        try {
+            return new SegmentFile(file, FileChannel.open(file), pending);
+        } finally {
+            pending.end(noted);
+        }
     }
 
     public boolean isCompressed() throws IOException {
@@ -54,8 +66,8 @@ public final class SegmentFile implements Closeable {
      */
     public int read(long offset, byte[] target, int from) throws IOException {
         if (!(header() instanceof CompressedFile file))
-            return BadSectors.readExactly(path, channel, offset, target, from);
-        byte[] bytes = file.contentIn(ByteSource.of(channel)).read(offset, target.length - from);
+            return BadSectors.readExactly(path, channel, offset, target, from, pending);
+        byte[] bytes = file.contentIn(ByteSource.of(channel, pending)).read(offset, target.length - from);
         System.arraycopy(bytes, 0, target, from, bytes.length);
         return from + bytes.length;
     }
@@ -81,7 +93,7 @@ public final class SegmentFile implements Closeable {
 
     private byte[] readOrNothing(long offset, int length) throws IOException {
         try {
-            return ByteSource.of(channel).read(offset, length);
+            return ByteSource.of(channel, pending).read(offset, length);
         } catch (IOException e) {
             if (Disk.isUnreadable(e)) return new byte[0];
             throw e;

@@ -1,0 +1,157 @@
+package io.kestrel.consensus.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.consensus.core.Health;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Leaders that look well, and faults that come one after another. Beside each, what looks alike and must unseat nobody. */
+class SickLeaderScenariosTest {
+    private static final long PROMISED_MILLIS = 2000;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, 3);
+    private final Machine leader = cluster.leader();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLeaderThatCannotBeCalledGivesWayOnceEvenWhileIdle(boolean refuses) {
+        cluster.hasClients = false;
+        leader.uncallable = true;
+        leader.refusesCalls = refuses;
+
+        cluster.await("a successor", 1300, () -> cluster.others(leader).stream().anyMatch(Machine::leads));
+
+        cluster.runFor(30_000);
+        assertThat(cluster.checker.leaders()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aMinorityThatCannotCallUnseatsNobody(int voters) {
+        var some = SimulatedCluster.of(1, voters);
+        Machine first = some.leader();
+        some.others(first).subList(0, voters / 2).forEach(follower -> some.network.blockCalls(follower, first));
+
+        some.runFor(8000);
+
+        assertThat(some.checker.leaders()).containsExactly(first.id);
+    }
+
+    @Test
+    void butBesideADeadVoterTwoOfFiveDo() {
+        var five = SimulatedCluster.of(1, 5);
+        Machine first = five.leader();
+        List<Machine> others = five.others(first);
+        others.getLast().kill();
+        others.subList(0, 2).forEach(follower -> five.network.blockCalls(follower, first));
+
+        five.await("a successor", PROMISED_MILLIS, () -> others.stream().anyMatch(Machine::leads));
+    }
+
+    @Test
+    void whereEachVoterCanCallOnlyTheNextTwoTheLeadDoesNotGoRound() {
+        var five = SimulatedCluster.of(1, 5);
+        for (int from = 0; from < 5; from++) {
+            five.network.blockCalls(five.machines.get(from), five.machines.get((from + 3) % 5));
+            five.network.blockCalls(five.machines.get(from), five.machines.get((from + 4) % 5));
+        }
+
+        five.runFor(30_000);
+
+        assertThat(five.checker.leaders()).as(five::describe).hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aVoterWhoseReadHangsIsUnfitUntilItReturns() {
+        leader.readsHang = true;
+        cluster.await("it to give way", 1000, () -> !leader.leads());
+        cluster.runFor(30_000);
+        assertThat(leader.running().core.impairment()).contains("read");
+
+        leader.readsHang = false;
+
+        cluster.await("it to be fit", 100, () -> leader.health() == Health.SUSPECT);
+    }
+
+    @Test
+    void slowReadsUnseatNobody() {
+        for (int i = 0; i < 10; i++) {
+            leader.readsHang = true;
+            cluster.runFor(800);
+            leader.readsHang = false;
+            cluster.runFor(10);
+        }
+        assertThat(cluster.checker.leaders()).containsExactly(leader.id);
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "DROPS_LARGE_PACKETS",
+                "SEQUENCER_STUCK",
+                "READS_HANG",
+                "DISK_HUNG",
+                "UNCALLABLE",
+                "GETS_NO_LARGE_PACKETS",
+                "CANNOT_SERVE"
+            })
+    void eachSickLeaderGivesWayInTimeThoughAllHaveStalledBefore(Ailment ailment) {
+        for (int voters : List.of(3, 5)) {
+            Seeds.of(3).forEach(seed -> {
+                var some = SimulatedCluster.of(seed, voters);
+                for (int i = 0; i < voters; i++) strikeTheLeaderBriefly(some, Ailment.SEQUENCER_STUCK);
+                for (int i = 0; i < 10; i++) strikeTheLeaderBriefly(some, ailment);
+            });
+        }
+    }
+
+    private static void strikeTheLeaderBriefly(SimulatedCluster cluster, Ailment ailment) {
+        Machine sick = cluster.leader();
+        ailment.strike(sick, cluster);
+        cluster.runFor(50);
+        long sales = cluster.checker.sales();
+        cluster.await(
+                "a sale under another leader",
+                PROMISED_MILLIS - 50,
+                () -> !sick.leads()
+                        && cluster.checker.sales() > sales
+                        && cluster.others(sick).stream().anyMatch(Machine::leads));
+        sick.cure();
+        cluster.runFor(1300);
+    }
+
+    @Test
+    void whereNoLeaderCanCommitTheyGiveWayEverMoreRarely() {
+        cluster.machines.forEach(machine -> machine.sequencerStuck = true);
+
+        cluster.runFor(120_000);
+
+        assertThat(cluster.checker.leaders()).as(cluster::describe).hasSizeLessThan(16);
+    }
+
+    /** Each new leader commits small sales before it meets the huge one, which must not pass for a cure. */
+    @Test
+    void aSaleThatTakesLongUnderAnyLeaderCommitsInTheEnd() {
+        cluster.hugeSaleNanos = 3000 * Scheduler.MILLISECOND;
+
+        cluster.await("it to commit", 15_000, () -> cluster.hugeSaleNanos == 0);
+
+        assertThat(cluster.checker.leaders()).hasSizeLessThanOrEqualTo(4);
+    }
+
+    /** As when all are short of cores. */
+    @Test
+    void briefStallsOfEveryVoterSoonCostNoMoreElections() {
+        for (int i = 0; i < 30; i++) {
+            cluster.machines.forEach(machine -> machine.sequencerStuck = true);
+            cluster.runFor(1050);
+            cluster.machines.forEach(Machine::cure);
+            cluster.runFor(500);
+        }
+        assertThat(cluster.checker.leaders()).as(cluster::describe).hasSize(2);
+    }
+}
