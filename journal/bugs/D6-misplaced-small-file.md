@@ -15,7 +15,7 @@ No format has changed. Instead, each of these files is damaged unless it has its
 names no owner, a vote has its padding, and nothing follows an identity. `log/seals` and `founding-restores` can be done
 without, so there an unknown version counts as damage too.
 
-The files that exist only at times (`log/redo`, `log/lost`, a restore's marks) and `replica` are as they were.
+The other small files followed, with [the test of every kind of file](damage-to-each-kind-of-file.md).
 
 ## Test
 

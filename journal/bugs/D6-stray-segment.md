@@ -15,7 +15,7 @@ entries that begin at another position.
 Once the entry before a finished segment is known to be this log's, it says what the name must be. `StraySegments` sets
 aside a file with any other. The segment before it then reaches as far as it did.
 
-A stray file that sorts last becomes the log's end, which only the comparison of hash chains can condemn, as before.
+A stray file that sorts last is [another case](stray-segment-that-sorts-last.md).
 
 ## Test
 

@@ -18,5 +18,11 @@ public interface DiskHealth {
 
     default void beforeRead(Path file, long offset) throws IOException {}
 
+    /** Unlike {@link #beforeRead}, this hears of every read, also of a file that is read as a stream. */
+    default void beforeReadingRange(Path file, long from, long to) throws IOException {}
+
+    /** A truncation counts as a write up to {@link Long#MAX_VALUE}. */
+    default void beforeWritingRange(Path file, long from, long to) throws IOException {}
+
     default void beforeSync() throws IOException {}
 }

@@ -43,6 +43,7 @@ final class FaultyChannel extends FileChannel {
     @Override
     public int write(ByteBuffer source, long position) throws IOException {
         health.beforeWritingBytes(position + source.remaining() > real.size());
+        health.beforeWritingRange(path, position, position + source.remaining());
         Unsynced.Writes file = writes();
         int written;
         synchronized (file) {
@@ -76,6 +77,7 @@ final class FaultyChannel extends FileChannel {
     @Override
     public FileChannel truncate(long size) throws IOException {
         health.beforeWrite(false);
+        health.beforeWritingRange(path, size, Long.MAX_VALUE);
         Unsynced.Writes file = writes();
         synchronized (file) {
             if (size < real.size()) file.beforeOverwriting(size, real.size() - size);
@@ -111,12 +113,14 @@ final class FaultyChannel extends FileChannel {
 
     @Override
     public int read(ByteBuffer target) throws IOException {
+        health.beforeReadingRange(path, real.position(), real.position() + target.remaining());
         return real.read(target);
     }
 
     @Override
     public int read(ByteBuffer target, long position) throws IOException {
         health.beforeRead(path, position);
+        health.beforeReadingRange(path, position, position + target.remaining());
         return real.read(target, position);
     }
 

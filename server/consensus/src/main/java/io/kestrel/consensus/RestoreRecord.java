@@ -43,6 +43,7 @@ final class RestoreRecord {
         this.folder = folder;
         mark = new RestoreMark(context.options().directory());
         founding = new FoundingRestores(context.options().directory());
+        founding.discardIfDamaged();
     }
 
     /** A node with a history answers with its founders' ids, and any other with its own. */

@@ -73,7 +73,8 @@ public final class ContentCheck {
                     || !checkpoint.head().equals(head))
                 throw new DamagedIndexException("it does not end at position " + head.position());
             OptionalLong claimed = store.get(ContentDigest.key(), value -> ContentDigest.decode(value, head));
-            requireThat(claimed.equals(OptionalLong.of(digest)), "its source computed another digest from the log");
+            // One that an earlier release has written to claims nothing, and its contents decide all the same.
+            requireThat(claimed.orElse(digest) == digest, "its source computed another digest from the log");
             var whole = new ContentCheck(checkpoint, files.typeCodes(checkpoint.typeCodesAssigned()));
             whole.scan(store, 2 * options.threads() - 1, onProgress);
             whole.requireDigest(digest, _ -> false);

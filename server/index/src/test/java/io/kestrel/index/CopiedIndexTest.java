@@ -189,6 +189,14 @@ class CopiedIndexTest {
         }
     }
 
+    @Test
+    void butItPassesByItsContentsAlone() throws IOException {
+        Path copy = changed((key, _) -> Arrays.equals(key, ContentDigest.key()), _ -> null);
+        check(copy);
+        assertThatThrownBy(() -> ContentCheck.require(copy, OPTIONS, head, digest + 1, () -> {}))
+                .isInstanceOf(DamagedIndexException.class);
+    }
+
     private Iterator<Batch> after(ChainHead earlier) {
         return history.batches.stream()
                 .filter(batch -> earlier.isBefore(batch.head()))

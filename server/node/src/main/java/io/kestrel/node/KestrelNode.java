@@ -2,8 +2,10 @@ package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.folder.ImportMark;
+import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.StartupException;
@@ -67,6 +69,7 @@ public final class KestrelNode implements AutoCloseable {
         lock = DiskFullRetry.awaitFor(config.folder(), () -> FolderLock.acquire(config.folder()));
         try {
             FolderSync.atStart(config);
+            DiskFullRetry.awaitFor(config.folder(), this::mendRestoreMark);
             synchronized (this) {
                 runtime = assemble(new Restart.None());
             }
@@ -116,6 +119,14 @@ public final class KestrelNode implements AutoCloseable {
             if (config.tree().isReadReplica()) ReplicaFile.inspect(config).checkHistory(network);
             else Consensus.checkFolder(config.consensus(), network);
         }
+    }
+
+    private RestoreMark mendRestoreMark() {
+        var mark = new RestoreMark(config.folder());
+        mark.mend(DataFolder.inspect(config.folder(), config.peer().cluster(), config.id())
+                        .history()
+                != null);
+        return mark;
     }
 
     private NodeRuntime assemble(Restart cause) {

@@ -111,7 +111,7 @@ class FailedWriteTest {
             voters.start(laggard, onFaultyDisk(laggard), config -> config);
 
             assertFatal(voters.fatal);
-            assertThat(voters.folder(laggard).resolve("log.incoming")).doesNotExist();
+            assertThat(voters.folder(laggard).resolve("log/incoming")).doesNotExist();
             voters.sockets.mend();
         }
     }

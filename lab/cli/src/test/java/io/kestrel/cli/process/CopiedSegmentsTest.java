@@ -62,7 +62,7 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
         FaultyNetwork.Trouble slow = slowDown(receiver, 40);
         receiver.start();
 
-        await("some segments", () -> bytesIn(receiver, "log.incoming") > 8 << 20);
+        await("some segments", () -> bytesIn(receiver, "log/incoming") > 8 << 20);
         buyers.awaitMoreSales();
         receiver.restart();
         MatchResult resumed = awaitLine(LOG_COPY, receiver, 1);
@@ -96,7 +96,7 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
         receiver.await(
                 "counting again",
                 status -> "catching_up".equals(status.details().get("standing")));
-        await("some segments", () -> bytesIn(receiver, "log.incoming") > 4 << 20);
+        await("some segments", () -> bytesIn(receiver, "log/incoming") > 4 << 20);
 
         cluster.node(awaitLine(LOG_COPY, receiver, 1).group(1)).kill();
         slow.mend();
@@ -232,7 +232,7 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
         receiver.start();
 
         awaitLine(LOG_COPY, receiver, 1);
-        assertThat(otherDisk.resolve("log.incoming")).isDirectory();
+        assertThat(otherDisk.resolve("log/incoming")).isDirectory();
         slow.mend();
         receiver.awaitReady();
         assertThat(logOfEveryNode()).hasSize(FILLER_EVENTS);

@@ -36,13 +36,7 @@ class EarlierReleasesTest extends RealProcessTest {
     @ParameterizedTest
     @ValueSource(strings = {"4f49d9d", "a69ddc4f"})
     void itsDataFoldersOpenAndMoveToTheNewestFormat(String release) throws IOException {
-        Path folder = unpack(release);
-        ClusterOptions options = ClusterOptions.in(folder).light();
-        LocalCluster.prepare(options).save();
-        Path file = folder.resolve("cluster.json");
-        Files.writeString(file, Files.readString(file).replaceAll("local-[0-9a-f]{8}", CLUSTER));
-
-        start(options);
+        start(unpackedCluster(release));
 
         assertHoldsSales(240);
         cluster.nodes()
@@ -51,6 +45,21 @@ class EarlierReleasesTest extends RealProcessTest {
                         status -> status.details().get("entryFormat") instanceof Number format
                                 && format.intValue() == EntryFormat.NEWEST));
         assertThat(kestrel("verify").succeeded().out()).isNotEmpty();
+    }
+
+    @Test
+    void itsIndexHasNoDigestAndIsRestoredFromAnArchiveAllTheSame() throws IOException {
+        String archive = Files.createDirectory(dir.resolve("archive")).toString();
+        start(ArchiveFixture.archivingTo(archive, unpackedCluster("4f49d9d")));
+        await("a checkpoint of the index", () -> ArchiveFixture.newestCheckpoint(archive) > 0);
+        await(
+                "the log",
+                () -> ArchiveFixture.archiveAt(cluster.leader(), "lagMs").equals("0"));
+
+        CommandRun restore = CommandRun.of(
+                "restore", archive, "--json", "--data", dir.resolve("restored").toString());
+
+        assertThat(restore.succeeded().json().get("indexed").asLong()).isPositive();
     }
 
     @ParameterizedTest
@@ -94,6 +103,15 @@ class EarlierReleasesTest extends RealProcessTest {
         Append again = Append.of(log.get(16).event()).withKey("order-17");
         assertThat(committed(client.append(again)).first().value()).isEqualTo(17);
         assertThat(committed(client.append(sale("new", "ada"))).first().value()).isEqualTo(count + 1);
+    }
+
+    private ClusterOptions unpackedCluster(String release) throws IOException {
+        Path folder = unpack(release);
+        ClusterOptions options = ClusterOptions.in(folder).light();
+        LocalCluster.prepare(options).save();
+        Path file = folder.resolve("cluster.json");
+        Files.writeString(file, Files.readString(file).replaceAll("local-[0-9a-f]{8}", CLUSTER));
+        return options;
     }
 
     private Path unpack(String release) throws IOException {

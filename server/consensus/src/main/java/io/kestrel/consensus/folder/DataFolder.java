@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataFolder {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+    private static final String OWNER_MARK = "owns this log";
 
     private final StoredFile<Boolean> identityFile;
     /** Each is overwritten in turn before a vote leaves, so either one alone holds every vote that was cast. */
@@ -63,7 +64,7 @@ public final class DataFolder {
                 StoredFile.read(directory.resolve("checkpoint-a"), version, Checkpoint::readFrom),
                 StoredFile.read(directory.resolve("checkpoint-b"), version, Checkpoint::readFrom));
         lineageFile = StoredFile.read(directory.resolve("lineage"), version, Lineage::readFrom);
-        logOwnerFile = StoredFile.read(logOwnerIn(directory), version, _ -> true);
+        logOwnerFile = StoredFile.read(logOwnerIn(directory), version, DataFolder::isMarkedAsOwner);
         identity = files().map(StoredFile::owner)
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -93,6 +94,13 @@ public final class DataFolder {
     private static boolean requireNoMore(Decoder in) {
         if (in.hasMore()) throw new MalformedException("these are another file's bytes");
         return true;
+    }
+
+    /** Without its mark, the file would pass for the identity. At first it had none. */
+    private static boolean isMarkedAsOwner(Decoder in) {
+        if (!in.hasMore()) return false;
+        if (!in.text().equals(OWNER_MARK)) throw new MalformedException("these are another file's bytes");
+        return requireNoMore(in);
     }
 
     private static Path logOwnerIn(Path directory) {
@@ -171,16 +179,19 @@ public final class DataFolder {
             boolean lost = known.lostData() || entriesLost || !isOnlyVoter(known, log);
             // The mark goes to disk before the evidence is moved, so that a crash cannot lose both.
             if (identityFile.damaged()) setAside(identityFile);
+            else if (identityLost) reportMissing(identityFile);
             unusable.remove(identityFile);
             saveIdentity(known.withLostData(lost));
         }
         unusable.forEach(this::setAside);
         for (StoredFile<Vote> stored : voteFiles) {
-            if (history() != null && stored.content() == null)
-                stored.file().write(bootVote().writeTo(owner()).toBytes());
+            if (history() == null || stored.content() != null) continue;
+            if (!stored.damaged() && log.lastIndex() > 0) reportMissing(stored);
+            stored.file().write(bootVote().writeTo(owner()).toBytes());
         }
         boolean claimed = logOwnerFile.owner() instanceof Identity owner
-                && owner.history().equals(history());
+                && owner.history().equals(history())
+                && Boolean.TRUE.equals(logOwnerFile.content());
         if (history() != null && !claimed && (!logIsUnproved || log.lastIndex() == 0)) claimLog();
     }
 
@@ -191,7 +202,7 @@ public final class DataFolder {
 
     /** Names this node and its history in the log's folder. */
     public void claimLog() {
-        logOwnerFile.file().write(owner().toBytes());
+        logOwnerFile.file().write(owner().text(OWNER_MARK).toBytes());
         logIsUnproved = false;
     }
 
@@ -229,6 +240,10 @@ public final class DataFolder {
         Path place = stored.file().setAside();
         setAside.add(place.toString());
         LOG.warn("A file was damaged or did not fit the log, and is being replaced. Its bytes are now in {}.", place);
+    }
+
+    private static void reportMissing(StoredFile<?> stored) {
+        LOG.warn("{} was missing, and is being written again.", stored.file());
     }
 
     private Stream<StoredFile<?>> files() {
@@ -275,7 +290,7 @@ public final class DataFolder {
         Identity known = Objects.requireNonNull(identity);
         lineageFile.file().write(next.writeTo(known.encode()).toBytes());
         Identity entered = known.withHistory(next.history()).withLostData(known.lostData() && !whole);
-        logOwnerFile.file().write(entered.encode().toBytes());
+        logOwnerFile.file().write(entered.encode().text(OWNER_MARK).toBytes());
         saveIdentity(entered);
         // Any of these may one day stand in for the identity, and must not then lead back to the old history.
         lineageFile.file().write(next.writeTo(owner()).toBytes());

@@ -4,7 +4,6 @@ import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.NewerFormatException;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
-import io.kestrel.model.StartupException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,21 +22,14 @@ public final class FormatFile {
     private volatile int format;
 
     private FormatFile(Path directory) {
-        Path path = directory.resolve("format");
-        file = new CheckedFile(path, FILE_VERSION);
+        file = new CheckedFile(directory.resolve("format"), FILE_VERSION);
         try {
-            format = file.read().map(FormatFile::decode).orElse(EntryFormat.OLDEST);
+            format = file.readIfShaped(content -> content.length == Integer.BYTES)
+                    .map(content -> ByteBuffer.wrap(content).getInt())
+                    .orElse(EntryFormat.OLDEST);
         } catch (DamagedFileException _) {
             format = UNKNOWN;
-        } catch (StartupException laterVersion) {
-            // Or it has the bytes of a file beside it, whose versions are counted apart.
-            if (StoredFile.read(path, _ -> true).owner() == null) throw laterVersion;
-            format = UNKNOWN;
         }
-    }
-
-    private static int decode(byte[] content) {
-        return content.length == Integer.BYTES ? ByteBuffer.wrap(content).getInt() : UNKNOWN;
     }
 
     /**
@@ -72,7 +64,9 @@ public final class FormatFile {
 
     private synchronized void write(int next) {
         if (next <= format) return;
-        file.write(ByteBuffer.allocate(Integer.BYTES).putInt(next).array());
+        byte[] content = ByteBuffer.allocate(Integer.BYTES).putInt(next).array();
+        if (format == UNKNOWN) file.replaceDamaged(content);
+        else file.write(content);
         format = next;
     }
 }

@@ -9,6 +9,7 @@ import io.kestrel.model.StartupException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The {@linkplain RestoreMark#id ids} of the restored folders on which a history was founded. Losing it is harmless. */
 public final class FoundingRestores {
@@ -27,10 +28,35 @@ public final class FoundingRestores {
     /** Empty for any other history, even one that followed by an accepted loss: that may have kept less than was restored. */
     public List<String> of(UUID history) {
         try {
-            Decoder in = file.read().map(Decoder::new).orElse(null);
+            Decoder in = read();
             return in != null && in.uuid().equals(history) ? in.texts() : List.of();
-        } catch (DamagedFileException | MalformedException | StartupException _) {
+        } catch (DamagedFileException | StartupException _) {
             return List.of();
+        }
+    }
+
+    public void discardIfDamaged() {
+        try {
+            read();
+        } catch (DamagedFileException | StartupException _) {
+            file.discardDamaged();
+        }
+    }
+
+    private @Nullable Decoder read() {
+        return file.readIfShaped(FoundingRestores::hasItsShape)
+                .map(Decoder::new)
+                .orElse(null);
+    }
+
+    private static boolean hasItsShape(byte[] content) {
+        try {
+            var in = new Decoder(content);
+            in.uuid();
+            in.texts();
+            return !in.hasMore();
+        } catch (MalformedException _) {
+            return false;
         }
     }
 }

@@ -53,7 +53,7 @@ public final class ImportMark {
     /** Whether the log and the index were written in this very folder, or have been checked in it. */
     public boolean isChecked() {
         try {
-            return Arrays.equals(checked.read().orElse(null), describeAnchor());
+            return Arrays.equals(checked.readIfShaped(_ -> true).orElse(null), describeAnchor());
         } catch (DamagedFileException | NoSuchFileException _) {
             return false;
         } catch (IOException e) {

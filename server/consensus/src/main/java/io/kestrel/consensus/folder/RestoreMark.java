@@ -17,16 +17,21 @@ import java.util.UUID;
 
 /**
  * Says that a folder's log came from a backup or an import, and belongs to no history yet. It is written empty before the first
- * event, holds the log's end once the last is synced, and goes when a cluster is founded on that log.
+ * event, holds the log's end once the last is synced, and goes when a cluster is founded on that log. No other
+ * node can say where such a log must end, so a finished mark has a copy.
  */
 public final class RestoreMark {
     /** The term of every restored entry. Those of the old cluster mean nothing in the new one, whose first leader has a higher one. */
     public static final long TERM = 1;
 
     private static final int FORMAT_VERSION = 1;
+    private static final int END_BYTES = ChainHead.BYTES + Long.BYTES;
+    private static final int ID_BYTES = 36;
 
     private final Path path;
     private final CheckedFile file;
+    private final Path copyPath;
+    private final CheckedFile copy;
 
     /** Apart, so that an earlier release can still read the mark. */
     private final Path idPath;
@@ -36,17 +41,23 @@ public final class RestoreMark {
     public RestoreMark(Path directory) {
         path = directory.resolve("restored");
         file = new CheckedFile(path, FORMAT_VERSION);
+        copyPath = directory.resolve("restored-copy");
+        copy = new CheckedFile(copyPath, FORMAT_VERSION);
         idPath = directory.resolve("restore-id");
     }
 
     public void begin() {
+        // First, or it could later vouch for a log that has changed.
+        if (Files.exists(copyPath)) copy.write(new byte[0]);
         file.write(new byte[0]);
     }
 
     /** Drawn anew each time that a folder is filled. Empty if an earlier release did that. */
     public Optional<String> id() {
         try {
-            return new CheckedFile(idPath, FORMAT_VERSION).read().map(id -> new String(id, StandardCharsets.UTF_8));
+            return new CheckedFile(idPath, FORMAT_VERSION)
+                    .readIfShaped(id -> id.length == ID_BYTES)
+                    .map(id -> new String(id, StandardCharsets.UTF_8));
         } catch (DamagedFileException _) {
             return Optional.empty();
         }
@@ -58,23 +69,50 @@ public final class RestoreMark {
     }
 
     public void finish(SegmentLog log) {
-        drawId();
-        file.write(encode(log.head(), log.lastIndex()));
+        finish(encode(log.head(), log.lastIndex()));
     }
 
     /** For a folder whose log is a copy of that one's. */
     public void copyFrom(Path otherDirectory) {
+        finish(new RestoreMark(otherDirectory).end());
+    }
+
+    private void finish(byte[] end) {
         drawId();
-        file.write(new RestoreMark(otherDirectory).file.read().orElse(new byte[0]));
+        file.write(end);
+        copy.write(end);
+    }
+
+    /**
+     * Before anything asks whether it exists. A mark that is damaged or missing is written again from its copy.
+     *
+     * @param founded if so, a copy that is alone was left by an earlier release, which removed only the mark
+     */
+    public void mend(boolean founded) {
+        if (!Files.exists(copyPath) || endIn(file).isPresent()) return;
+        if (founded && !Files.exists(path)) {
+            remove();
+        } else if (endIn(copy).orElse(null) instanceof byte[] end) {
+            file.replaceDamaged(end);
+        }
+    }
+
+    /** Empty unless it is finished. */
+    private byte[] end() {
+        return endIn(file).or(() -> endIn(copy)).orElse(new byte[0]);
+    }
+
+    private static Optional<byte[]> endIn(CheckedFile either) {
+        try {
+            return either.readIfShaped(end -> end.length == 0 || end.length == END_BYTES);
+        } catch (DamagedFileException _) {
+            return Optional.empty();
+        }
     }
 
     /** Whether it names an end at all. {@link #matches} says whether that is the log's. */
     boolean isFinished() {
-        try {
-            return file.read().filter(end -> end.length > 0).isPresent();
-        } catch (DamagedFileException _) {
-            return false;
-        }
+        return end().length > 0;
     }
 
     /** Cheap once the mark has gone, since it never comes back to a running node. */
@@ -84,9 +122,7 @@ public final class RestoreMark {
     }
 
     private static byte[] encode(ChainHead head, long lastIndex) {
-        return head.writeTo(ByteBuffer.allocate(ChainHead.BYTES + Long.BYTES))
-                .putLong(lastIndex)
-                .array();
+        return head.writeTo(ByteBuffer.allocate(END_BYTES)).putLong(lastIndex).array();
     }
 
     public boolean matches(SegmentLog log) {
@@ -94,11 +130,7 @@ public final class RestoreMark {
     }
 
     boolean matches(ChainHead head, long lastIndex) {
-        try {
-            return Arrays.equals(file.read().orElse(null), encode(head, lastIndex));
-        } catch (DamagedFileException _) {
-            return false;
-        }
+        return Arrays.equals(end(), encode(head, lastIndex));
     }
 
     /** @throws StartupException if the restore did not finish, or the log has lost its end since */
@@ -112,6 +144,7 @@ public final class RestoreMark {
     public void remove() {
         try {
             Files.deleteIfExists(idPath);
+            Files.deleteIfExists(copyPath);
             Files.deleteIfExists(path);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + path, e);

@@ -47,7 +47,7 @@ record StoredFile<T>(
     static <T> StoredFile<T> read(Path path, IntSupplier writtenVersion, Function<Decoder, @Nullable T> reader) {
         CheckedFile file = new CheckedFile(path, FORMAT_VERSION, writtenVersion);
         try {
-            Decoder in = file.read().map(Decoder::new).orElse(null);
+            Decoder in = file.readIfShaped(_ -> true).map(Decoder::new).orElse(null);
             if (in == null) return new StoredFile<>(file, null, null, false);
             return new StoredFile<>(file, Identity.readFrom(in), reader.apply(in), false);
         } catch (DamagedFileException | MalformedException e) {

@@ -234,6 +234,15 @@ public final class PeerNetwork implements AutoCloseable {
         return hello == null ? null : hello.member();
     }
 
+    /** The entry format that the node at this address knew this node's cluster to have agreed on, when they connected. */
+    public int formatInUseAt(String peerAddress) {
+        return heardAt.get(peerAddress) instanceof Hello hello
+                        && history() instanceof UUID own
+                        && own.equals(hello.history())
+                ? hello.formatInUse()
+                : EntryFormat.OLDEST;
+    }
+
     /** The history that the node at this address last showed, even if it was refused for it. */
     public @Nullable UUID historyAt(String peerAddress) {
         Hello hello = heardAt.get(peerAddress);

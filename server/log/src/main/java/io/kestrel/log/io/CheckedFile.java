@@ -11,14 +11,24 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A small file that is checksummed, versioned and replaced as a whole: after a crash it holds the old content or
  * the new. Its layout is {@code checksum:4 version:4 content}.
  */
 public final class CheckedFile {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckedFile.class);
     private static final int HEADER_BYTES = 8;
+
+    /**
+     * The highest version that any checked file has. A release that changes the layout of one must go beyond it, since up to here
+     * a version may be that of another file.
+     */
+    private static final int HIGHEST_VERSION = 2;
 
     private final Path file;
     private final int version;
@@ -47,7 +57,21 @@ public final class CheckedFile {
      * @throws DamagedFileException if it fails its checksum
      * @throws StartupException if a later release wrote it
      */
-    public synchronized Optional<byte[]> read() {
+    public Optional<byte[]> read() {
+        return read(_ -> true, version);
+    }
+
+    /**
+     * For a file among others. A checksum is right wherever its bytes land, so only its version and its shape tell a file from
+     * one that a misdirected write has put in its place.
+     *
+     * @throws DamagedFileException also if it is another file
+     */
+    public Optional<byte[]> readIfShaped(Predicate<byte[]> hasItsShape) {
+        return read(hasItsShape, Math.max(version, HIGHEST_VERSION));
+    }
+
+    private synchronized Optional<byte[]> read(Predicate<byte[]> hasItsShape, int highestKnownVersion) {
         byte[] bytes;
         try {
             bytes = Files.readAllBytes(file);
@@ -59,12 +83,14 @@ public final class CheckedFile {
         }
         if (!isIntact(bytes)) throw new DamagedFileException(file);
         int found = Bytes.getInt(bytes, Integer.BYTES);
-        if (found > version) {
+        if (found > highestKnownVersion) {
             throw new StartupException(
                     "%s has format version %d, but this Kestrel reads up to version %d. Run the release that wrote it."
                             .formatted(file, found, version));
         }
-        known = Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+        byte[] content = Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+        if (found < 1 || found > version || !hasItsShape.test(content)) throw new DamagedFileException(file);
+        known = content;
         knownVersion = found;
         return Optional.of(known);
     }
@@ -122,6 +148,22 @@ public final class CheckedFile {
         }
     }
 
+    /** The same for a file that can be done without, and says so. */
+    public void discardDamaged() {
+        LOG.warn("{} was damaged, and is now {}. Check this disk.", file, setAside());
+    }
+
+    /** Keeps a copy of the damaged bytes, and says so. The file is never absent meanwhile, since that may mean something else. */
+    public synchronized void replaceDamaged(byte[] content) {
+        try {
+            new Quarantine(directory()).copy(file, 0, Long.MAX_VALUE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot set aside " + file, e);
+        }
+        write(content);
+        LOG.warn("{} was damaged or missing, and has been written again. Check this disk.", file);
+    }
+
     /** If the file no longer holds what was last read or written, puts that back, and says so. */
     public synchronized Optional<String> mend() {
         byte[] expected = known;
@@ -159,6 +201,11 @@ public final class CheckedFile {
                 .array();
         Bytes.putInt(bytes, 0, Bytes.checksum(bytes, Integer.BYTES, bytes.length));
         return bytes;
+    }
+
+    @Override
+    public String toString() {
+        return file.toString();
     }
 
     private Path directory() {

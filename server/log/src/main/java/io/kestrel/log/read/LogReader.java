@@ -6,6 +6,7 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
+import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.segment.DamageList;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.OffsetIndexFile;
@@ -22,6 +23,7 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -263,7 +265,9 @@ public final class LogReader {
         Segment segment = scan.table().segment();
         if (scan.holes().isEmpty() && scan.table().isProven() && !scan.matchesOffsetIndex(catalog.directory)) {
             // A new file also leaves any bad sector behind.
-            Files.deleteIfExists(segment.offsetIndex(catalog.directory));
+            Path old = segment.offsetIndex(catalog.directory);
+            if (Files.exists(old)) Disk.unlessFull(() -> new Quarantine(catalog.directory).move(old));
+            Files.deleteIfExists(old);
             if (catalog.writeOffsetIndex(scan.table(), Objects.requireNonNull(scan.chainAtEnd()))) {
                 damage.offsetIndexRebuilt();
                 LOG.warn("{} was missing or damaged, and has been rebuilt", segment.offsetIndex(catalog.directory));

@@ -1,9 +1,11 @@
 package io.kestrel.log.repair;
 
 import io.kestrel.log.io.BadSectors;
+import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentRewrite;
 import java.io.IOException;
@@ -48,15 +50,22 @@ public final class RedoRecord {
     public void finishAnyBegun() throws IOException {
         byte[] content;
         try {
-            content = note.read().orElse(null);
+            content = note.readIfShaped(RedoRecord::beginsWithARecord).orElse(null);
         } catch (DamagedFileException e) {
-            note.setAside();
+            // Whatever it left half written is damage like any other.
+            note.discardDamaged();
             return;
         }
         if (content == null) return;
         var in = ByteBuffer.wrap(content);
         var segment = new Segment(in.getLong(), in.getLong());
         Disk.unlessFull(() -> apply(segment, in.getLong(), Arrays.copyOfRange(content, HEADER_BYTES, content.length)));
+    }
+
+    /** A header's checksum holds only at the offset for which it was written. */
+    private static boolean beginsWithARecord(byte[] content) {
+        return content.length >= HEADER_BYTES + RecordHeader.BYTES
+                && RecordHeader.decode(content, HEADER_BYTES, Bytes.getLong(content, 2 * Long.BYTES)) != null;
     }
 
     /** The note never outlives a full disk: once the log had moved on, its bytes would be stale. */

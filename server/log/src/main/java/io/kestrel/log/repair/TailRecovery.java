@@ -42,6 +42,7 @@ public final class TailRecovery {
     private final Path directory;
     public final List<Segment> segments;
     final List<Segment> dropped = new ArrayList<>();
+    final List<Segment> strays;
     public final SegmentTable table;
     public final Fingerprint tip;
     public final long endOffset;
@@ -54,6 +55,8 @@ public final class TailRecovery {
         this.directory = directory;
         segments = SegmentCatalog.list(directory, origin);
         long synced = SyncMark.read(directory);
+        strays = StrayEnd.among(segments, directory, synced);
+        segments.removeAll(strays);
         SegmentScan scan;
         long keep;
         while (true) {
@@ -91,6 +94,7 @@ public final class TailRecovery {
     }
 
     public RecoveryResult carryOut(SyncMark mark, DiskReserve reserve) throws IOException {
+        StrayEnd.setAside(strays, directory);
         var note = new DataLossMarker(directory);
         Path file = table.segment().file(directory);
         if (losesSyncedEntries()) {

@@ -3,6 +3,7 @@ package io.kestrel.log.segment;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
@@ -36,6 +37,9 @@ public final class SegmentDigests {
     private static final int FORMAT_VERSION = 1;
     private static final int SEGMENT_DIGEST_BYTES = 2 * Long.BYTES;
 
+    /** No log comes so far, but the text or the random bytes of another file do. */
+    private static final long HIGHEST_INDEX = 1L << 48;
+
     private final CheckedFile file;
     private final NavigableMap<Long, Long> trusted = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, Long> unconfirmed = new TreeMap<>();
@@ -45,7 +49,8 @@ public final class SegmentDigests {
     SegmentDigests(Path directory, Segment tail) {
         file = new CheckedFile(directory.resolve("seals"), FORMAT_VERSION);
         try {
-            var in = ByteBuffer.wrap(file.read().orElse(new byte[0]));
+            var in =
+                    ByteBuffer.wrap(file.readIfShaped(SegmentDigests::isInOrder).orElse(new byte[0]));
             while (in.remaining() >= 2 * SEGMENT_DIGEST_BYTES) unconfirmed.put(in.getLong(), in.getLong());
             if (in.remaining() == SEGMENT_DIGEST_BYTES) anchor = Map.entry(in.getLong(), in.getLong());
         } catch (DamagedFileException | StartupException e) {
@@ -54,6 +59,17 @@ public final class SegmentDigests {
             LOG.warn("{} was damaged, and is being worked out again from the segments", file.setAside());
         }
         unconfirmed.tailMap(tail.firstIndex()).clear();
+    }
+
+    private static boolean isInOrder(byte[] content) {
+        if (content.length == 0 || content.length % SEGMENT_DIGEST_BYTES != 0) return false;
+        long before = 0;
+        for (int at = 0; at < content.length; at += SEGMENT_DIGEST_BYTES) {
+            long index = Bytes.getLong(content, at);
+            if (index < before || index > HIGHEST_INDEX) return false;
+            before = index;
+        }
+        return true;
     }
 
     public static long of(ChainHead chain) {

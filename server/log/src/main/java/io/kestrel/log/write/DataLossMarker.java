@@ -26,19 +26,37 @@ public final class DataLossMarker {
     /** The last entry that was given up, or 0. */
     public long read() {
         try {
-            return file.read().map(bytes -> Bytes.getLong(bytes, 0)).orElse(0L);
+            return readIntact();
         } catch (DamagedFileException e) {
             return Long.MAX_VALUE;
         }
     }
 
     public void write(long lostThroughIndex) {
-        file.write(ByteBuffer.allocate(Long.BYTES)
+        byte[] content = ByteBuffer.allocate(Long.BYTES)
                 .putLong(Math.max(read(), lostThroughIndex))
-                .array());
+                .array();
+        if (isDamaged()) file.replaceDamaged(content);
+        else file.write(content);
     }
 
     public void clear() throws IOException {
+        if (isDamaged()) file.discardDamaged();
         if (Files.deleteIfExists(path)) Disk.syncDirectory(directory);
+    }
+
+    private boolean isDamaged() {
+        try {
+            readIntact();
+            return false;
+        } catch (DamagedFileException _) {
+            return true;
+        }
+    }
+
+    private long readIntact() {
+        return file.readIfShaped(content -> content.length == Long.BYTES)
+                .map(content -> Bytes.getLong(content, 0))
+                .orElse(0L);
     }
 }

@@ -165,6 +165,8 @@ public final class LogWriter implements Closeable {
 
     private void startSegment() throws IOException {
         Segment next = Segment.after(catalog.tip());
+        // So the mark is never found within a finished segment, which tells this log's end from a stray file beyond it.
+        for (boolean again = false; !mark.settle(); again = true) awaitRoom(again);
         catalog.writeOffsetIndex(catalog.tail(), catalog.tip().chain());
         onceThereIsRoom(() -> tail.switchTo(next.file(catalog.directory), 0));
         Disk.syncDirectory(catalog.directory);

@@ -42,6 +42,9 @@ public final class SyncMark implements Closeable {
     /** 0 if it is missing or damaged. */
     public static long read(Path directory) throws IOException {
         try (var file = FileChannel.open(directory.resolve(FILE))) {
+            // A mark is synced as soon as it is begun. These are the bytes of the file "format", which would pass for a
+            // slot.
+            if (file.size() <= SLOT_BYTES) return 0;
             return Math.max(readSlot(file, LAZY_SLOT), Math.max(readSlot(file, 1), readSlot(file, 2)));
         } catch (NoSuchFileException e) {
             return 0;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.io.WriteFailedException;
 import java.io.IOException;
 import java.io.SyncFailedException;
@@ -12,9 +13,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells an archive that has vanished from one that has yet to begin. A share that is not mounted looks like an empty folder, and
@@ -22,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * notes in its data folder where it has seen the archive of its history. For the archiver's thread.
  */
 final class ArchivePresence {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchivePresence.class);
+    private static final Pattern SIGHTING = Pattern.compile("[0-9a-f-]{36} .*\n", Pattern.DOTALL);
+
     private final Path note;
     private final ArchiveLocation location;
     private final Consumer<Throwable> onFatal;
@@ -49,13 +57,28 @@ final class ArchivePresence {
     @Nullable
     String objectionTo(UUID history, Fingerprint end, long markedIndex) throws IOException {
         byte[] sighting = (history + " " + location + "\n").getBytes(UTF_8);
-        boolean seenBefore = Files.exists(note) && Arrays.equals(Files.readAllBytes(note), sighting);
+        boolean seenBefore = Arrays.equals(lastSighting(), sighting);
         if (seenBefore && end.index() == 0 && markedIndex == 0) {
             return ("This cluster's archive was there, and is gone. Nothing is written until it is back. If it is lost for good, "
                             + "choose another folder or prefix, or delete %s to begin it again.")
                     .formatted(note);
         }
-        if (!seenBefore && markedIndex > 0) Disk.unlessFull(() -> save(sighting));
+        if (!seenBefore && markedIndex > 0) change(() -> save(sighting));
+        return null;
+    }
+
+    /** Null if there is none. One that is damaged is set aside. */
+    private byte @Nullable [] lastSighting() throws IOException {
+        if (!Files.exists(note)) return null;
+        try {
+            byte[] text = Files.readAllBytes(note);
+            if (SIGHTING.matcher(new String(text, UTF_8)).matches()) return text;
+        } catch (IOException e) {
+            if (!Disk.isUnreadable(e)) throw e;
+        }
+        var quarantine =
+                new Quarantine(Objects.requireNonNull(note.toAbsolutePath().getParent()));
+        change(() -> LOG.warn("{} was damaged, and is now {}.", note, quarantine.move(note)));
         return null;
     }
 
@@ -66,6 +89,12 @@ final class ArchivePresence {
             Disk.write(file, 0, sighting);
             Disk.syncOnce(() -> file.force(true));
             Disk.syncDirectory(note.resolveSibling("."));
+        }
+    }
+
+    private void change(Disk.Action write) throws IOException {
+        try {
+            Disk.unlessFull(write);
         } catch (SyncFailedException | WriteFailedException failure) {
             // This is the node's own disk, and must not pass for a failure of the archive, which is only tried again.
             onFatal.accept(new UncheckedIOException("cannot write " + note, failure));

@@ -35,8 +35,8 @@ public final class ArchiveVerdict {
 
     static String describe(ArchiveEnd lost) {
         if (lost.equals(LossNote.UNREADABLE)) {
-            return "its file behind-archive is damaged, so it neither serves nor votes. If the other voters serve, stop it, "
-                    + "delete that file and start it again. If not, see docs/archive.md.";
+            return "its file behind-archive is damaged, so it neither serves nor votes. It goes on by itself once the other voters serve "
+                    + "and its log holds all that the archive does. If that cannot be, see docs/archive.md.";
         }
         long position = lost.lastListed().chain().position();
         return ("its archive shows that this cluster has lost what it had committed%s, as when every disk is rolled back. "
@@ -48,6 +48,10 @@ public final class ArchiveVerdict {
     @Nullable
     ArchiveEnd proof() {
         return proof;
+    }
+
+    boolean hasLostItsProof() {
+        return LossNote.UNREADABLE.equals(proof);
     }
 
     boolean awaitsFirstLook() {

@@ -81,7 +81,9 @@ public final class LossGuard implements AutoCloseable {
     }
 
     boolean awaitsFirstLook() {
-        return verdict.awaitsFirstLook() && listed.get() == null && !verdict.provesALoss();
+        return verdict.awaitsFirstLook()
+                && listed.get() == null
+                && (!verdict.provesALoss() || verdict.hasLostItsProof());
     }
 
     /** This voter has listed the archive. */
@@ -138,14 +140,22 @@ public final class LossGuard implements AutoCloseable {
     }
 
     private void actOn(UUID history, ArchiveEnd proof) {
-        if (!proof.equals(LossNote.UNREADABLE)) showToTheOthers(LossNote.encode(history, proof));
+        if (!verdict.hasLostItsProof()) showToTheOthers(LossNote.encode(history, proof));
         if (!startedWithProof) {
             restart.run();
-        } else if (judge.isMadeGood(proof)) {
+        } else if (verdict.hasLostItsProof() ? holdsAllThatIsArchived() : judge.isMadeGood(proof)) {
             LOG.warn("{} has got back what the archive showed to be lost, and takes part again.", self);
             verdict.onLossMadeGood();
             restart.run();
         }
+    }
+
+    /** An archive only grows, so its end covers whatever a damaged note named. The others must have gone on, too. */
+    private boolean holdsAllThatIsArchived() {
+        return consensus.leader() != null
+                && listed.get() instanceof ArchiveEnd end
+                && end.index() > 0
+                && judge.isMadeGood(end);
     }
 
     private void showToTheOthers(byte[] proof) {

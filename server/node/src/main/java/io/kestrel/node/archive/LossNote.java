@@ -37,8 +37,8 @@ final class LossNote {
     @Nullable
     ArchiveEnd read(UUID history) {
         try {
-            if (!(file.read().orElse(null) instanceof byte[] content)) return null;
-            if (content.length != BYTES) return replaceDamaged(history);
+            if (!(file.readIfShaped(found -> found.length == BYTES).orElse(null) instanceof byte[] content))
+                return null;
             var in = ByteBuffer.wrap(content);
             if (new UUID(in.getLong(), in.getLong()).equals(history)) return ArchiveEnd.readFrom(in);
         } catch (DamagedFileException _) {
@@ -49,7 +49,7 @@ final class LossNote {
     }
 
     private ArchiveEnd replaceDamaged(UUID history) {
-        write(history, UNREADABLE);
+        file.replaceDamaged(encode(history, UNREADABLE));
         return UNREADABLE;
     }
 

@@ -15,11 +15,7 @@ import io.kestrel.node.tree.ReadReplica;
 import io.kestrel.node.work.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.AtomicMoveNotSupportedException;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,31 +108,11 @@ public final class FileCatchUp implements AutoCloseable {
         this.verifiedIndex = verifiedIndex;
         this.restartWith = restartWith;
         indexCopy = new IndexCopy(config.size().index(), state, incidents, () -> stopping);
-        segmentStaging = stagingFor(config.folder().resolve("log"));
+        // Segments are put in place by renaming, which can cross no mount, subvolume or quota, and log/ may be any of
+        // those.
+        segmentStaging = config.folder().resolve("log").resolve("incoming");
         indexStaging = config.folder().resolve("index.incoming");
         loop = new Loop("file-catch-up", this::turn, config.onFatal());
-    }
-
-    /** Segments are put in place by renaming, so they must arrive on the mount that the log is on. */
-    static Path stagingFor(Path log) {
-        try {
-            Path real = Files.isSymbolicLink(log) ? log.toRealPath() : log;
-            return isMountPoint(real) ? real.resolve("incoming") : real.resolveSibling("log.incoming");
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Two mounts of one disk look alike in all else. Linux refuses a rename between them before it looks for the file. */
-    private static boolean isMountPoint(Path folder) {
-        if (!folder.getFileSystem().equals(FileSystems.getDefault())) return false;
-        String absent = UUID.randomUUID().toString();
-        try {
-            Files.move(folder.resolve(absent), folder.resolveSibling(absent), StandardCopyOption.ATOMIC_MOVE);
-            return false;
-        } catch (IOException refusal) {
-            return refusal instanceof AtomicMoveNotSupportedException;
-        }
     }
 
     public void start() {
@@ -162,7 +138,9 @@ public final class FileCatchUp implements AutoCloseable {
         if (stopping) return Loop.UNTIL_SIGNALLED;
         if (state.readiness().isReady() || !state.log().hasRoom()) {
             verifiedIndex = null;
-            List.of(segmentStaging, indexStaging).forEach(this::discard);
+            // The last is where earlier releases put segments.
+            List.of(segmentStaging, indexStaging, config.folder().resolve("log.incoming"))
+                    .forEach(this::discard);
             retryNanos = FIRST_RETRY_NANOS;
             return 2 * LOOK_NANOS;
         }

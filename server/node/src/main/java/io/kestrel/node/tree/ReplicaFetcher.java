@@ -109,6 +109,7 @@ final class ReplicaFetcher implements AutoCloseable {
             return Loop.AGAIN;
         }
         if (!take(parent, answer)) return Loop.AGAIN;
+        tail.learnFormat(network.formatInUseAt(parent.peerAddress()));
         treePosition.hear(answer);
         feeder.onApplied(tail.tip().index());
         if (System.nanoTime() - fullSpeedNanos < 0) return TRICKLE_NANOS;

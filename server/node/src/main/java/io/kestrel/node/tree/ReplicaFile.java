@@ -31,7 +31,7 @@ public final class ReplicaFile {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaFile.class);
     private static final String NAME = "replica";
     private static final List<String> VOTER_FILES =
-            List.of("identity", "vote", "checkpoint-a", "checkpoint-b", "restored");
+            List.of("identity", "vote", "checkpoint-a", "checkpoint-b", "restored", "restored-copy");
     private static final int FORMAT_VERSION = 1;
     private static final Duration ASK_LIMIT = Duration.ofSeconds(2);
 
@@ -46,7 +46,7 @@ public final class ReplicaFile {
         this.config = config;
         this.file = new CheckedFile(config.folder().resolve(NAME), FORMAT_VERSION);
         try {
-            content = file.read()
+            content = file.readIfShaped(_ -> true)
                     .map(Decoder::new)
                     .map(in -> new Content(in.text(), in.text(), in.uuid(), in.texts()))
                     .orElse(null);

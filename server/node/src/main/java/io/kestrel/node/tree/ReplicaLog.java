@@ -62,6 +62,12 @@ final class ReplicaLog implements AutoCloseable {
         else writer.signal();
     }
 
+    /** The entry that said so is never applied again, so a node that has lost its file {@code format} must be told. */
+    void learnFormat(int agreed) {
+        format.raiseTo(agreed);
+        if (!format.isSaved()) writer.signal();
+    }
+
     Fingerprint fingerprintAt(long index) {
         Fingerprint last = tip;
         if (index == last.index()) return last;
@@ -83,8 +89,8 @@ final class ReplicaLog implements AutoCloseable {
         synchronized (this) {
             entries = List.copyOf(unwritten);
         }
-        if (entries.isEmpty()) return Loop.UNTIL_SIGNALLED;
-        log.append(entries.stream().map(Received::entry).toList());
+        if (entries.isEmpty() && format.isSaved()) return Loop.UNTIL_SIGNALLED;
+        if (!entries.isEmpty()) log.append(entries.stream().map(Received::entry).toList());
         saveFormat();
         synchronized (this) {
             unwritten.subList(0, entries.size()).clear();

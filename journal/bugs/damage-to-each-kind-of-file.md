@@ -1,0 +1,55 @@
+# Damage to many kinds of file stopped a node, or went unreported
+
+## How it showed
+
+`DamageMatrixTest` damages each kind of file in each way, on a voter and on a read replica of a running cluster. At its
+first run 109 of its 504 typical trials failed, a few of them by faults of the test. The whole matrix found one more
+cause.
+
+| File | Damage | What happened |
+|---|---|---|
+| `log/redo`, `log/lost`, `restored`, `behind-archive` | A checkpoint's bytes | No start: a later release was blamed |
+| `log/redo` | The bytes of `log/seals` | No start: they were written into the log |
+| The last segment | Another log's after it | [No start](stray-segment-that-sorts-last.md) |
+| `behind-archive` | Any | The voter stayed out until an operator deleted it |
+| `identity` | The bytes of `log/owner` | They passed, and could have hidden that the node had lost data |
+| `log/synced` | The bytes of `format` | They passed for entry 4,294,967,299, so the node counted as having lost data |
+| `format`, on a read replica | Any | It stayed at the oldest format, and compressed no more |
+| `archive-seen`, `format`, `founding-restores`, `log/redo`, `log/owner` | Most | Nothing was said |
+| `identity`, `vote` | Deleted | Nothing was said |
+| `.offsets`, `log/lost` | Any | The bytes were not kept |
+
+Beside those, a restored folder whose mark was damaged before `init` had to be restored again.
+
+## Cause
+
+Each small file had its own idea of damage, and only some had been tried. A checked file does not say what kind it is.
+
+## Fix
+
+- `CheckedFile.readIfShaped` takes a file for damaged unless it has its own shape, and also if its version is one that
+  only other files have. Every checked file of a data folder is read so. `discardDamaged` and `replaceDamaged` keep the
+  bytes and warn.
+- `log/owner` ends with a mark. A `log/synced` of one slot counts for nothing.
+- A voter whose `behind-archive` is damaged asks the archive again. It goes on once there is a leader, and its log holds
+  all that the archive does. Without an archive it still waits for an operator, since nothing else can say what was lost.
+- A read replica learns the entry format from its parent's greeting.
+- A finished restore has a second mark, `restored-copy`.
+
+`archive-seen` stays plain text, so a flipped bit that leaves it well formed is mended without a word.
+
+A voter whose `identity` is damaged still counts as having lost data, since only that file can say that it had not.
+
+## Test
+
+`DamageMatrixTest`, and `DamagedRestoreTest` for a folder that has no history yet. The matrix takes the kinds from a real
+folder, and fails on any file there, or written on the way, that has no `FileKind`. By default it runs the typical ways,
+and `-Ddamage=.` runs them all.
+
+Its bad sector is an imitation beneath Java, so RocksDB's own reads never meet it. It damages one file at a time, while
+the node is stopped.
+
+## Cost
+
+`restored-copy` is a new file, and `log/owner` is longer. `a69ddc4f` ignores both. A later release that changes the
+layout of a small file must give it a version above 2.

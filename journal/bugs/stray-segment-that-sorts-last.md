@@ -1,0 +1,31 @@
+# A stray segment that sorted last kept a node down
+
+## How it showed
+
+`DamageMatrixTest` put another cluster's segments into a stopped node's log, under names beyond its last. A voter then
+never started, or never became ready. Nor did a read replica, if the names were far enough ahead.
+
+## Cause
+
+The last file by name was the log's end. The node took its terms and entries for its own, and waited for a repair of the
+gap before it, which no other node could give.
+
+## Fix
+
+`StrayEnd` finds the log's own end first: the segment that has no offset index, and in which the sync mark lies. If the
+next file does not go on from there, by its name and its hash chain, it is set aside with all later ones. The node has
+lost nothing, and does not count as if it had.
+
+After a power cut, a finished segment that had lost its end could have looked the same, and the node would have given up
+entries that it had acknowledged. So the mark is now synced before each new segment is begun.
+
+If `log/synced` is lost as well, the stray file passes for the end as before. So it does if it begins before the mark,
+and the mark lags after a power cut.
+
+## Test
+
+`StrayEndTest` has both sides, and `DamageMatrixTest` has whole nodes.
+
+## Cost
+
+One more sync for each segment.
