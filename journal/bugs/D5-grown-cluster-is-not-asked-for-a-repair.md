@@ -15,7 +15,7 @@ Healing also takes the added voters that the checkpoint names. A sole voter asks
 
 ## Test
 
-`DamageAtStartTest.onAFounderThatWasOnceAlone`. No test covers the sole voter's archive at start.
+`DamageAtStartTest.onAFounderThatWasOnceAlone` and `onASoleVoterWhoseArchiveHasIt`.
 
 ## Review
 

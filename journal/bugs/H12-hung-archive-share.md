@@ -12,8 +12,8 @@ It called the archive on virtual threads. One that waits for a file keeps its ca
 
 `ArchiveThreads` runs those calls, the prefetching and repairs on platform threads, of which at most 128 can be lost to
 a share. Downloads and listings of a bucket run on platform threads too, so they no longer load classes on many virtual
-threads at once, which can hang the JDK. An upload still uses one virtual thread. The node's other virtual threads can
-still meet that hang; it has not been seen there, and nothing was done about it here.
+threads at once, which can hang the JDK. An upload still uses one virtual thread. The node's other virtual threads
+[are freed](H12-virtual-threads-that-load-classes-can-hang-a-node.md) if they meet that hang.
 
 ## Test
 

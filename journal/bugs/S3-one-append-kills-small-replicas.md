@@ -24,43 +24,66 @@ not count towards a request's size, so a batch could have 18 MB.
 - A group's keys count towards its 8 MiB beyond their first 512 KiB. That leaves every lone append, and every group with
   UUIDs for keys, as legal as it was.
 
-That was not enough. The largest entry still has about 11 MB, and a small heap has room for two copies. A replica that
-received, indexed, scrubbed and handed on such entries at once held up to six, and died. Now one copy is for what is
-arriving, and all others take turns at `LargeEntryLock`:
+That was not enough. The largest entry still has about 11 MB, an earlier build's has 19, and a small heap has room for
+one such copy. A replica that received, indexed, scrubbed and handed on such entries at once held up to six. Now all who
+need a whole one take turns at `LargeEntryLock`, and the others need none:
 
 - The indexer lets a batch go while its slices are flushed, and reads it again.
 - The scrubber rests between large records and not within one, and does not sample such a batch.
-- The feeder keeps a large entry outside the heap while it allocates the answer, and the next turn waits until the
-  answer has left the heap.
-- The fetcher and the applied log let the last entry go before the next is asked for.
+- A parent sends a batch of over 4 MiB, or over a 32nd of either heap, in pieces that it reads from its file. So a slow
+  child holds only a piece, and no answer has to cross its link in five seconds whatever its size.
+- The child gathers the pieces in a temporary file (`IncomingEntry`). In one turn it then checks the hash, applies the
+  batch and writes it. What an earlier build sends whole arrives in a turn, and goes into the same file.
+- A repair fetches in a turn, parks the answer outside the heap while it is decoded, and writes it in steps. It had made
+  five copies. Learning a segment's digest reads only the start of the next batch.
+- A backup reads in a turn. For a batch of over a quarter of the heap it is sent to the next node.
+
+100,000 rules took about 50 MB as objects, and the index's audit kept their names too. A flush, a start and a scan of
+the index each held their one stored value whole.
+
+- A `RuleSet` is now a base and the changes since. Once those take a 48th of the heap they are packed into the base,
+  outside it (`PackedRules`), where a rule costs the heap 32 bytes. That holds for voters and their sequencer too.
+- The stored value is written and read outside the heap, and a page of rules decodes only those that it shows. Its
+  format is unchanged.
 
 ## Test
 
 `LargeBatchTest`, `HandOverSimulationTest.withLargeBatchesOnASimulatedStore`,
-`LimitsTest.aGroupsLongKeysCountTowardsItsSize`, and on real processes
-`SmallNodeTest.aReadReplicaIndexesAndVerifiesAnAppendWithTheMostTagsAlsoAfterARestart` and
-`SmallReplicaTest.oneThatHandsTheLargestEntriesOnOutlastsThemWhileItIsVerified`.
+`LimitsTest.aGroupsLongKeysCountTowardsItsSize`, `EntryPieceTest`, `PackedRulesTest`,
+`FeederTest.aChildThatIsSlowToTakeALargeBatchHoldsOnlyAPieceOfItAndHoldsNobodyUp`, and on real processes
+`SmallNodeTest.aReadReplicaIndexesAndVerifiesAnAppendWithTheMostTagsAlsoAfterARestart` and all of `SmallReplicaTest`.
+
+Those two classes used to ask for a verification at an HTTP route that does not exist, and ignored the answer. They now
+verify, and require that it finds nothing.
+
+By hand: a voter of `a69ddc4f` committed four groups of 19 MB for three small replicas with readers, one behind a link
+of 2 MB/s, and a replica of `a69ddc4f` below them. Then the voter was upgraded and the small ones were emptied. All
+followed both times. No test in the suite runs an earlier build as a parent.
 
 ## Cost
 
 - The index's checkpoint has a third format, written only while the files end within a batch. An earlier release that
   finds one rebuilds its index.
+- A request for entries, and its answer, have a field at their end that `a69ddc4f` ignores. Only an asker that has sent
+  the first gets the second.
 - A group of nearly 8 MiB whose keys are over 512 KiB in all is now Invalid.
-- With under 160 MiB of heap, the indexer reads nothing ahead, and a slow child can hold its parent up for ten seconds
-  for each large entry. Each entry of over a 32nd of the heap costs it a full collection or two.
+- A large batch is written twice on a replica, and takes a round trip for each piece.
+- With under 160 MiB of heap, the indexer reads nothing ahead, and waits while a large hole is being repaired. A slow
+  child of an earlier build can hold its parent up for ten seconds for each large entry.
+- Packed rules take memory beside the heap: their size for the index, again for its audit, and more during a flush. A
+  look-up decodes the rule.
 
-## Still open
+## Limits
 
-`SmallReplicaTest` shows the first two, as tests that are expected to fail. A larger heap avoids all three.
-
-- A replica with 60 MiB cannot follow a log that already holds a batch of 18 MB. An entry arrives in one frame and is
-  then copied. It would have to be sent in pieces, and indexed and scrubbed without being held whole.
-- Nor can it hold 100,000 rules. They would have to be read from the index's files, one by one.
-- Nobody waits for a turn for over 30 seconds, or for a child's link for over ten, so that a slow child or disk stops
-  nobody for good. And compressing a frame for a network copies it out of turn. So a third copy is still possible there,
-  and three of 11 MB may not fit. The replica then goes on after a restart.
+- Nobody waits for a turn for over 40 seconds, so that a hung disk stops nobody for good. A second copy is possible
+  then. So it is when a repair replaces a whole file that holds a batch of 19 MB, and beside a slow child of an earlier
+  build. The replica goes on after a restart.
+- A small *voter* still takes a larger leader's entries whole, through Raft.
+- All rules are still one value of the index, which cannot exceed 2 GiB. Only rules of 21 KiB on average reach that.
 
 ## Review
+
+These were made before entries went in pieces and rules were packed.
 
 A turn used to allow two seconds for its copy to be sent, and 200 ms for its callers to return. The test passed with
 them on starved cores, also with replicas paused at random. But with both limits set to zero, as if they had run out,

@@ -15,6 +15,8 @@ import io.kestrel.index.rocks.IndexScrubber;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.log.batch.ChainHead;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +41,7 @@ import org.rocksdb.RocksDBException;
  */
 public final class ContentCheck {
     private static final int KEY_BYTES_AT_ONCE = 64 << 10;
+    private static final byte[] RULES_KEY = ControlValues.rulesKey();
 
     private final IndexCheckpoint checkpoint;
     private final TypeCodes typeCodes;
@@ -130,9 +133,7 @@ public final class ContentCheck {
                 entries.key() instanceof byte[] key && (to == null || Arrays.compareUnsigned(key, to) < 0);
                 entries.next()) {
             if (keyBytes >= KEY_BYTES_AT_ONCE) return Optional.of(key);
-            byte[] value = entries.value();
-            add(key, value);
-            lookUps.add(key, value);
+            add(key, entries, lookUps);
             keyBytes += key.length;
         }
         return Optional.empty();
@@ -145,12 +146,30 @@ public final class ContentCheck {
         codedTypes += part.codedTypes;
     }
 
-    void add(byte[] key, byte[] value) {
+    /** Adds the entry that {@code entries} is at, and returns the size of its value. */
+    long add(byte[] key, IndexStore.Entries entries, LookUpCheck lookUps) {
+        // The rules are only ever found by seeking.
+        if (Arrays.equals(key, RULES_KEY)) return addRules(entries);
+        byte[] value = entries.value();
+        add(key, value);
+        lookUps.add(key, value);
+        return value.length;
+    }
+
+    private long addRules(IndexStore.Entries entries) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment value = entries.largeValue(arena);
+            requireThat(value.byteSize() > 0, "it has an empty entry");
+            digest += ControlValues.digestOfRules(value);
+            return value.byteSize();
+        }
+    }
+
+    private void add(byte[] key, byte[] value) {
         requireThat(key.length > 0 && value.length > 0, "it has an empty entry");
         if (key[0] == Name.BLOCK) addSealedBlock(key, PostingBlock.decode(value, true));
         else if (key[0] == Name.TAG || key[0] == Name.TYPE) addTail(key, PostingBlock.decode(value, false));
         else if (key[0] >= Name.TEXT_KEY && key[0] <= Name.TIMED_KEY) addKey(key, value);
-        else if (Arrays.equals(key, ControlValues.rulesKey())) digest += ControlValues.digestOfRules(value);
         else requireThat(isReadByName(key), "it has an entry of an unknown kind");
     }
 

@@ -81,10 +81,7 @@ public final class ContentScan implements AutoCloseable {
         long bytes = snapshot.scan(Objects.requireNonNull(nextKey), entries -> {
             long read = 0;
             for (nextKey = entries.key(); nextKey != null && read < STEP_BYTES; nextKey = entries.key()) {
-                byte[] value = entries.value();
-                contents.add(nextKey, value);
-                lookUps.add(nextKey, value);
-                read += nextKey.length + value.length;
+                read += nextKey.length + contents.add(nextKey, entries, lookUps);
                 entries.next();
             }
             return read;

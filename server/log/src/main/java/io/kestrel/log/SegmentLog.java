@@ -2,6 +2,7 @@ package io.kestrel.log;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.EventRecord;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
@@ -166,6 +167,18 @@ public final class SegmentLog implements AutoCloseable {
 
     public LogEntry entry(long index) {
         return reader.recordInOrder(index, LogReader.Proof.IF_POSSIBLE).entry();
+    }
+
+    /** Null if it holds a batch that is larger than {@code mostBytes}. That can be read with {@link #piece}. */
+    public @Nullable LogEntry entry(long index, long mostBytes) {
+        return reader.recordInOrder(index, LogReader.Proof.IF_POSSIBLE, mostBytes)
+                .map(LogRecord::entry)
+                .orElse(null);
+    }
+
+    /** Only the piece at offset 0 finds damage, so whoever joins them must check the batch's hash. */
+    public EntryPiece piece(long index, int offset, int mostBytes) {
+        return reader.piece(index, LogReader.Proof.IF_POSSIBLE, offset, mostBytes);
     }
 
     /** Like {@link #entry}, but only if its segment is known to be this log's. For what is to be kept elsewhere. */

@@ -18,6 +18,7 @@ import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaFile;
+import io.kestrel.node.work.CarrierWatchdog;
 import io.kestrel.node.work.Workers;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -51,6 +52,7 @@ public final class KestrelNode implements AutoCloseable {
     }
 
     static KestrelNode start(NodeConfig config, Ordering ordering) {
+        CarrierWatchdog.start();
         return new KestrelNode(config, ordering);
     }
 

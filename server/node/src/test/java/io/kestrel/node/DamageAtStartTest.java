@@ -3,6 +3,7 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.log.SegmentLog;
@@ -11,10 +12,13 @@ import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.node.config.ArchiveOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -79,6 +83,33 @@ class DamageAtStartTest {
             voters.start("n1");
             await(() ->
                     voters.status("n1").ready() && voters.status("n1").head().value() == 2);
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    @Test
+    void onASoleVoterWhoseArchiveHasIt(@TempDir Path root) throws IOException {
+        var location = new ArchiveLocation.Folder(Files.createDirectory(root.resolve("archive")));
+        var archive = new ArchiveOptions(location, Duration.ofMillis(50), Duration.ofHours(1));
+        try (var voters = new InProcessVoters(root, 1)) {
+            Path folder = voters.folder("n1");
+            voters.sell(1);
+            voters.stop("n1");
+            Checkpoint early = DataFolder.inspect(folder, "test", "n1").lastCheckpoint();
+            voters.start("n1", folder, config -> config.withArchive(archive));
+            voters.sell(1);
+            await(() -> voters.status("n1").details().get("archive") instanceof Map<?, ?> archived
+                    && Long.valueOf(2).equals(archived.get("position")));
+            voters.stop("n1");
+            DataFolder files = DataFolder.inspect(folder, "test", "n1");
+            files.saveCheckpoint(early);
+            files.saveCheckpoint(early);
+            damageHeader(new Segment(1, 1).file(folder.resolve("log")), early.index());
+
+            voters.start("n1", folder, config -> config.withArchive(archive));
+            await(() ->
+                    voters.status("n1").ready() && voters.status("n1").head().value() == 2);
+            assertThat(voters.status("n1").details().toString()).contains("repairedEntries=1", "from the archive");
             assertThat(voters.fatal).isEmpty();
         }
     }

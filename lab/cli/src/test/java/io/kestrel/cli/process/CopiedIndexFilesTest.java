@@ -108,7 +108,6 @@ class CopiedIndexFilesTest extends CopiedFilesFixture {
                 .max(Comparator.comparingLong(File::length))
                 .orElseThrow();
         damage(largest);
-        replica.http().post("/v1/admin/verify", "{}");
 
         await("a copy", () -> healing(replica, "indexesCopied").equals("1"));
         assertThat(replica.awaitReady().details().get("indexRebuilds")).hasToString("1");

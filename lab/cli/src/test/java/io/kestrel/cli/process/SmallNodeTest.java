@@ -137,9 +137,9 @@ class SmallNodeTest extends RealProcessTest {
         assertThat(at(replica).read(count, Consistency.FRESH).first().count()).isEqualTo(50);
     }
 
-    private void assertVerifies(LocalNode node) throws IOException {
+    private void assertVerifies(LocalNode node) {
         node.awaitReady();
-        node.http().post("/v1/admin/verify", "{}");
+        assertThat(at(node).handle().admin(PATIENCE).verify().problems()).isEmpty();
         assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
         assertThat(node.awaitReady().details().get("indexRebuilds")).hasToString("0");
     }

@@ -1,8 +1,6 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
@@ -23,17 +21,23 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Small read replicas under a larger voter, whose log holds the most that it may. */
 class SmallReplicaTest extends RealProcessTest {
     @Test
-    void oneThatHandsTheLargestEntriesOnOutlastsThemWhileItIsVerified() throws IOException {
+    void oneThatHandsTheLargestEntriesOnOutlastsThemWhileItIsVerified() {
         Map<String, String> metadata = IntStream.range(0, Limits.METADATA_ENTRIES)
                 .boxed()
                 .collect(Collectors.toMap(name -> "m" + name, _ -> ""));
@@ -51,51 +55,100 @@ class SmallReplicaTest extends RealProcessTest {
         });
 
         assertAllFollow();
-        for (LocalNode replica : cluster.replicas()) {
-            replica.awaitReady();
-            replica.http().post("/v1/admin/verify", "{}");
-        }
+        assertAllAreSound();
         assertAllFollow();
     }
 
-    /** Expected to fail: an entry arrives whole and is then copied, and this one does not fit twice. */
+    /** Earlier builds committed such groups. One fits the heap only once, so no replica may hold one for its children. */
     @Test
-    void oneFollowsAGroupWithMoreKeysThanAreNowAllowed() {
-        Event event = Event.of("T").withData(Data.wrap(new byte[830]));
-        List<EncodedAppend> members = IntStream.range(0, Limits.EVENTS_PER_APPEND)
-                .mapToObj(member -> EncodedAppend.of("%01024d".formatted(member), List.of(event)))
-                .toList();
-        startAfter(1, log -> write(log, members, List.of()));
+    void theyFollowGroupsWithMoreKeysThanAreNowAllowed(@TempDir Path backup) {
+        startAfter(3, log -> {
+            for (int group = 0; group < 3; group++) write(log, groupOfLongKeys(group), List.of());
+        });
 
-        expectToFail(this::assertAllFollow);
+        assertAllFollow();
+        assertAllOutlastARestartAndAVerification();
+        String replica = cluster.replicas().getFirst().spec().grpc();
+        CommandRun.of("backup", "--connect", replica, backup.toString()).succeeded();
+        assertAllFollow();
     }
 
-    /** Expected to fail: every node holds all rules on its heap. */
     @Test
-    void oneFollowsAClusterWithTheMostRules() {
+    void oneRepairsSuchAGroup() throws IOException {
+        startAfter(1, log -> {
+            for (int group = 0; group < 2; group++) write(log, groupOfLongKeys(group), List.of());
+        });
+        assertAllFollow();
+        LocalNode replica = cluster.replicas().getFirst();
+        replica.awaitReady();
+        Path damaged = largestSegmentOf(replica);
+        try (var file = new RandomAccessFile(damaged.toFile(), "rw")) {
+            file.seek(file.length() / 2);
+            file.writeLong(-1);
+        }
+
+        assertAllAreSound();
+
+        replica.await("to repair it", status -> status.details().toString().contains("repairedEntries=1"));
+        assertAllFollow();
+    }
+
+    /** The wide ones alone are larger than the heap. */
+    @Test
+    void oneFollowsAClusterWithTheMostRules() throws IOException {
+        String[] longTypes = IntStream.range(0, Limits.RULE_TYPES)
+                .mapToObj("%01024d"::formatted)
+                .toArray(String[]::new);
         startAfter(1, log -> {
             for (int first = 0; first < Limits.RULES; first += 1_000) {
                 List<ControlRecord> rules = IntStream.range(first, first + 1_000)
                         .<ControlRecord>mapToObj(number -> new ControlRecord.RuleAdded(
-                                Rule.onTag("promo-" + number, "promo:" + number, 100, "SeatHeld", "SeatSold")
-                                        .less("SeatReleased", "SeatRefunded")))
+                                number % 100 == 0
+                                        ? Rule.onTag("a-wide-" + number, "wide:" + number, 100, longTypes)
+                                        : Rule.onTag("promo-" + number, "promo:" + number, 100, "SeatHeld", "SeatSold")
+                                                .less("SeatReleased", "SeatRefunded")))
                         .toList();
                 write(log, List.of(), rules);
             }
         });
 
-        expectToFail(this::assertAllFollow);
+        assertAllFollow();
+        assertAllOutlastARestartAndAVerification();
+        LocalNode replica = cluster.replicas().getFirst();
+        assertThat(replica.http().send("GET", "/v1/rules?limit=1", "").body()).contains("a-wide-0");
+        assertThat(replica.http().send("GET", "/v1/rules/promo-99999", "").body())
+                .contains("promo:99999");
     }
 
-    /** A heap that is too full may be collected in vain for minutes before the process gives up. */
-    private static void expectToFail(Runnable check) {
-        Throwable thrown = catchThrowable(check::run);
-        if (thrown == null) return;
-        assertThat(thrown)
-                .satisfiesAnyOf(
-                        failure -> assertThat(failure).hasMessageContaining("the replicas that have died"),
-                        failure -> assertThat(failure).hasMessageContaining("to catch up"));
-        abort("expected failure: a replica with the smallest heap cannot follow");
+    private static List<EncodedAppend> groupOfLongKeys(int group) {
+        Event event = Event.of("T").withData(Data.wrap(new byte[830]));
+        return IntStream.range(0, Limits.EVENTS_PER_APPEND)
+                .mapToObj(member -> EncodedAppend.of("%d%01023d".formatted(group, member), List.of(event)))
+                .toList();
+    }
+
+    private static Path largestSegmentOf(LocalNode node) throws IOException {
+        try (Stream<Path> files = Files.list(node.dataDir().resolve("log"))) {
+            return files.filter(file -> file.toString().endsWith(".log"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+        }
+    }
+
+    private void assertAllOutlastARestartAndAVerification() {
+        cluster.replicas().forEach(LocalNode::stop);
+        cluster.replicas().forEach(LocalNode::start);
+        assertAllFollow();
+        assertAllAreSound();
+        assertAllFollow();
+    }
+
+    private void assertAllAreSound() {
+        for (LocalNode replica : cluster.replicas()) {
+            replica.awaitReady();
+            assertThat(at(replica).handle().admin(PATIENCE).verify().problems()).isEmpty();
+            assertThat(replica.awaitReady().details().get("indexRebuilds")).hasToString("0");
+        }
     }
 
     /** The voter feeds one replica, and that one the others. */

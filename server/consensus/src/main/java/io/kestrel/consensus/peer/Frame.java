@@ -34,6 +34,14 @@ record Frame(Type type, int service, long call, byte[] payload) {
         PACKED
     }
 
+    record Header(Type type, int service, long call, int payloadBytes, int payloadChecksum) {
+        Frame readPayload(InputStream in, Runnable onProgress) throws IOException {
+            byte[] payload = readFully(in, payloadBytes, onProgress);
+            if (payloadChecksum != checksum(payload, payloadBytes)) throw new ProtocolException("a frame is damaged");
+            return new Frame(type, service, call, payload);
+        }
+    }
+
     static Frame explaining(Type type, long call, String reason) {
         return new Frame(type, 0, call, reason.getBytes(StandardCharsets.UTF_8));
     }
@@ -56,6 +64,10 @@ record Frame(Type type, int service, long call, byte[] payload) {
 
     /** @param onProgress runs whenever bytes arrive, so that a long frame on a slow link is not taken for silence */
     static Frame readFrom(InputStream in, int maxPayloadBytes, Runnable onProgress) throws IOException {
+        return readHeader(in, maxPayloadBytes, onProgress).readPayload(in, onProgress);
+    }
+
+    static Header readHeader(InputStream in, int maxPayloadBytes, Runnable onProgress) throws IOException {
         ByteBuffer header = ByteBuffer.wrap(readFully(in, HEADER_BYTES, onProgress));
         if (header.getInt(CHECKED_HEADER_BYTES) != checksum(header.array(), CHECKED_HEADER_BYTES)) {
             throw new ProtocolException("a frame's header is damaged");
@@ -65,10 +77,7 @@ record Frame(Type type, int service, long call, byte[] payload) {
         if (length < 0 || length > maxPayloadBytes || type < 0 || type >= TYPES.length) {
             throw new ProtocolException("no frame has type " + type + " and length " + length);
         }
-        Frame frame = new Frame(
-                TYPES[type], Byte.toUnsignedInt(header.get()), header.getLong(), readFully(in, length, onProgress));
-        if (header.getInt() != checksum(frame.payload, length)) throw new ProtocolException("a frame is damaged");
-        return frame;
+        return new Header(TYPES[type], Byte.toUnsignedInt(header.get()), header.getLong(), length, header.getInt());
     }
 
     private static byte[] readFully(InputStream in, int length, Runnable onProgress) throws IOException {

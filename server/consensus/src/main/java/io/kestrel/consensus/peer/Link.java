@@ -1,5 +1,6 @@
 package io.kestrel.consensus.peer;
 
+import io.kestrel.log.io.LargeEntryLock;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /**
  * One socket, with a thread that reads and one that writes. Senders never wait, and frames that queue up while the writer
@@ -52,6 +54,11 @@ final class Link {
 
     /** Reads on the calling thread until the link fails, which is the only way out. */
     void run(Receiver receiver) throws IOException {
+        run(receiver, _ -> false);
+    }
+
+    /** @param takesTurn whether a large frame of this call must wait at the {@link LargeEntryLock} before it is read */
+    void run(Receiver receiver, LongPredicate takesTurn) throws IOException {
         Thread.ofPlatform()
                 .daemon()
                 .name(Thread.currentThread().getName() + "-writer")
@@ -59,12 +66,30 @@ final class Link {
         InputStream in = new BufferedInputStream(wire.getInputStream(), BUFFER_BYTES);
         Runnable heard = () -> silentTicks.lazySet(0);
         while (true) {
-            Frame frame = FrameCompression.unpack(Frame.readFrom(in, PeerNetwork.MAX_MESSAGE_BYTES, heard));
-            if (frame.type() == Frame.Type.PING) continue;
-            receiving = true;
-            receiver.receive(frame);
-            receiving = false;
+            Frame.Header header = Frame.readHeader(in, PeerNetwork.MAX_MESSAGE_BYTES, heard);
+            if (header.payloadBytes() > LargeEntryLock.SMALL_ENTRY_BYTES && takesTurn.test(header.call()))
+                receiveInTurn(header, in, heard, receiver);
+            else deliver(FrameCompression.unpack(header.readPayload(in, heard)), receiver);
         }
+    }
+
+    private void receiveInTurn(Frame.Header header, InputStream in, Runnable heard, Receiver receiver)
+            throws IOException {
+        // The wait is not the peer's silence.
+        receiving = true;
+        try (var turn = LargeEntryLock.forEntryOf(header.payloadBytes())) {
+            receiving = false;
+            Frame frame = FrameCompression.unpack(header.readPayload(in, heard));
+            turn.leaveBehind(frame.payload());
+            deliver(frame, receiver);
+        }
+    }
+
+    private void deliver(Frame frame, Receiver receiver) throws IOException {
+        if (frame.type() == Frame.Type.PING) return;
+        receiving = true;
+        receiver.receive(frame);
+        receiving = false;
     }
 
     private void write() {

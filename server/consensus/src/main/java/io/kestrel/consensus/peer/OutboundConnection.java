@@ -21,7 +21,7 @@ final class OutboundConnection {
     /** Calls fail at once for this long after a failure, so that a dead peer does not cost a thread a call. */
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private record Call(CompletableFuture<byte[]> answer, long deadlineNanos) {}
+    private record Call(CompletableFuture<byte[]> answer, long deadlineNanos, boolean takesTurn) {}
 
     private final String address;
     private final Socket socket;
@@ -47,17 +47,17 @@ final class OutboundConnection {
             socket.connect(Sockets.resolve(address));
             String objection = vetting.apply(link.exchange(own, true));
             if (objection != null) throw new ProtocolException(objection);
-            link.run(this::receive);
+            link.run(this::receive, id -> !(calls.get(id) instanceof Call call) || call.takesTurn);
         } catch (IOException | RuntimeException e) {
             close(String.valueOf(e.getMessage()));
         }
     }
 
-    CompletableFuture<byte[]> call(int service, byte[] request, Duration timeout) {
+    CompletableFuture<byte[]> call(int service, byte[] request, Duration timeout, boolean takesTurn) {
         long id = lastCall.incrementAndGet();
         long now = System.nanoTime();
         usedNanos = now;
-        Call call = new Call(new CompletableFuture<>(), now + timeout.toNanos());
+        Call call = new Call(new CompletableFuture<>(), now + timeout.toNanos(), takesTurn);
         calls.put(id, call);
         if (!link.outbox.offer(new Frame(Frame.Type.REQUEST, service, id, request))) {
             fail(id, Objects.requireNonNullElse(failure, "the connection is closing or has too much waiting"), false);

@@ -4,6 +4,7 @@ import static io.kestrel.model.Invariants.check;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -175,16 +176,22 @@ public final class PeerNetwork implements AutoCloseable {
 
     public CompletableFuture<byte[]> call(
             String peerAddress, Lane lane, int service, byte[] request, Duration timeout) {
-        return call(new Route(peerAddress, lane, history, false), service, request, timeout);
+        return call(new Route(peerAddress, lane, history, false), service, request, timeout, false);
+    }
+
+    /** For an answer that may hold an entry of any size. It arrives in a turn at the {@link LargeEntryLock}, which the caller must not hold. */
+    public CompletableFuture<byte[]> callInTurn(String peerAddress, int service, byte[] request, Duration timeout) {
+        return call(new Route(peerAddress, Lane.BULK, history, false), service, request, timeout, true);
     }
 
     /** Calls as a node that has no history would, and so reaches any node of a cluster of this name, but not its Raft. */
     public CompletableFuture<byte[]> callAcrossHistories(
             String peerAddress, int service, byte[] request, Duration timeout) {
-        return call(new Route(peerAddress, Lane.CALLS, null, true), service, request, timeout);
+        return call(new Route(peerAddress, Lane.CALLS, null, true), service, request, timeout, false);
     }
 
-    private CompletableFuture<byte[]> call(Route route, int service, byte[] request, Duration timeout) {
+    private CompletableFuture<byte[]> call(
+            Route route, int service, byte[] request, Duration timeout, boolean takesTurn) {
         if (request.length > MAX_MESSAGE_BYTES)
             return neverSent("a message of " + request.length + " bytes is too large");
         OutboundConnection connection = outgoing.get(route);
@@ -198,7 +205,7 @@ public final class PeerNetwork implements AutoCloseable {
         }
         if (closed) connection.close("this node is stopping");
         sentBytes.add(Frame.HEADER_BYTES + request.length);
-        return connection.call(requireService(service), request, timeout);
+        return connection.call(requireService(service), request, timeout, takesTurn);
     }
 
     /** Ends a connection now that would otherwise stay until it has been idle for long. Its calls fail. */

@@ -47,6 +47,14 @@ public final class Decoder {
         return bytes;
     }
 
+    /** Like {@link #bytes}, but it shares the message's array. */
+    public ByteBuffer slice() {
+        int length = count();
+        ByteBuffer slice = buffer.slice(buffer.position(), length);
+        buffer.position(buffer.position() + length);
+        return slice;
+    }
+
     public @Nullable UUID optionalUuid() {
         return flag() ? uuid() : null;
     }

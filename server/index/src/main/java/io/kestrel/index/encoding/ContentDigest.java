@@ -2,15 +2,14 @@ package io.kestrel.index.encoding;
 
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlCodec;
-import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,11 +56,16 @@ public final class ContentDigest {
     }
 
     public static long ofRule(Rule rule) {
-        return ofBytes(ControlCodec.encode(List.of(new ControlRecord.RuleAdded(rule))));
+        return ofBytes(ControlCodec.encodeRule(rule));
     }
 
     public static long ofRules(RuleSet rules) {
-        return rules.all().stream().mapToLong(ContentDigest::ofRule).sum();
+        var sum = new LongAdder();
+        rules.visitAfter("", rule -> {
+            sum.add(ofRule(rule));
+            return true;
+        });
+        return sum.sum();
     }
 
     /** Loses nothing of either number, given the other, and each bit of them reaches every bit of the result. */

@@ -8,6 +8,9 @@ import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -24,19 +27,27 @@ public final class ControlValues {
         return RULES_KEY.clone();
     }
 
-    /** All rules are one value, which a flush writes only if they have changed. */
-    public static byte[] encode(RuleSet rules) {
-        return marked(rules.all().stream().map(ControlRecord.RuleAdded::new).toList());
+    /** All rules are one value, which a flush writes only if they have changed. A small heap has no room for it. */
+    public static MemorySegment encode(RuleSet rules, Arena arena) {
+        var bytes = new LongAdder();
+        rules.visitAfter("", rule -> {
+            bytes.add(ControlCodec.encodeRule(rule).length);
+            return true;
+        });
+        MemorySegment value = arena.allocate(1 + bytes.sum());
+        ByteBuffer out = value.asByteBuffer().put((byte) 0);
+        rules.visitAfter("", rule -> out.put(ControlCodec.encodeRule(rule)).hasRemaining());
+        return value;
     }
 
-    public static RuleSet decodeRules(byte[] value) {
+    public static RuleSet decodeRules(MemorySegment value) {
         RuleSet[] rules = {RuleSet.EMPTY};
         forEachRecord(value, record -> rules[0] = record.applyTo(rules[0]));
         return rules[0];
     }
 
     /** The rules' share of the {@link ContentDigest}. It holds one at a time, since a small node has no room for all twice. */
-    public static long digestOfRules(byte[] value) {
+    public static long digestOfRules(MemorySegment value) {
         var sum = new LongAdder();
         forEachRecord(value, record -> {
             if (!(record instanceof ControlRecord.RuleAdded(Rule rule)))
@@ -58,7 +69,7 @@ public final class ControlValues {
 
     public static KeyState.Closed decodeClosedKey(byte[] value) {
         List<ControlRecord> records = new ArrayList<>(1);
-        forEachRecord(value, records::add);
+        forEachRecord(MemorySegment.ofArray(value), records::add);
         if (records.size() == 1 && records.getFirst() instanceof ControlRecord.KeyClosed closed)
             return new KeyState.Closed(closed.answer());
         throw new DamagedIndexException("the value of a closed key is something else");
@@ -71,9 +82,9 @@ public final class ControlValues {
         return value;
     }
 
-    private static void forEachRecord(byte[] value, Consumer<ControlRecord> action) {
+    private static void forEachRecord(MemorySegment value, Consumer<ControlRecord> action) {
         try {
-            ControlCodec.forEach(value, 1, action);
+            ControlCodec.forEach(value.asSlice(Math.min(1, value.byteSize())), action);
         } catch (MalformedBatchException e) {
             throw new DamagedIndexException("a stored rule or closed key cannot be read", e);
         }

@@ -18,6 +18,7 @@ import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.IndexStore.Cache;
 import io.kestrel.model.RuleSet;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -190,8 +191,12 @@ public final class IndexFiles {
     }
 
     public RuleSet rules() {
-        return database.get(
-                ControlValues.rulesKey(), value -> value == null ? RuleSet.EMPTY : ControlValues.decodeRules(value));
+        return database.scan(ControlValues.rulesKey(), Cache.SPARE, found -> {
+            if (!Arrays.equals(found.key(), ControlValues.rulesKey())) return RuleSet.EMPTY;
+            try (Arena arena = Arena.ofConfined()) {
+                return ControlValues.decodeRules(found.largeValue(arena));
+            }
+        });
     }
 
     /** The names of the next few tags and types. */

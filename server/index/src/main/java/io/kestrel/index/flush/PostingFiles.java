@@ -12,6 +12,7 @@ import io.kestrel.index.memtable.ImmutableMemtable;
 import io.kestrel.index.memtable.Memtable;
 import io.kestrel.index.rocks.SortedFile;
 import io.kestrel.model.RuleSet;
+import java.lang.foreign.Arena;
 import org.rocksdb.RocksDBException;
 
 /** What a flush writes apart from keys, in the order of the files: sealed blocks, tails, type codes, the checkpoint. */
@@ -47,12 +48,17 @@ final class PostingFiles {
             for (int code = 1; code <= frozen.checkpoint().typeCodesAssigned(); code++)
                 file.put(IndexFiles.typeCodeKey(code), typeCodes.name(code));
             file.put(IndexCheckpoint.key(), frozen.checkpoint().encode());
-            if (frozen.newRules() instanceof RuleSet rules)
-                file.put(ControlValues.rulesKey(), ControlValues.encode(rules));
+            if (frozen.newRules() instanceof RuleSet rules) writeRules(rules, file);
             if (frozen.digest().isPresent())
                 file.put(
                         ContentDigest.key(),
                         ContentDigest.encode(frozen.head(), frozen.digest().getAsLong()));
+        }
+    }
+
+    private static void writeRules(RuleSet rules, SortedFile file) throws RocksDBException {
+        try (Arena arena = Arena.ofConfined()) {
+            file.putLarge(ControlValues.rulesKey(), ControlValues.encode(rules, arena));
         }
     }
 

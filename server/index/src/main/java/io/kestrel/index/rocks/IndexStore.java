@@ -2,6 +2,9 @@ package io.kestrel.index.rocks;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.log.io.PendingReads;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +27,11 @@ public interface IndexStore extends AutoCloseable {
         byte @Nullable [] key() throws RocksDBException;
 
         byte[] value();
+
+        /** For a value that the heap may have no room for. */
+        default MemorySegment largeValue(Arena arena) {
+            return arena.allocateFrom(ValueLayout.JAVA_BYTE, value());
+        }
 
         void next();
     }

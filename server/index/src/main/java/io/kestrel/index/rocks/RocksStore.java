@@ -6,6 +6,8 @@ import io.kestrel.index.api.IndexOptions;
 import io.kestrel.log.io.PendingReads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -272,6 +274,14 @@ public final class RocksStore implements IndexStore {
         @Override
         public byte[] value() {
             return iterator.value();
+        }
+
+        @Override
+        public MemorySegment largeValue(Arena arena) {
+            // RocksDB says how large the value is, and copies what fits.
+            MemorySegment value = arena.allocate(iterator.value(new byte[1]));
+            if (value.byteSize() > 0) iterator.value(value.asByteBuffer());
+            return value;
         }
 
         @Override

@@ -1,5 +1,7 @@
 package io.kestrel.index.rocks;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
 import org.rocksdb.RocksDBException;
 
@@ -7,6 +9,11 @@ import org.rocksdb.RocksDBException;
 public interface SortedFile extends AutoCloseable {
     /** Replaces the key's value. */
     void put(byte[] key, byte[] value) throws RocksDBException;
+
+    /** The same for a value that lies outside the heap, which may have no room for it. */
+    default void putLarge(byte[] key, MemorySegment value) throws RocksDBException {
+        put(key, value.toArray(ValueLayout.JAVA_BYTE));
+    }
 
     /** Joins the bytes to the end of the key's value. */
     void append(byte[] key, byte[] value) throws RocksDBException;

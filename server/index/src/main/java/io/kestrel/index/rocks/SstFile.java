@@ -1,5 +1,8 @@
 package io.kestrel.index.rocks;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.EnvOptions;
@@ -21,6 +24,13 @@ final class SstFile implements SortedFile {
     @Override
     public void put(byte[] key, byte[] value) throws RocksDBException {
         opened().put(key, value);
+    }
+
+    @Override
+    public void putLarge(byte[] key, MemorySegment value) throws RocksDBException {
+        try (Arena arena = Arena.ofConfined()) {
+            opened().put(arena.allocateFrom(ValueLayout.JAVA_BYTE, key).asByteBuffer(), value.asByteBuffer());
+        }
     }
 
     @Override

@@ -174,7 +174,12 @@ public final class Batch {
     }
 
     public ChainHash previousHash() {
-        return getHash(bytes, PREVIOUS_HASH);
+        return previousHashIn(bytes);
+    }
+
+    /** What a batch's header says, unchecked. */
+    public static ChainHash previousHashIn(byte[] header) {
+        return getHash(header, PREVIOUS_HASH);
     }
 
     /** The head of a history that ends with this batch. */

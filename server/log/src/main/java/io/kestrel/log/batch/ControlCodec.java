@@ -9,8 +9,11 @@ import io.kestrel.model.AppendResult.BrokenRule;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Reason;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +38,12 @@ public final class ControlCodec {
 
     private static final int TYPICAL_BYTES = 112;
 
+    /** A rule's name lies within so many bytes of its record's start. */
+    static final int RULE_NAME_END = Limits.RULE_NAME_BYTES + 8;
+
+    /** Over twice the largest record. */
+    private static final int WINDOW_BYTES = 256 << 10;
+
     private ControlCodec() {}
 
     public static byte[] encode(List<? extends ControlRecord> records) {
@@ -52,13 +61,44 @@ public final class ControlCodec {
 
     /** Like {@link #decode}, but it holds one record at a time. */
     public static void forEach(byte[] bytes, int offset, Consumer<ControlRecord> action) {
+        forEachBeginningIn(bytes, offset, bytes.length, action);
+    }
+
+    /** The same for more records than the heap has room for. */
+    public static void forEach(MemorySegment bytes, Consumer<ControlRecord> action) {
+        for (long at = 0; at < bytes.byteSize(); ) {
+            byte[] window = bytes.asSlice(at, Math.min(WINDOW_BYTES, bytes.byteSize() - at))
+                    .toArray(ValueLayout.JAVA_BYTE);
+            boolean isLast = at + window.length == bytes.byteSize();
+            at += forEachBeginningIn(window, 0, isLast ? window.length : WINDOW_BYTES / 2, action);
+        }
+    }
+
+    /** Returns where the last of them ends. */
+    private static int forEachBeginningIn(byte[] bytes, int from, int to, Consumer<ControlRecord> action) {
         var in = new FieldReader(bytes);
-        in.moveTo(offset, bytes.length);
+        in.moveTo(from, bytes.length);
         try {
-            while (in.take(0) < bytes.length) action.accept(read(in));
+            while (in.take(0) < to) action.accept(read(in));
         } catch (InvalidRequestException impossibleValue) {
             throw new MalformedBatchException("a control record's " + impossibleValue.getMessage());
         }
+        return in.take(0);
+    }
+
+    public static byte[] encodeRule(Rule rule) {
+        return encode(List.of(new RuleAdded(rule)));
+    }
+
+    static Rule decodeRule(byte[] bytes) {
+        return ((RuleAdded) decode(bytes, 0).getFirst()).rule();
+    }
+
+    /** @param start the first {@link #RULE_NAME_END} bytes of what {@link #encodeRule} gave, or all */
+    static String nameOfRule(byte[] start) {
+        var in = new FieldReader(start);
+        in.moveTo(1, start.length);
+        return in.text();
     }
 
     private static void write(FieldWriter out, ControlRecord record) {

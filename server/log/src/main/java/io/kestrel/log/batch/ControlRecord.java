@@ -17,8 +17,8 @@ public sealed interface ControlRecord {
     default RuleSet applyTo(RuleSet rules) {
         return switch (this) {
             case KeyClosed _ -> rules;
-            case RuleAdded(Rule rule) -> rules.with(rule);
-            case RuleRemoved(String name) -> rules.without(name);
+            case RuleAdded(Rule rule) -> PackedRules.withinHeap(rules.with(rule));
+            case RuleRemoved(String name) -> PackedRules.withinHeap(rules.without(name));
         };
     }
 }

@@ -8,9 +8,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A small heap has room for two copies of the largest entry, and one of those is for whatever is arriving. So those who read,
- * index or hand on such an entry take turns, and keep no copy beyond their turn. There is one lock, as there is one heap. On a
- * heap with room for them all it does nothing.
+ * A small heap has room for one copy of the largest entry. So those who apply, index or check such an entry take turns, and keep
+ * no copy beyond their turn. There is one lock, as there is one heap. On a heap with room for them all it does nothing.
  */
 public final class LargeEntryLock implements AutoCloseable {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -21,7 +20,10 @@ public final class LargeEntryLock implements AutoCloseable {
     public static final long SMALL_ENTRY_BYTES = IS_NEEDED ? HEAP_BYTES / 32 : Long.MAX_VALUE;
 
     /** A turn takes milliseconds. Whoever holds it longer is waiting for a disk or another lock, and must not stop the rest. */
-    private static final long PATIENCE_SECONDS = 30;
+    private static final long PATIENCE_SECONDS = 10;
+
+    /** A pause of this process uses up only one. */
+    private static final int ATTEMPTS = 4;
 
     /** About ten seconds' worth. They are counted and not timed, so that a pause of this process uses none up. */
     private static final int MOST_LOOKS = 45;
@@ -57,7 +59,9 @@ public final class LargeEntryLock implements AutoCloseable {
 
     private static boolean acquire() {
         try {
-            if (!LOCK.tryLock(PATIENCE_SECONDS, TimeUnit.SECONDS)) return false;
+            for (int attempt = 1; !LOCK.tryLock(PATIENCE_SECONDS, TimeUnit.SECONDS); attempt++) {
+                if (attempt == ATTEMPTS) return false;
+            }
             awaitLingeringCopy();
             return true;
         } catch (InterruptedException e) {

@@ -1,8 +1,11 @@
 package io.kestrel.log.read;
 
+import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.EventRecord;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
@@ -14,6 +17,7 @@ import io.kestrel.log.segment.Offsets;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.SegmentDigests;
 import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.segment.SegmentTable;
@@ -113,10 +117,45 @@ public final class LogReader {
     /** For a reader who may well want the next record too. */
     public LogRecord recordInOrder(long index, Proof proof) {
         if (index <= catalog.tip().index()
-                && sequentialReads.record(index) instanceof LogRecord next
+                && sequentialReads.record(index, Long.MAX_VALUE) instanceof LogRecord next
                 && isOwn(next.header())) return next;
         List<Segment> catalogued = catalog.segments();
         return read(By.INDEX, index, proof, (records, offsets) -> beginScanState(catalogued, records, offsets, index));
+    }
+
+    /** The same, unless it holds a batch that is larger than {@code mostBytes}. */
+    public Optional<LogRecord> recordInOrder(long index, Proof proof, long mostBytes) {
+        if (index <= catalog.tip().index()
+                && sequentialReads.record(index, mostBytes) instanceof LogRecord next
+                && isOwn(next.header())) return Optional.of(next);
+        List<Segment> catalogued = catalog.segments();
+        return read(By.INDEX, index, proof, (records, offsets) -> {
+            if (headerAt(records, offsets.entry(index), index) instanceof RecordHeader header
+                    && header.kind() == LogEntry.Kind.BATCH
+                    && header.payloadBytes() > mostBytes) return Optional.<LogRecord>empty();
+            return beginScanState(catalogued, records, offsets, index) instanceof LogRecord record
+                    ? Optional.of(record)
+                    : null;
+        });
+    }
+
+    /** See {@link PieceReader} for how far it is verified. */
+    public EntryPiece piece(long index, Proof proof, int offset, int mostBytes) {
+        return read(By.INDEX, index, proof, (records, offsets) -> {
+            int recordAt = offsets.entry(index);
+            RecordHeader header = headerAt(records, recordAt, index);
+            if (header == null || !offsets.vouchesFor(header)) return null;
+            return PieceReader.read(records, recordAt, header, offset, mostBytes);
+        });
+    }
+
+    /** The digest of the chain that an entry follows. Only the start of its batch is held, which may be a large one. */
+    public long segmentDigestBefore(long index) {
+        RecordHeader header = header(index, Proof.REQUIRED);
+        byte[] start = piece(index, Proof.REQUIRED, 0, Batch.HEADER_BYTES).toArray();
+        return header.chained()
+                ? SegmentDigests.of(Batch.firstPositionIn(start) - 1, Batch.previousHashIn(start))
+                : SegmentDigests.of(header.chain());
     }
 
     /** The record of the chained batch that holds {@code position}. */

@@ -72,8 +72,7 @@ public final class SegmentDigestResolver {
         if (catalog.segmentDigests.at(index) != null) return true;
         long segmentDigest;
         try {
-            segmentDigest =
-                    reader.record(next.firstIndex(), LogReader.Proof.REQUIRED).segmentDigestBefore();
+            segmentDigest = reader.segmentDigestBefore(next.firstIndex());
         } catch (DamagedLogException beingRepaired) {
             return false;
         }

@@ -83,8 +83,8 @@ public final class SequentialReadDetector implements Closeable {
     }
 
     @Nullable
-    LogRecord record(long index) {
-        return follow(index, SequentialReadDetector::recordAt);
+    LogRecord record(long index, long mostBytes) {
+        return follow(index, (in, at) -> at.header.payloadBytes() > mostBytes ? null : recordAt(in, at));
     }
 
     /** Pages of events end anywhere, so a reader may want the same batch again, or else the one that follows it. */
@@ -94,9 +94,7 @@ public final class SequentialReadDetector implements Closeable {
             if (!(scanState.place instanceof Place place)) continue;
             long through = place.header.chain().position();
             if (position < place.firstPosition || position > through + 1) continue;
-            LogRecord record = follow(
-                    place.header.index() + (position > through ? 1 : 0),
-                    (in, at) -> at.header.payloadBytes() > mostBytes ? null : recordAt(in, at));
+            LogRecord record = record(place.header.index() + (position > through ? 1 : 0), mostBytes);
             if (record != null && record.holds(position)) return record;
         }
         return null;

@@ -4,6 +4,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.MalformedBatchException;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.LogRecord;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
  */
 final class HolePatch implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(HolePatch.class);
+
+    /** What is written at once is copied several times. A heap with room for that needs only one step. */
+    private static final long STEP_BYTES = LargeEntryLock.SMALL_ENTRY_BYTES / 4;
 
     private final SegmentCatalog catalog;
     private final Hole hole;
@@ -120,18 +124,15 @@ final class HolePatch implements Closeable {
             segment = Segment.after(last);
             offset = 0;
         }
-        var bytes = new ByteArrayOutputStream();
         int to = from;
-        do {
-            LogRecord record = records.get(to++);
-            bytes.write(record.header().encode(offset + bytes.size()));
-            bytes.write(record.payload());
-        } while (to < records.size() && !isSegmentFull(offset + bytes.size()));
+        long end = offset;
+        do end += records.get(to++).header().recordBytes();
+        while (to < records.size() && !isSegmentFull(end));
+        writeInSteps(records.subList(from, to));
         if (draft != null) {
-            addTo(draft, bytes.toByteArray(), records.get(to - 1).header().fingerprint());
+            advance(draft, end, records.get(to - 1).header().fingerprint());
             return to;
         }
-        new RedoRecord(catalog.directory).write(segment, offset, bytes.toByteArray());
 
         if (startsSegment) catalog.insert(segment);
         SegmentTable table = catalog.tableInMemory(segment);
@@ -144,9 +145,33 @@ final class HolePatch implements Closeable {
         return to;
     }
 
-    private void addTo(SegmentDraft unfinished, byte[] bytes, Fingerprint reached) throws IOException {
-        unfinished.append(offset, bytes);
-        offset += bytes.length;
+    /** A record that a crash leaves half written fails its checksum, so it is still a part of a hole. */
+    private void writeInSteps(List<LogRecord> records) throws IOException {
+        var step = new ByteArrayOutputStream();
+        long stepAt = offset;
+        for (LogRecord record : records) {
+            step.write(record.header().encode(stepAt + step.size()));
+            byte[] payload = record.payload();
+            for (int done = 0, part; done < payload.length; done += part) {
+                if (step.size() >= STEP_BYTES) stepAt += writeStep(stepAt, step);
+                part = (int) Math.min(payload.length - done, STEP_BYTES);
+                step.write(payload, done, part);
+            }
+        }
+        writeStep(stepAt, step);
+    }
+
+    /** Empties it, and returns how much it held. */
+    private int writeStep(long at, ByteArrayOutputStream step) throws IOException {
+        byte[] bytes = step.toByteArray();
+        step.reset();
+        if (draft != null) draft.append(at, bytes);
+        else new RedoRecord(catalog.directory).write(segment, at, bytes);
+        return bytes.length;
+    }
+
+    private void advance(SegmentDraft unfinished, long end, Fingerprint reached) throws IOException {
+        offset = end;
         last = reached;
         if (last.index() < hole.lastIndex() && !isSegmentFull(offset)) return;
         unfinished.commit(last.index());

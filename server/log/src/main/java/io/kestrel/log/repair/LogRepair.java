@@ -6,6 +6,7 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.io.DyingDiskException;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.read.LogReader.Proof;
@@ -207,9 +208,9 @@ public final class LogRepair {
     /** Whether this log's next entry is readable, and can follow that one by its term and its hash chain. */
     public boolean continuesFrom(Fingerprint entry) {
         try {
-            LogRecord next = reader.record(entry.index() + 1, Proof.REQUIRED);
-            return next.header().fingerprint().term() >= entry.term()
-                    && next.segmentDigestBefore() == SegmentDigests.of(entry.chain());
+            long next = entry.index() + 1;
+            return reader.fingerprint(next, Proof.REQUIRED).term() >= entry.term()
+                    && reader.segmentDigestBefore(next) == SegmentDigests.of(entry.chain());
         } catch (DamagedLogException | NoSuchElementException e) {
             return false;
         }
@@ -314,21 +315,28 @@ public final class LogRepair {
         Fingerprint anchor = anchorFor(hole);
         Fingerprint reached = before;
         while (reached.index() < anchor.index()) {
-            List<LogEntry> entries = source.fetch(reached.index() + 1, anchor.index(), anchor);
-            if (entries.isEmpty()) return new Fit.Unknown();
-            try {
-                for (LogEntry entry : entries)
-                    reached = LogRecord.following(reached.chain(), entry, 0)
-                            .header()
-                            .fingerprint();
-            } catch (MalformedBatchException e) {
-                return new Fit.Unknown();
-            }
+            Fingerprint from = reached;
+            reached =
+                    LargeEntryLock.holding(() -> follow(from, source.fetch(from.index() + 1, anchor.index(), anchor)));
+            if (reached.equals(from)) return new Fit.Unknown();
         }
         if (reached.equals(anchor)) return new Fit.After(before);
         if (inSameFile) return new Fit.Foreign();
         damage.noteBreak(hole.firstIndex());
         return new Fit.Unknown();
+    }
+
+    /** Where the entries lead. It is where they began if there are none, or one is malformed. */
+    private static Fingerprint follow(Fingerprint from, List<LogEntry> entries) {
+        Fingerprint reached = from;
+        try {
+            for (LogEntry entry : entries)
+                reached =
+                        LogRecord.following(reached.chain(), entry, 0).header().fingerprint();
+            return reached;
+        } catch (MalformedBatchException e) {
+            return from;
+        }
     }
 
     /**
@@ -347,18 +355,24 @@ public final class LogRepair {
     private long fill(Inspection inspection, Hole hole, Fingerprint before, Fingerprint anchor, EntrySource source) {
         try (var patch = new HolePatch(catalog, inspection.segment(), hole, before, anchor, segmentBytes)) {
             while (patch.nextIndex() <= hole.lastIndex()) {
-                List<LogEntry> entries = source.fetch(patch.nextIndex(), hole.lastIndex(), anchor);
-                catalog.rewriting.lock();
-                try {
-                    if (catalog.truncations() != inspection.truncations() || !patch.write(entries)) break;
-                    writer.reopenTail();
-                } finally {
-                    catalog.rewriting.unlock();
+                try (var _ = LargeEntryLock.forEntryOf(hole.endOffset() - hole.offset())) {
+                    if (!write(patch, source.fetch(patch.nextIndex(), hole.lastIndex(), anchor), inspection)) break;
                 }
             }
             return patch.repairedEntries();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot repair the log in " + catalog.directory, e);
+        }
+    }
+
+    private boolean write(HolePatch patch, List<LogEntry> entries, Inspection inspection) throws IOException {
+        catalog.rewriting.lock();
+        try {
+            if (catalog.truncations() != inspection.truncations() || !patch.write(entries)) return false;
+            writer.reopenTail();
+            return true;
+        } finally {
+            catalog.rewriting.unlock();
         }
     }
 

@@ -41,13 +41,6 @@ public record LogRecord(
         }
     }
 
-    /** Of the chain that this record follows. */
-    public long segmentDigestBefore() {
-        return batch == null
-                ? SegmentDigests.of(header.chain())
-                : SegmentDigests.of(batch.firstPosition() - 1, batch.previousHash());
-    }
-
     public boolean holds(long position) {
         return batch != null && batch.firstPosition() <= position && position <= batch.lastPosition();
     }

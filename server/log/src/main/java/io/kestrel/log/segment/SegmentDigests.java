@@ -76,7 +76,7 @@ public final class SegmentDigests {
         return of(chain.position(), chain.hash());
     }
 
-    static long of(long position, ChainHash hash) {
+    public static long of(long position, ChainHash hash) {
         return hash.high() ^ position;
     }
 

@@ -26,6 +26,9 @@ public final class HeapLimits {
     /** A gRPC message is held whole before any of it is read. The least leaves room for the largest append. */
     public static final int LARGEST_MESSAGE_BYTES = Math.clamp(BYTES / 6, 10 << 20, Integer.MAX_VALUE);
 
+    /** A batch that goes to a backup is held twice. Even the smallest heap has room for any that can still be committed. */
+    public static final long LARGEST_EXPORT_BYTES = BYTES / 4;
+
     /** For the progress of appends that ran out of time. It outlives their charges. */
     public static final long UNFINISHED_CHECKS_BYTES = BYTES / 64;
 
@@ -44,6 +47,14 @@ public final class HeapLimits {
         return new UnavailableException(
                 "a leader with %d MiB of heap takes up to %d tags in a request; split this one, or raise the node's -Xmx"
                         .formatted(BYTES >> 20, MOST_TAGS),
+                Duration.ofSeconds(1));
+    }
+
+    /** A backup then turns to the next node. */
+    public static UnavailableException tooSmallToExport() {
+        return new UnavailableException(
+                "a node with %d MiB of heap hands out batches of up to %d MiB; ask a larger node, or raise this one's -Xmx"
+                        .formatted(BYTES >> 20, LARGEST_EXPORT_BYTES >> 20),
                 Duration.ofSeconds(1));
     }
 

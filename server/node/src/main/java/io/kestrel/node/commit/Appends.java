@@ -76,7 +76,7 @@ public final class Appends implements AutoCloseable {
         this.precheck =
                 new FollowerPrecheck(state.indexed(), readIndex, answers, workers.failures(), forwarder::forward);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
-        forwarder.serve(PeerServices.RELAYED_APPEND, pending -> accept(pending, forwarder::forward));
+        forwarder.serve(PeerServices.RELAYED_APPEND, pending -> relay(pending, forwarder));
         forwarder.serve(PeerServices.APPEND, pending -> accept(pending, _ -> pending.giveUp(Unavailable.noLeader())));
     }
 
@@ -153,6 +153,14 @@ public final class Appends implements AutoCloseable {
             else if (pending.tags() > HeapLimits.MOST_TAGS) pending.giveUp(HeapLimits.tooManyTags());
             else turns.admit(pending, largeAppends::pass);
         }
+        return pending.answer;
+    }
+
+    /** A node feeds its children while it has no index, as in a rebuild. It needs none to pass their appends on either. */
+    private CompletableFuture<List<AppendResult>> relay(PendingAppend pending, Forwarder forwarder) {
+        if (readiness.isReady() || !readiness.hasSoundLog()) return accept(pending, forwarder::forward);
+        workers.deadlines().watch(pending);
+        forwarder.forward(pending);
         return pending.answer;
     }
 

@@ -37,8 +37,12 @@ record EntryRequest(long firstIndex, long lastIndex, Fingerprint anchor) {
     }
 
     List<LogEntry> decodeAnswer(byte[] bytes) {
+        return decodeAnswer(ByteBuffer.wrap(bytes));
+    }
+
+    List<LogEntry> decodeAnswer(ByteBuffer in) {
         List<LogEntry> entries = new ArrayList<>();
-        for (var in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
+        while (in.hasRemaining()) {
             require(in.remaining() >= ENTRY_HEADER_BYTES);
             long term = in.getLong();
             int kind = in.get();

@@ -3,8 +3,11 @@ package io.kestrel.node.heal;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,11 +111,9 @@ final class RepairPeers {
         List<String> addresses = new ArrayList<>(sources);
         if (addresses.remove(lastSource)) addresses.addFirst(lastSource);
         for (String address : addresses) {
-            try {
-                byte[] answer = network.call(
-                                address, PeerNetwork.Lane.BULK, PeerServices.ENTRIES, request.encode(), FETCH_TIMEOUT)
-                        .join();
-                List<LogEntry> entries = request.decodeAnswer(answer);
+            try (Arena arena = Arena.ofConfined()) {
+                ByteBuffer answer = download(address, request, arena);
+                List<LogEntry> entries = decodeInTurn(request, answer);
                 if (entries.isEmpty()) continue;
                 lastSource = address;
                 return entries;
@@ -121,5 +122,23 @@ final class RepairPeers {
             }
         }
         return List.of();
+    }
+
+    /** A large answer moves out of the heap, which has no room for it beside its entries. */
+    private ByteBuffer download(String address, EntryRequest request, Arena arena) {
+        byte[] answer = network.call(
+                        address, PeerNetwork.Lane.BULK, PeerServices.ENTRIES, request.encode(), FETCH_TIMEOUT)
+                .join();
+        if (answer.length <= LargeEntryLock.SMALL_ENTRY_BYTES) return ByteBuffer.wrap(answer);
+        try (var turn = LargeEntryLock.forEntryOf(answer.length)) {
+            turn.leaveBehind(answer);
+            return arena.allocateFrom(ValueLayout.JAVA_BYTE, answer).asByteBuffer();
+        }
+    }
+
+    private static List<LogEntry> decodeInTurn(EntryRequest request, ByteBuffer answer) {
+        try (var _ = LargeEntryLock.forEntryOf(answer.remaining())) {
+            return request.decodeAnswer(answer);
+        }
     }
 }

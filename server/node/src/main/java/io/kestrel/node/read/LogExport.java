@@ -2,10 +2,12 @@ package io.kestrel.node.read;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.BatchPage;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.state.AppliedBatches;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Unavailable;
@@ -27,10 +29,12 @@ public final class LogExport {
         state.readiness().require();
         ChainHead head = state.applied().head();
         if (head.isBefore(after)) throw Unavailable.behind(after.position());
-        try {
+        try (var turn = LargeEntryLock.forEntryOf(Long.MAX_VALUE)) {
             List<byte[]> page = new ArrayList<>();
             var batches = new AppliedBatches(state.applied(), after);
             for (long bytes = 0; bytes < PAGE_BYTES && batches.next() instanceof Batch next; ) {
+                if (next.bytes().length > HeapLimits.LARGEST_EXPORT_BYTES) throw HeapLimits.tooSmallToExport();
+                turn.leaveBehind(next.bytes());
                 page.add(next.bytes());
                 bytes += next.bytes().length;
                 if (head.isBefore(next.head())) head = next.head();

@@ -8,6 +8,7 @@ import io.kestrel.model.RuleViolations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Questions about rules, each answered a page at a time from one view of the index. */
 final class RuleReads {
@@ -21,11 +22,14 @@ final class RuleReads {
     private RuleReads() {}
 
     static RuleList list(IndexView view, String afterName) {
-        List<Rule> next = view.end().rules().after(afterName, RULES_A_PAGE + 1);
-        int taken = 0;
-        for (long chars = 0; taken < Math.min(next.size(), RULES_A_PAGE) && chars < PAGE_CHARS; taken++)
-            chars += next.get(taken).toString().length();
-        return new RuleList(Position.of(view.head()), next.subList(0, taken), taken < next.size());
+        List<Rule> page = new ArrayList<>();
+        var chars = new LongAdder();
+        boolean isLast = view.end().rules().visitAfter(afterName, rule -> {
+            if (page.size() == RULES_A_PAGE || chars.sum() >= PAGE_CHARS) return false;
+            chars.add(rule.toString().length());
+            return page.add(rule);
+        });
+        return new RuleList(Position.of(view.head()), page, !isLast);
     }
 
     static RuleViolations check(IndexView view, Rule rule, String afterTag) {

@@ -44,8 +44,13 @@ public final class Readiness {
         this.indexed = indexed;
     }
 
+    /** Whether this node takes part in the cluster, and lacks at most its index. */
+    public boolean hasSoundLog() {
+        return !stopping && confirmed.getAsBoolean() && chainAgreed.getAsBoolean();
+    }
+
     public boolean isReady() {
-        if (stopping || !confirmed.getAsBoolean() || !chainAgreed.getAsBoolean()) return false;
+        if (!hasSoundLog()) return false;
         if (mustReach == null) mustReach = applied.head();
         if (!(indexed.current() instanceof IndexView view) || view.end().chain().isBefore(mustReach)) return false;
         if (!hasBeenNear

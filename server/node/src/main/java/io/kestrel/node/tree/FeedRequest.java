@@ -4,7 +4,6 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.Fingerprint;
-import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import java.time.Duration;
@@ -16,9 +15,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param last the entry that the asker's log ends with, or the one to compare
  * @param subtree the asker and all below it; sent now and then
+ * @param pieces null from an earlier release, which takes every entry whole. Such a release also ignores it.
  */
 record FeedRequest(
-        Wish wish, Member asker, Fingerprint last, @Nullable SubtreeSummary subtree) {
+        Wish wish,
+        Member asker,
+        Fingerprint last,
+        @Nullable SubtreeSummary subtree,
+        @Nullable Pieces pieces) {
+    /**
+     * How the asker takes a large batch.
+     *
+     * @param mostWholeBytes a batch that is larger comes in pieces, one to an answer
+     * @param receivedBytes how much it has of the entry after {@code last}
+     */
+    record Pieces(int mostWholeBytes, int receivedBytes) {}
+
+    /** For a wish that brings no entries. */
+    FeedRequest(Wish wish, Member asker, Fingerprint last, @Nullable SubtreeSummary subtree) {
+        this(wish, asker, last, subtree, null);
+    }
+
     enum Wish {
         /** A place among the children, and nothing more yet. */
         PLACE,
@@ -28,18 +45,19 @@ record FeedRequest(
         COMPARISON
     }
 
+    /** The largest batch that both the asker and this node take whole. */
+    long mostWholeBytes() {
+        return pieces == null ? Long.MAX_VALUE : Math.clamp(pieces.mostWholeBytes, 1, FeedResponse.MOST_WHOLE_BYTES);
+    }
+
     CompletableFuture<FeedResponse> send(PeerNetwork network, String address, Duration timeout) {
         Encoder out = new Encoder().choice(wish);
         out.member(asker);
         TreeCodec.fingerprint(last, out);
         TreeCodec.optional(out, subtree, SubtreeSummary::writeTo);
-        return network.call(address, PeerNetwork.Lane.BULK, PeerServices.FEED, out.toBytes(), timeout)
-                .thenApply(answer -> {
-                    try (var turn = LargeEntryLock.forEntryOf(answer.length)) {
-                        turn.leaveBehind(answer);
-                        return FeedResponse.decode(answer);
-                    }
-                });
+        if (pieces != null) out.number(pieces.mostWholeBytes).number(pieces.receivedBytes);
+        return network.callInTurn(address, PeerServices.FEED, out.toBytes(), timeout)
+                .thenApply(FeedResponse::decode);
     }
 
     static FeedRequest decode(byte[] bytes) {
@@ -48,6 +66,7 @@ record FeedRequest(
                 in.choice(Wish.values()),
                 in.member(),
                 TreeCodec.readFingerprint(in),
-                in.flag() ? SubtreeSummary.readFrom(in) : null);
+                in.flag() ? SubtreeSummary.readFrom(in) : null,
+                in.hasMore() ? new Pieces(TreeCodec.readSize(in), TreeCodec.readSize(in)) : null);
     }
 }

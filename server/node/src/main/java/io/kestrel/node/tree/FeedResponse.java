@@ -2,12 +2,15 @@ package io.kestrel.node.tree;
 
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.model.Member;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     and no answer to a client rests on it.
  * @param clusterView sent when it has changed
  * @param referrals where else to try
- * @param through the fingerprint of the last of {@code entries}
+ * @param piece of a large batch that follows {@code entries}. It is written last, and only for an asker that takes pieces.
+ * @param through the fingerprint of the piece's entry, or else of the last of {@code entries}
  */
 record FeedResponse(
         Verdict verdict,
@@ -27,7 +31,11 @@ record FeedResponse(
         @Nullable ClusterView clusterView,
         List<Vacancy> referrals,
         List<LogEntry> entries,
+        @Nullable EntryPiece piece,
         Fingerprint through) {
+    /** A larger batch would not arrive in time over a slow link, or would crowd a small heap. */
+    static final int MOST_WHOLE_BYTES = (int) Math.min(4 << 20, LargeEntryLock.SMALL_ENTRY_BYTES);
+
     /** An entry's index, term, kind and length. */
     private static final int ENTRY_FIELDS_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES;
 
@@ -70,6 +78,7 @@ record FeedResponse(
 
     /** The buffer is sized exactly, since a small node has no room for a second copy of a large entry. */
     byte[] encode() {
+        if (entries.isEmpty()) return encode(new Encoder(256), entries);
         int bytes = encode(new Encoder(256), List.of()).length;
         for (LogEntry entry : entries) bytes += ENTRY_FIELDS_BYTES + entry.payload().length;
         return encode(new Encoder(bytes), entries);
@@ -83,19 +92,36 @@ record FeedResponse(
         TreeCodec.list(out, referrals, Vacancy::writeTo);
         TreeCodec.list(out, some, TreeCodec::entry);
         TreeCodec.fingerprint(through, out);
+        if (piece != null) TreeCodec.piece(piece, out);
         return out.toBytes();
     }
 
     static FeedResponse decode(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        return new FeedResponse(
-                in.choice(Verdict.values()),
-                in.member(),
-                TreeCodec.readFingerprint(in),
-                in.number(),
-                in.flag() ? ClusterView.readFrom(in) : null,
-                TreeCodec.list(in, Vacancy::readFrom),
-                TreeCodec.list(in, TreeCodec::readEntry),
-                TreeCodec.readFingerprint(in));
+        Verdict verdict = in.choice(Verdict.values());
+        Member sender = in.member();
+        Fingerprint tip = TreeCodec.readFingerprint(in);
+        long stalenessMillis = in.number();
+        ClusterView clusterView = in.flag() ? ClusterView.readFrom(in) : null;
+        List<Vacancy> referrals = TreeCodec.list(in, Vacancy::readFrom);
+        List<LogEntry> entries = new ArrayList<>();
+        EntryPiece piece = readEntries(in, entries);
+        Fingerprint through = TreeCodec.readFingerprint(in);
+        if (in.hasMore()) piece = TreeCodec.readPiece(in);
+        return new FeedResponse(verdict, sender, tip, stalenessMillis, clusterView, referrals, entries, piece, through);
+    }
+
+    /** An earlier release ends an answer with a batch of any size. That is returned as one piece, which needs no copy. */
+    private static @Nullable EntryPiece readEntries(Decoder in, List<LogEntry> entries) {
+        for (long left = in.number(); left > 0; left--) {
+            long index = in.number();
+            long term = in.number();
+            LogEntry.Kind kind = in.choice(LogEntry.Kind.values());
+            ByteBuffer payload = in.slice();
+            var whole = new EntryPiece(index, term, payload.remaining(), 0, payload);
+            if (left == 1 && kind == LogEntry.Kind.BATCH && payload.remaining() > MOST_WHOLE_BYTES) return whole;
+            entries.add(new LogEntry(index, term, kind, whole.toArray()));
+        }
+        return null;
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.node.tree;
 
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,11 @@ interface FeedSource {
 
     Fingerprint fingerprintAt(long index);
 
-    LogEntry entry(long index);
+    /** Null if it holds a batch that is larger than {@code mostBytes}. */
+    @Nullable
+    LogEntry entry(long index, long mostBytes);
+
+    EntryPiece piece(long index, int offset, int mostBytes);
 
     long stalenessMillis();
 

@@ -1,6 +1,7 @@
 package io.kestrel.node.tree;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.LargeEntryLock;
@@ -41,7 +42,7 @@ final class Feeder implements AutoCloseable {
     private final BooleanSupplier sound;
     private final BooleanSupplier ready;
     private final long mostBytesUnderWay;
-    private final Children children = new Children();
+    private final Children children = new Children(this::dismiss);
     private final BlockingQueue<Call> arrivals = new ArrayBlockingQueue<>(MOST_QUEUED);
     private final Loop loop;
     private volatile boolean someoneWaits;
@@ -165,9 +166,7 @@ final class Feeder implements AutoCloseable {
             reply(call, verdict);
         } else if (request.wish() == FeedRequest.Wish.PLACE && source.stalenessMillis() >= FeedSource.STALE_MILLIS) {
             reply(call, Verdict.UNFIT);
-        } else if (children.admit(request.asker(), options.mostChildren(consensus.role()), nowNanos)
-                instanceof Child child) {
-            if (request.subtree() != null) child.subtree = request.subtree();
+        } else if (children.admit(request, options.mostChildren(consensus.role()), nowNanos) instanceof Child child) {
             if (request.wish() == FeedRequest.Wish.PLACE) reply(call, verdict);
             else child.held = call;
         } else {
@@ -184,8 +183,9 @@ final class Feeder implements AutoCloseable {
         Fingerprint last = call.request.last();
         boolean entriesAreDue = tip.index() > last.index() && children.underWayBytes() < mostBytesUnderWay;
         if (!entriesAreDue && child.told == clusterView) return;
-        try (var turn = LargeEntryLock.forEntryOf(entriesAreDue ? Long.MAX_VALUE : 0)) {
-            byte[] answer = answerFor(child, last, entriesAreDue, tip, stalenessMillis);
+        boolean mayBeLarge = entriesAreDue && call.request.pieces() == null;
+        try (var turn = LargeEntryLock.forEntryOf(mayBeLarge ? Long.MAX_VALUE : 0)) {
+            byte[] answer = answerFor(child, call.request, entriesAreDue, tip, stalenessMillis);
             child.underWayBytes = answer.length;
             turn.leaveBehind(answer);
             call.answer.complete(answer);
@@ -194,24 +194,33 @@ final class Feeder implements AutoCloseable {
 
     @SuppressWarnings("ReferenceEquality")
     private byte[] answerFor(
-            Child child, Fingerprint last, boolean entriesAreDue, Fingerprint tip, long stalenessMillis) {
+            Child child, FeedRequest request, boolean entriesAreDue, Fingerprint tip, long stalenessMillis) {
+        Fingerprint last = request.last();
         Verdict verdict = sound.getAsBoolean() ? compare(last) : Verdict.UNFIT;
-        List<LogEntry> entries = new ArrayList<>();
-        if (verdict == Verdict.SAME && entriesAreDue) {
-            for (long index = last.index() + 1, bytes = 0; index <= tip.index() && bytes < child.answerBytes; index++) {
-                entries.add(source.entry(index));
-                bytes += Fingerprint.BYTES + entries.getLast().payload().length;
-            }
-        }
-        Fingerprint through = entries.isEmpty()
-                ? last
-                : source.fingerprintAt(entries.getLast().index());
+        boolean feeds = verdict == Verdict.SAME && entriesAreDue;
+        int answerBytes = (int) Math.min(child.answerBytes, request.mostWholeBytes());
+        List<LogEntry> entries = feeds ? wholeEntries(request, tip, answerBytes) : List.of();
+        EntryPiece piece = feeds && entries.isEmpty() && request.pieces() instanceof FeedRequest.Pieces pieces
+                ? source.piece(last.index() + 1, pieces.receivedBytes(), Math.ceilDiv(answerBytes, 2))
+                : null;
+        Fingerprint through = feeds ? source.fingerprintAt(last.index() + Math.max(1, entries.size())) : last;
         ClusterView news = child.told == clusterView ? null : clusterView;
         child.told = clusterView;
-        var answer = new FeedResponse(verdict, self, tip, stalenessMillis, news, List.of(), entries, through);
+        var answer = new FeedResponse(verdict, self, tip, stalenessMillis, news, List.of(), entries, piece, through);
         // An answer ends with the entry that fills it, so only the last can be large.
         boolean isLarge = !entries.isEmpty() && entries.getLast().payload().length > LargeEntryLock.SMALL_ENTRY_BYTES;
         return isLarge ? answer.encodeGivingUpLastEntry() : answer.encode();
+    }
+
+    /** They end before a batch that must go in pieces. */
+    private List<LogEntry> wholeEntries(FeedRequest request, Fingerprint tip, int answerBytes) {
+        List<LogEntry> entries = new ArrayList<>();
+        for (long index = request.last().index() + 1, bytes = 0; index <= tip.index() && bytes < answerBytes; index++) {
+            if (!(source.entry(index, request.mostWholeBytes()) instanceof LogEntry entry)) break;
+            entries.add(entry);
+            bytes += Fingerprint.BYTES + entry.payload().length;
+        }
+        return entries;
     }
 
     private Verdict compare(Fingerprint theirs) {
@@ -219,10 +228,22 @@ final class Feeder implements AutoCloseable {
         return source.fingerprintAt(theirs.index()).equals(theirs) ? Verdict.SAME : Verdict.DIFFERENT;
     }
 
+    private void dismiss(Child child) {
+        if (child.held instanceof Call call) attempt(call, () -> reply(call, Verdict.FULL));
+    }
+
     private void reply(Call call, Verdict verdict) {
         Fingerprint tip = source.tip();
         call.answer.complete(new FeedResponse(
-                        verdict, self, tip, source.stalenessMillis(), clusterView, children.vacancies(), List.of(), tip)
+                        verdict,
+                        self,
+                        tip,
+                        source.stalenessMillis(),
+                        clusterView,
+                        children.vacancies(),
+                        List.of(),
+                        null,
+                        tip)
                 .encode());
     }
 

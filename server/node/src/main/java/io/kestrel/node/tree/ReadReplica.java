@@ -73,8 +73,7 @@ public final class ReadReplica implements Consensus {
     @Override
     public void start(CommitListener listener) {
         Feeder below = Objects.requireNonNull(feeder, "a read replica starts after its tree");
-        var fetcher = new ReplicaFetcher(
-                network, tail, treePosition, below, listener, config.tree().pace(), config.onFatal());
+        var fetcher = new ReplicaFetcher(network, tail, treePosition, below, listener, config);
         var search = new ParentSearch(
                 network, file, new FirstBatch(network, log), treePosition, below, divergenceResolver, config.onFatal());
         treePosition.onChange(() -> {

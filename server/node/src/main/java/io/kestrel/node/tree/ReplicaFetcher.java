@@ -4,14 +4,19 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.MalformedBatchException;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.Member;
+import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.work.Loop;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,16 +26,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes the committed log from a read replica's parent, checks that it continues this one, and applies it. */
 final class ReplicaFetcher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaFetcher.class);
+
     /** A parent that is dead or frozen is noticed sooner, by the silence of its connection. */
     private static final Duration ANSWER_LIMIT = Duration.ofSeconds(5);
 
+    private static final String NO_CONTINUATION = "its entries do not continue this log";
+
     private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long AWAIT_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long RETRY_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Often enough to keep its place in the tree. */
     private static final long TRICKLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -41,7 +54,11 @@ final class ReplicaFetcher implements AutoCloseable {
     private final Feeder feeder;
     private final CommitListener listener;
     private final long paceNanos;
+    private final Path folder;
     private final Loop loop;
+    private volatile @Nullable IncomingEntry incoming;
+    private volatile boolean closed;
+    private boolean hasReportedDisk;
     private volatile @Nullable FreshHead freshHead;
     private final AtomicBoolean askingForHead = new AtomicBoolean();
     private volatile CompletableFuture<FeedResponse> awaited = new CompletableFuture<>();
@@ -55,15 +72,15 @@ final class ReplicaFetcher implements AutoCloseable {
             TreePosition treePosition,
             Feeder feeder,
             CommitListener listener,
-            Duration pace,
-            Consumer<Throwable> onFatal) {
+            NodeConfig config) {
         this.network = network;
         this.tail = tail;
         this.treePosition = treePosition;
         this.feeder = feeder;
         this.listener = listener;
-        this.paceNanos = pace.toNanos();
-        this.loop = new Loop("follower", this::turn, onFatal);
+        this.paceNanos = config.tree().pace().toNanos();
+        this.folder = config.folder();
+        this.loop = new Loop("follower", this::turn, config.onFatal());
     }
 
     void start() {
@@ -92,6 +109,23 @@ final class ReplicaFetcher implements AutoCloseable {
         if (tail.isFull()) return AWAIT_DISK_NANOS;
         // A small heap cannot hold the last large entry beside the next.
         listener.onDurable();
+        try {
+            return incoming instanceof IncomingEntry large && large.isComplete()
+                    ? applyLarge(parent, large)
+                    : fetch(parent);
+        } catch (IOException failure) {
+            if (!hasReportedDisk)
+                LOG.warn(
+                        "A large entry cannot be gathered in {}, and is fetched again. Check this node's disk: {}",
+                        folder,
+                        failure.toString());
+            hasReportedDisk = true;
+            dropIncoming();
+            return RETRY_DISK_NANOS;
+        }
+    }
+
+    private long fetch(Member parent) throws IOException {
         askForFreshHead(parent);
         long askedNanos = System.nanoTime();
         FeedResponse answer;
@@ -121,15 +155,18 @@ final class ReplicaFetcher implements AutoCloseable {
     private FeedRequest request(long nowNanos) {
         boolean report = nowNanos - reportedNanos >= REPORT_NANOS;
         if (report) reportedNanos = nowNanos;
-        return new FeedRequest(FeedRequest.Wish.ENTRIES, network.self(), tail.tip(), report ? feeder.subtree() : null);
+        var pieces = new FeedRequest.Pieces(
+                FeedResponse.MOST_WHOLE_BYTES, incoming instanceof IncomingEntry large ? large.receivedBytes() : 0);
+        return new FeedRequest(
+                FeedRequest.Wish.ENTRIES, network.self(), tail.tip(), report ? feeder.subtree() : null, pieces);
     }
 
     /** Returns whether to stay with this parent. */
-    private boolean take(Member parent, FeedResponse answer) {
+    private boolean take(Member parent, FeedResponse answer) throws IOException {
         String objection = !answer.sender().equals(parent)
                 ? "another node has its address"
                 : switch (answer.verdict()) {
-                    case SAME -> apply(answer) ? null : "its entries do not continue this log";
+                    case SAME -> accept(answer) ? null : NO_CONTINUATION;
                     case BEHIND ->
                         holds(answer.tip()) ? null : dispute(answer.tip().index());
                     case DIFFERENT -> dispute(tail.tip().index());
@@ -154,13 +191,48 @@ final class ReplicaFetcher implements AutoCloseable {
         }
     }
 
+    private boolean accept(FeedResponse answer) throws IOException {
+        if (answer.piece() instanceof EntryPiece piece) return gather(answer, piece);
+        // A larger parent than the last may send whole what had begun to come in pieces.
+        if (!answer.entries().isEmpty()) dropIncoming();
+        return apply(answer.entries(), answer.through());
+    }
+
+    private boolean gather(FeedResponse answer, EntryPiece piece) throws IOException {
+        if (piece.offset() == 0) {
+            dropIncoming();
+            incoming = new IncomingEntry(folder, answer, piece.payloadBytes());
+        }
+        if (incoming instanceof IncomingEntry large && large.add(piece)) return true;
+        dropIncoming();
+        return false;
+    }
+
+    /** The turn lasts until the entry has left the heap for the disk. */
+    private long applyLarge(Member parent, IncomingEntry large) throws IOException {
+        try (var _ = LargeEntryLock.forEntryOf(large.payloadBytes())) {
+            if (!apply(large.entries(), large.fingerprint())) treePosition.leave(parent, NO_CONTINUATION);
+            dropIncoming();
+            while (tail.isFull() && !closed) LockSupport.parkNanos(AWAIT_DISK_NANOS);
+            listener.onDurable();
+        }
+        hasReportedDisk = false;
+        feeder.onApplied(tail.tip().index());
+        return Loop.AGAIN;
+    }
+
+    private void dropIncoming() {
+        if (incoming instanceof IncomingEntry large) large.close();
+        incoming = null;
+    }
+
     /** Nothing is applied unless all of it leads from this log's hash to the parent's. */
-    private boolean apply(FeedResponse answer) {
-        List<ReplicaLog.Received> received = new ArrayList<>(answer.entries().size());
-        List<Runnable> applies = new ArrayList<>(answer.entries().size());
+    private boolean apply(List<LogEntry> entries, Fingerprint through) {
+        List<ReplicaLog.Received> received = new ArrayList<>(entries.size());
+        List<Runnable> applies = new ArrayList<>(entries.size());
         Fingerprint last = tail.tip();
         try {
-            for (LogEntry entry : answer.entries()) {
+            for (LogEntry entry : entries) {
                 if (entry.index() != last.index() + 1) return false;
                 ChainHead chain = last.chain();
                 if (entry.kind() == LogEntry.Kind.BATCH) {
@@ -174,7 +246,7 @@ final class ReplicaFetcher implements AutoCloseable {
         } catch (MalformedBatchException _) {
             return false;
         }
-        if (!last.equals(answer.through())) return false;
+        if (!last.equals(through)) return false;
         if (!received.isEmpty()) tail.add(received);
         applies.forEach(Runnable::run);
         verified = last.chain();
@@ -191,8 +263,10 @@ final class ReplicaFetcher implements AutoCloseable {
 
     @Override
     public void close() {
+        closed = true;
         if (treePosition.parent() instanceof Member parent) treePosition.leave(parent, "this node is stopping");
         awaited.cancel(false);
         loop.close();
+        dropIncoming();
     }
 }

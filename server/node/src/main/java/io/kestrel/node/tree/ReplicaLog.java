@@ -2,6 +2,7 @@ package io.kestrel.node.tree;
 
 import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
@@ -74,8 +75,18 @@ final class ReplicaLog implements AutoCloseable {
         return inMemory(index) instanceof Received received ? received.fingerprint : log.fingerprintAt(index);
     }
 
-    LogEntry entry(long index) {
-        return inMemory(index) instanceof Received received ? received.entry : log.entry(index);
+    /** See {@link FeedSource#entry}. */
+    @Nullable
+    LogEntry entry(long index, long mostBytes) {
+        if (!(inMemory(index) instanceof Received received)) return log.entry(index, mostBytes);
+        LogEntry entry = received.entry;
+        return entry.kind() == LogEntry.Kind.BATCH && entry.payload().length > mostBytes ? null : entry;
+    }
+
+    EntryPiece piece(long index, int offset, int mostBytes) {
+        return inMemory(index) instanceof Received received
+                ? EntryPiece.of(received.entry, offset, mostBytes)
+                : log.piece(index, offset, mostBytes);
     }
 
     private synchronized @Nullable Received inMemory(long index) {

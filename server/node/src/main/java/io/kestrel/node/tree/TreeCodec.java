@@ -1,9 +1,12 @@
 package io.kestrel.node.tree;
 
+import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
@@ -38,8 +41,20 @@ final class TreeCodec {
         out.number(entry.index()).number(entry.term()).choice(entry.kind()).bytes(entry.payload());
     }
 
-    static LogEntry readEntry(Decoder in) {
-        return new LogEntry(in.number(), in.number(), in.choice(LogEntry.Kind.values()), in.bytes());
+    static void piece(EntryPiece piece, Encoder out) {
+        out.number(piece.index()).number(piece.term());
+        out.number(piece.payloadBytes()).number(piece.offset()).bytes(piece.toArray());
+    }
+
+    static EntryPiece readPiece(Decoder in) {
+        return new EntryPiece(in.number(), in.number(), readSize(in), readSize(in), in.slice());
+    }
+
+    static int readSize(Decoder in) {
+        long bytes = in.number();
+        if (bytes < 0 || bytes > PeerNetwork.MAX_MESSAGE_BYTES)
+            throw new MalformedException("no entry has " + bytes + " bytes");
+        return (int) bytes;
     }
 
     static <T> void optional(Encoder out, @Nullable T value, BiConsumer<T, Encoder> writer) {

@@ -1,5 +1,6 @@
 package io.kestrel.node.tree;
 
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
@@ -121,8 +122,13 @@ final class TreePosition implements FeedSource {
     }
 
     @Override
-    public LogEntry entry(long index) {
-        return tail.entry(index);
+    public @Nullable LogEntry entry(long index, long mostBytes) {
+        return tail.entry(index, mostBytes);
+    }
+
+    @Override
+    public EntryPiece piece(long index, int offset, int mostBytes) {
+        return tail.piece(index, offset, mostBytes);
     }
 
     @Override

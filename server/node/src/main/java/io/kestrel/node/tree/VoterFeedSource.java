@@ -5,6 +5,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
@@ -73,8 +74,13 @@ final class VoterFeedSource implements FeedSource {
     }
 
     @Override
-    public LogEntry entry(long index) {
-        return log.entry(index);
+    public @Nullable LogEntry entry(long index, long mostBytes) {
+        return log.entry(index, mostBytes);
+    }
+
+    @Override
+    public EntryPiece piece(long index, int offset, int mostBytes) {
+        return log.piece(index, offset, mostBytes);
     }
 
     @Override

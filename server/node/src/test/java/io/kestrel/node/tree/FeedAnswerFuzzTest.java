@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.disks.Mutations;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
@@ -28,10 +29,26 @@ class FeedAnswerFuzzTest {
                 null,
                 List.of(),
                 entries,
+                null,
                 tip);
         byte[] expected = answer.encode();
 
         assertThat(answer.encodeGivingUpLastEntry()).isEqualTo(expected);
+    }
+
+    @Test
+    void aLargeBatchThatAnEarlierReleaseSendsWholeIsReadAsOnePiece() {
+        var tip = new Fingerprint(2, 1, ChainHead.EMPTY);
+        var small = new LogEntry(1, 1, LogEntry.Kind.BARRIER, new byte[] {1, 2, 3});
+        var large = new LogEntry(2, 1, LogEntry.Kind.BATCH, new byte[FeedResponse.MOST_WHOLE_BYTES + 1]);
+        var sender = new Member("n1", "a:1", "b:2", "c:3", true);
+        var sent = new FeedResponse(
+                FeedResponse.Verdict.SAME, sender, tip, 5, null, List.of(), List.of(small, large), null, tip);
+
+        FeedResponse read = FeedResponse.decode(sent.encode());
+
+        assertThat(read.entries()).containsExactly(small);
+        assertThat(read.piece()).isEqualTo(EntryPiece.of(large, 0, Integer.MAX_VALUE));
     }
 
     @Test
@@ -48,7 +65,15 @@ class FeedAnswerFuzzTest {
                 new SubtreeSummary(1, List.of(member), vacancy));
         var entry = new LogEntry(2, 1, LogEntry.Kind.BARRIER, new byte[] {1, 2, 3});
         byte[] bytes = new FeedResponse(
-                        FeedResponse.Verdict.SAME, member, tip, 5, clusterView, List.of(vacancy), List.of(entry), tip)
+                        FeedResponse.Verdict.SAME,
+                        member,
+                        tip,
+                        5,
+                        clusterView,
+                        List.of(vacancy),
+                        List.of(entry),
+                        EntryPiece.of(entry, 1, 2),
+                        tip)
                 .encode();
 
         int refused = 0;

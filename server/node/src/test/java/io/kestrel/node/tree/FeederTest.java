@@ -4,21 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.config.TreeOptions;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class FeederTest {
     private static final int ENTRY_BYTES = 100_000;
+    private static final int PIECE_BYTES = 10_000;
 
     @AutoClose
     private final Feeder feeder = new Feeder(
@@ -43,6 +47,22 @@ class FeederTest {
 
         feeder.answer(request("ada", 1));
         assertThat(entriesIn(feeder.answer(request("bo", 0)))).hasSize(1);
+    }
+
+    @Test
+    void aChildThatIsSlowToTakeALargeBatchHoldsOnlyAPieceOfItAndHoldsNobodyUp() {
+        CompletableFuture<byte[]> slow = feeder.answer(requestForPieces("slow", 0));
+        CompletableFuture<byte[]> quick = feeder.answer(requestForPieces("quick", 3 * PIECE_BYTES));
+        feeder.start();
+
+        assertThat(slow.join().length).isLessThan(2 * PIECE_BYTES);
+        assertThat(FeedResponse.decode(quick.join()).piece())
+                .isEqualTo(new EntryPiece(1, 1, ENTRY_BYTES, 3 * PIECE_BYTES, ByteBuffer.allocate(PIECE_BYTES)));
+    }
+
+    private static FeedRequest requestForPieces(String child, int receivedBytes) {
+        var pieces = new FeedRequest.Pieces(2 * PIECE_BYTES, receivedBytes);
+        return new FeedRequest(FeedRequest.Wish.ENTRIES, replica(child), at(0), null, pieces);
     }
 
     private static List<LogEntry> entriesIn(CompletableFuture<byte[]> answer) {
@@ -81,8 +101,17 @@ class FeederTest {
         }
 
         @Override
-        public LogEntry entry(long index) {
-            return new LogEntry(index, 1, LogEntry.Kind.NO_OP, new byte[ENTRY_BYTES]);
+        public @Nullable LogEntry entry(long index, long mostBytes) {
+            return mostBytes < ENTRY_BYTES ? null : whole(index);
+        }
+
+        @Override
+        public EntryPiece piece(long index, int offset, int mostBytes) {
+            return EntryPiece.of(whole(index), offset, mostBytes);
+        }
+
+        private static LogEntry whole(long index) {
+            return new LogEntry(index, 1, LogEntry.Kind.BATCH, new byte[ENTRY_BYTES]);
         }
 
         @Override

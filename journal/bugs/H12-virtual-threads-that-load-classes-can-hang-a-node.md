@@ -1,0 +1,31 @@
+# H12. Virtual threads that load classes could hang a node
+
+## How it showed
+
+Only in the fault run's own process ([the thread dump](../fault-runs.md#a-hang-in-loading-classes)), never in a node.
+But a node serves calls on virtual threads, and the first of each kind load classes.
+
+## Cause
+
+A virtual thread that loads or initialises a class keeps its carrier while it waits. The JDK may hand the lock that it
+waits for to a virtual thread that has no carrier. If every carrier is waiting by then, nothing runs again.
+
+## Fix
+
+`CarrierWatchdog` looks four times a second. If virtual threads are queued, and all carriers are taken and have used no
+processor time since the last look, it doubles the carriers, until the thread that all wait for has run. Then it gives
+them back. That covers any class, the JDK's own too.
+
+The fault run loads all its classes first instead. That takes 2.5 s, and a small node has no room for them.
+
+`restore` has started no virtual thread since [downloads moved to platform threads](H12-hung-archive-share.md).
+
+## Test
+
+`StuckCarriersTest` holds every carrier of a node's process in a class's initialiser, which only a queued virtual thread
+can end.
+
+## Cost
+
+One thread. Calls that meet the hang wait for half a second or more. A node that is embedded in a test does the same for
+that process's other virtual threads.
