@@ -40,6 +40,11 @@ record Direct(NodeHandle handle) {
         return handle.append(append, BRIEFLY).join();
     }
 
+    /** Once, with time for code that has yet to be loaded. */
+    AppendResult tryPatiently(Append append) {
+        return handle.append(append, ATTEMPT).join();
+    }
+
     ReadResult read(Selection selection, Consistency consistency) {
         var answer = new AtomicReference<Optional<ReadResult>>(Optional.empty());
         await(

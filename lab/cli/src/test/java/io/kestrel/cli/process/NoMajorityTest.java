@@ -58,6 +58,16 @@ class NoMajorityTest extends RealProcessTest {
     }
 
     @Test
+    void aFollowerLeftAloneRefusesTheFirstAppendOfItsLife() {
+        start(3);
+        LocalNode alone = cluster.followers().getFirst();
+        cluster.allBut(alone).forEach(LocalNode::kill);
+        alone.await("waiting for a leader", status -> status.leader() == null && status.waitingFor() != null);
+
+        assertThat(at(alone).tryPatiently(sale("A1", "ada"))).isInstanceOf(Refused.class);
+    }
+
+    @Test
     void aFollowerLeftAloneSaysSoAtEveryDoor() throws IOException {
         start(3);
         LocalNode alone = cluster.followers().getFirst();

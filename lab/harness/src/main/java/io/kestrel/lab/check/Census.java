@@ -27,7 +27,8 @@ record Census(Verdict verdict) {
         switch (fact) {
             case Fact.Request request -> count(request);
             case Fact.Offered load -> requireEnoughOf(load);
-            case Fact.Reading reading -> verdict.tally("reads: " + name(reading.reach()), 1);
+            case Fact.Reading reading ->
+                verdict.tally("reads: " + reading.reach().name(), 1);
             case Fact.Abandon abandon -> verdict.tally("abandon: " + name(abandon.answer()), 1);
             case Fact.RuleChange change ->
                 verdict.tally("rule changes: " + (change.acknowledged() ? "acknowledged" : "Unknown"), 1);
@@ -88,9 +89,5 @@ record Census(Verdict verdict) {
             case Answer.Unknown _ -> "Unknown";
             case Answer.Invalid invalid -> "Invalid " + invalid.reason();
         };
-    }
-
-    private static String name(Fact.Reach reach) {
-        return reach.fresh() ? "fresh" : reach.atLeast() > 0 ? "atLeast" : "any";
     }
 }

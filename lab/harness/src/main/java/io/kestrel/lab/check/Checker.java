@@ -39,7 +39,9 @@ public final class Checker {
         var reads = new ReadCheck(log, survey, verdict);
         var rules = new RuleHistory(log, survey);
         var declines = new DeclineCheck(log, survey, rules, verdict);
+        var readFailures = new ReadFailureCheck(survey);
         history.forEachFact(fact -> {
+            readFailures.take(fact);
             switch (fact) {
                 case Fact.Request request -> {
                     new RequestCheck(request, log, survey, run.faultsKnown(), verdict).run();
@@ -52,6 +54,7 @@ public final class Checker {
                 case Fact.Delivered delivered -> reads.judge(delivered);
                 case Fact.Ready ready -> reads.judge(ready);
                 case Fact.HealthyMajority span -> new PauseCheck(survey, verdict).judge(span);
+                case Fact.AwaitedSale sale -> new PauseCheck(survey, verdict).judge(sale);
                 case Fact.Copy copy ->
                     verdict.require(
                             Promise.LOGS_ARE_IDENTICAL,
@@ -61,6 +64,7 @@ public final class Checker {
             }
         });
         rules.judgeLog(verdict);
+        readFailures.judge(verdict);
         survey.closedKeys().judge(survey, verdict);
         return verdict;
     }

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Fact.Starved.class),
     @JsonSubTypes.Type(Fact.NoMajority.class),
     @JsonSubTypes.Type(Fact.HealthyMajority.class),
+    @JsonSubTypes.Type(Fact.AwaitedSale.class),
+    @JsonSubTypes.Type(Fact.Whole.class),
     @JsonSubTypes.Type(Fact.Injected.class),
     @JsonSubTypes.Type(Fact.Observed.class)
 })
@@ -104,7 +106,14 @@ public sealed interface Fact {
     record RuleList(Call call, List<CapRule> rules) implements Fact {}
 
     /** How far a read was asked to reach. */
-    record Reach(boolean fresh, long atLeast) {}
+    record Reach(boolean fresh, long atLeast) {
+        String name() {
+            return fresh ? "fresh" : atLeast > 0 ? "atLeast" : "any";
+        }
+    }
+
+    /** A read, or the look-up of a key. */
+    record Question(boolean lookUp, Reach reach) {}
 
     record Reading(Call call, Reach reach, long head, List<Selected> selections) implements Fact {}
 
@@ -132,8 +141,12 @@ public sealed interface Fact {
     /** A subscription that had come as far as {@code after} moved on to {@code through}. */
     record Delivered(Call call, Filter filter, long after, long through, Seen events) implements Fact {}
 
-    /** A read or look-up that failed, which is always allowed. It is kept for whoever reads the evidence. */
-    record Unanswered(Call call, String reason) implements Fact {}
+    /**
+     * A call other than an append that failed.
+     *
+     * @param question null unless it was a read or a look-up
+     */
+    record Unanswered(Call call, @Nullable Question question, String reason) implements Fact {}
 
     /** A node's status said that it was ready. */
     record Ready(Call call, long head, String history) implements Fact {}
@@ -147,13 +160,33 @@ public sealed interface Fact {
     /** The node was frozen or dead, and owed nobody an answer. */
     record Stopped(String node, long from, long until) implements Fact {}
 
-    /** Between these times the node was ready to run, but got no core, for this many microseconds. */
-    record Starved(String node, long from, long until, long micros) implements Fact {}
+    /**
+     * Between these times a thread of the node was ready to run, but got no core, for this many microseconds.
+     *
+     * @param ownMicros how long all of the node's threads ran meanwhile, and so the most that it can have waited for itself
+     */
+    record Starved(String node, long from, long until, long micros, long ownMicros) implements Fact {}
 
     record NoMajority(long from, long until) implements Fact {}
 
-    /** From just after a fault until just before the next, a majority of the voters was ready and left alone. */
-    record HealthyMajority(long from, long until, String despite) implements Fact {}
+    /**
+     * From just after a fault until just before the next, a majority of the voters was ready and left alone.
+     *
+     * @param majority how many voters make one
+     */
+    record HealthyMajority(
+            long from,
+            long until,
+            String despite,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unharmed,
+            int majority)
+            implements Fact {}
+
+    /** All through this span sales were offered to the unharmed voters, and none was acknowledged before its end. */
+    record AwaitedSale(HealthyMajority span) implements Fact {}
+
+    /** No fault was in effect, and every node had healed from the last. */
+    record Whole(long from, long until) implements Fact {}
 
     record Injected(String kind, String detail, long from, long until, boolean hit) implements Fact {}
 

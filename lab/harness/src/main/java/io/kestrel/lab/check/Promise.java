@@ -36,7 +36,9 @@ public enum Promise {
     RETURNING_NODE_CATCHES_UP(8, "a returning node is either not ready or has caught up"),
     FOUNDED_ONCE(8, "the history id never changes, and a founded cluster cannot be founded again"),
     OLD_HISTORY_IS_FENCED(8, "an accepted loss begins a new history, and the old one's nodes stop serving"),
-    HEALS_BY_ITSELF(9, "once the faults end, every node becomes ready and takes appends with no operator"),
+    HEALS_BY_ITSELF(
+            9, "once the faults end, every node becomes ready, takes appends and answers reads with no operator"),
+    READS_ARE_ANSWERED(9, "a cluster that has healed answers most reads, on each node, by each route and of each kind"),
     DAMAGE_IS_REPAIRED(9, "damage is found, reported and repaired even if nobody reads it"),
     LOGS_ARE_IDENTICAL(9, "in the end every node serves the same log"),
     MAJORITY_CARRIES_ON(10, "commits resume while a minority is still dead, frozen, cut off or has sick disks"),

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ToLongFunction;
 
 /** The first pass over a history: what the log's events belong to, who knew what when, and when the faults were. */
 final class Survey {
@@ -28,6 +29,7 @@ final class Survey {
     private final Queue<Fact.Stopped> stops = new ConcurrentLinkedQueue<>();
     private final Queue<Fact.Starved> starvations = new ConcurrentLinkedQueue<>();
     private final Queue<Fact.NoMajority> outages = new ConcurrentLinkedQueue<>();
+    private final Queue<Fact.Whole> wholeSpans = new ConcurrentLinkedQueue<>();
     private final Set<String> histories = ConcurrentHashMap.newKeySet();
 
     Survey(History history, FinalLog log, Fact.Began began, Verdict verdict) throws IOException {
@@ -116,26 +118,29 @@ final class Survey {
 
     /** The least time for which the node can have waited for a core during the call. */
     long starvedMicrosDuring(Call call) {
+        return leastWait(call.node(), call.start(), call.end(), Fact.Starved::micros);
+    }
+
+    /** The least time for which the node can have waited for a core that another process had. */
+    long displacedMicros(String node, long from, long until) {
+        return leastWait(node, from, until, starved -> starved.micros() - starved.ownMicros());
+    }
+
+    private long leastWait(String node, long from, long until, ToLongFunction<Fact.Starved> waited) {
         long total = 0;
         for (Fact.Starved starved : starvations) {
-            long outside = Math.max(0, call.start() - starved.from()) + Math.max(0, starved.until() - call.end());
-            if (starved.node().equals(call.node())) total += Math.max(0, starved.micros() - outside);
+            long outside = Math.max(0, from - starved.from()) + Math.max(0, starved.until() - until);
+            if (starved.node().equals(node)) total += Math.max(0, waited.applyAsLong(starved) - outside);
         }
         return total;
     }
 
-    /** The same, for the node that waited longest. */
-    long mostStarvedMicros(long from, long until) {
-        return starvations.stream()
-                .map(Fact.Starved::node)
-                .distinct()
-                .mapToLong(node -> starvedMicrosDuring(new Call(node, Call.Route.DIRECT, from, until)))
-                .max()
-                .orElse(0);
-    }
-
     boolean noMajorityThroughout(long from, long until) {
         return outages.stream().anyMatch(outage -> outage.from() <= from && until <= outage.until());
+    }
+
+    boolean wasWholeThroughout(Call call) {
+        return wholeSpans.stream().anyMatch(whole -> whole.from() <= call.start() && call.end() <= whole.until());
     }
 
     private void take(Fact fact) {
@@ -151,6 +156,7 @@ final class Survey {
             case Fact.Stopped stop -> stops.add(stop);
             case Fact.Starved starved -> starvations.add(starved);
             case Fact.NoMajority outage -> outages.add(outage);
+            case Fact.Whole whole -> wholeSpans.add(whole);
             default -> {}
         }
     }

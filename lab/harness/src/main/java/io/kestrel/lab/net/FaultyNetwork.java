@@ -47,13 +47,20 @@ public final class FaultyNetwork implements AutoCloseable {
 
     /** Applies {@code link} to every (sender, receiver) that {@code affects} accepts, on top of other troubles. */
     public Trouble disturb(BiPredicate<Integer, Integer> affects, Link link) {
-        var trouble = new Trouble(affects, link);
-        troubles.add(trouble);
-        return trouble;
+        return add(new Trouble((from, to, _) -> affects.test(from, to), link));
     }
 
+    /** Applies {@code link} both ways to the connections that others open to a node, and not to those that it opens. */
+    public Trouble disturbCallsTo(int node, Link link) {
+        return add(new Trouble((_, _, callee) -> callee == node, link));
+    }
+
+    /** Whichever of the two opens the connection. */
     public boolean isCut(int from, int to) {
-        return troubles.stream().anyMatch(trouble -> trouble.link.cut() && trouble.affects.test(from, to));
+        return troubles.stream()
+                .anyMatch(trouble -> trouble.link.cut()
+                        && trouble.affects.test(from, to, from)
+                        && trouble.affects.test(from, to, to));
     }
 
     @Override
@@ -64,14 +71,19 @@ public final class FaultyNetwork implements AutoCloseable {
     }
 
     /** The state of a link that has something to carry. */
-    Link use(int from, int to) {
+    Link use(int from, int to, int callee) {
         Link link = Link.CLEAR;
         for (Trouble trouble : troubles) {
-            if (!trouble.affects.test(from, to)) continue;
+            if (!trouble.affects.test(from, to, callee)) continue;
             trouble.metTraffic = true;
             link = link.and(trouble.link);
         }
         return link;
+    }
+
+    private Trouble add(Trouble trouble) {
+        troubles.add(trouble);
+        return trouble;
     }
 
     private void accept(ServerSocket listener, int node, InetSocketAddress target) {
@@ -93,13 +105,18 @@ public final class FaultyNetwork implements AutoCloseable {
         return (bytes[bytes.length - 1] & 0xFF) - FIRST_HOST;
     }
 
+    /** Picks out bytes by their sender, their receiver, and which of those two took the connection. */
+    interface Traffic {
+        boolean test(int from, int to, int callee);
+    }
+
     /** A disturbance of some links, which lasts until it is mended. */
     public final class Trouble {
-        private final BiPredicate<Integer, Integer> affects;
+        private final Traffic affects;
         private final Link link;
         private volatile boolean metTraffic;
 
-        private Trouble(BiPredicate<Integer, Integer> affects, Link link) {
+        private Trouble(Traffic affects, Link link) {
             this.affects = affects;
             this.link = link;
         }

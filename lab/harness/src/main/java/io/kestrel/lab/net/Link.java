@@ -10,6 +10,7 @@ package io.kestrel.lab.net;
 public record Link(boolean cut, int delayMillis, double lossChance, double resetChance) {
     public static final Link CLEAR = new Link(false, 0, 0, 0);
     public static final Link CUT = new Link(true, 0, 0, 0);
+    public static final Link RESET = new Link(false, 0, 0, 1);
 
     public static Link delayed(int millis) {
         return new Link(false, millis, 0, 0);

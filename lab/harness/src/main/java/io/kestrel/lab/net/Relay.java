@@ -8,7 +8,6 @@ import java.net.Socket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiPredicate;
 
 /** One proxied connection: a thread each way, which asks the network about every chunk. */
 final class Relay {
@@ -36,8 +35,8 @@ final class Relay {
         Thread.ofPlatform().daemon().name("relay-out").start(this::connectAndCopy);
     }
 
-    boolean crosses(BiPredicate<Integer, Integer> links) {
-        return links.test(callerNode, calleeNode) || links.test(calleeNode, callerNode);
+    boolean crosses(FaultyNetwork.Traffic traffic) {
+        return traffic.test(callerNode, calleeNode, calleeNode) || traffic.test(calleeNode, callerNode, calleeNode);
     }
 
     boolean isClosed() {
@@ -93,10 +92,10 @@ final class Relay {
     }
 
     private Link awaitPassage(int from, int to) {
-        Link link = network.use(from, to);
+        Link link = network.use(from, to, calleeNode);
         while (link.cut() && !closed) {
             pause(5);
-            link = network.use(from, to);
+            link = network.use(from, to, calleeNode);
         }
         return link;
     }

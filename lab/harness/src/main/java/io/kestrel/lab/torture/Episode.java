@@ -52,6 +52,12 @@ final class Episode {
         if (noMajority) history.record(new Fact.NoMajority(from, history.now()));
     }
 
+    /** The voters that no fault harms have been a ready majority from then until now. */
+    Fact.HealthyMajority healthyMajority(long since) {
+        List<String> unharmed = rig.allBut(victims()).stream().map(Machine::id).toList();
+        return new Fact.HealthyMajority(since, history.now(), toString(), unharmed, rig.minority() + 1);
+    }
+
     void heal(Strike strike) {
         for (Active each : List.copyOf(active)) {
             if (!each.strike().equals(strike)) continue;

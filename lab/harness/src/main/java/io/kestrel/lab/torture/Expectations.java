@@ -1,5 +1,6 @@
 package io.kestrel.lab.torture;
 
+import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.load.Dice;
@@ -8,6 +9,7 @@ import io.kestrel.lab.torture.load.Workload;
 import io.kestrel.lab.torture.machine.Machine;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.NodeStatus;
 import java.time.Duration;
@@ -27,12 +29,25 @@ record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice
         observe(Promise.MAJORITY_CARRIES_ON, committed, "nothing committed through " + unharmed + " during " + despite);
     }
 
+    /**
+     * A leader that is sick in part still commits some appends, such as those sent straight to it or those with no condition.
+     * So this asks the unharmed voters alone, for a sale, and has the checker judge how long that took.
+     */
+    void majoritySells(Clause condition, Episode episode) {
+        List<Machine> unharmed = rig.allBut(episode.victims());
+        long since = history.now();
+        boolean sold = workload.probes()
+                .sellThrough(unharmed.stream().map(Machine::id).toList(), condition, TIME_TO_CARRY_ON, dice.split());
+        history.record(new Fact.AwaitedSale(episode.healthyMajority(since)));
+        observe(Promise.MAJORITY_CARRIES_ON, sold, "nothing was sold through " + unharmed + " during " + episode);
+    }
+
     boolean everyNodeHeals(String after) {
         var pending = new ArrayList<>(rig.votersAndReplicas());
         Patience.within(TIME_TO_HEAL, () -> {
             // A crash is recorded as a violation here, and the run goes on to look for more.
             rig.votersAndReplicas().forEach(Machine::start);
-            pending.removeIf(machine -> machine.node().isReady() && workload.commitsThrough(machine.id()));
+            pending.removeIf(machine -> machine.node().isReady() && serves(machine));
             if (pending.isEmpty())
                 rig.votersAndReplicas().stream()
                         .filter(machine -> !machine.node().isReady())
@@ -79,6 +94,10 @@ record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice
                 () -> wiped.stream().anyMatch(machine -> machine.node().isReady())
                         || commits(dice.oneOf(rig.machines())));
         observe(Promise.WIPED_MAJORITY_STOPS, !carriedOn, "the cluster carried on after " + wiped + " were wiped");
+    }
+
+    private boolean serves(Machine machine) {
+        return workload.probes().answersReads(machine.id()) && workload.commitsThrough(machine.id());
     }
 
     private boolean commits(Machine machine) {

@@ -76,7 +76,13 @@ public enum Fault {
     /** The leader's commit loop stalls in the middle of a round, until that node has lost the leadership and won it back. */
     STALLED_ROUND(Reach.SCRIPTED, Edition.V4),
     /** A hand-over times out with a batch in flight, and the leader is the last to apply that batch. */
-    FAILED_HAND_OVER(Reach.SCRIPTED, Edition.V4);
+    FAILED_HAND_OVER(Reach.SCRIPTED, Edition.V4),
+    /** Reads, writes and syncs hang on a minority, whose processes go on. Then one of the rest restarts. */
+    HUNG_DISK(Reach.SCRIPTED, Edition.V5),
+    /** The leader's disk still writes, but no read of its log or index returns. */
+    HUNG_READS(Reach.SCRIPTED, Edition.V5),
+    /** No peer can call the leader, while its own calls get through and are answered. */
+    UNREACHABLE_LEADER(Reach.SCRIPTED, Edition.V5);
 
     /** Which nodes a fault may strike. */
     enum Reach {

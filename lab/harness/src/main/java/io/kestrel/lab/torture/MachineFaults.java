@@ -82,6 +82,20 @@ record MachineFaults(HistoryWriter history, Dice dice) {
         return afflict(victims, Ailment.STALLED, "", controls -> controls);
     }
 
+    Strike hangReads(List<Machine> victims) {
+        return afflict(victims, Ailment.HUNG_READS, "", controls -> controls);
+    }
+
+    /** Nothing that is asked of it returns. */
+    Strike hangDisk(List<Machine> victims) {
+        victims.forEach(victim -> victim.afflict(Ailment.HUNG_READS, controls -> controls));
+        Strike writes = stallDisk(victims);
+        return new Strike(victims, "", writes.hit(), () -> {
+            writes.heal().run();
+            victims.forEach(victim -> victim.cure(Ailment.HUNG_READS));
+        });
+    }
+
     Strike slowDisk(List<Machine> victims, int millis) {
         return afflict(victims, Ailment.SLOW, millis + " ms a sync", controls -> controls.withSyncMillis(millis));
     }

@@ -36,6 +36,7 @@ final class Nemesis {
     private final RejoinEpisodes rejoin;
     private final CopyEpisodes copies;
     private final StallEpisodes stalls;
+    private final HangEpisodes hangs;
     private final Edition edition;
     private boolean healed = true;
     private boolean replacementFailed;
@@ -56,7 +57,7 @@ final class Nemesis {
         this.narrator = narrator;
         dice = streams.faults();
         schedule = new Schedule(faults, dice);
-        choice = new Victims(rig, dice);
+        choice = new Victims(rig, edition, dice);
         network = new NetworkFaults(rig, dice);
         machines = new MachineFaults(history, dice);
         damage = new Damage(history, dice);
@@ -65,6 +66,7 @@ final class Nemesis {
         rejoin = new RejoinEpisodes(rig, choice, machines, network, expect, dice);
         copies = new CopyEpisodes(rig, choice, machines, network, damage, dice);
         stalls = new StallEpisodes(rig, choice, operator, workload, dice);
+        hangs = new HangEpisodes(rig, choice, machines, network, expect, workload.probes(), dice);
         this.edition = edition;
     }
 
@@ -72,7 +74,9 @@ final class Nemesis {
     boolean rage(Duration length) {
         long end = System.nanoTime() + length.toNanos();
         do {
+            long restingSince = history.now();
             Patience.pause(schedule.restBeforeEpisode());
+            if (healed) history.record(new Fact.Whole(restingSince, history.now()));
             Fault fault = schedule.firstOfEpisode();
             if (fault.reach() == Fault.Reach.SCRIPTED && !healed && !awaitHealing("earlier faults")) return false;
 
@@ -91,6 +95,9 @@ final class Nemesis {
                 case STALLED_THREADS -> stalls.anywhere(episode);
                 case STALLED_ROUND -> stalls.inMidRound(episode);
                 case FAILED_HAND_OVER -> stalls.afterAFailedHandOver(episode);
+                case HUNG_DISK -> hangs.diskHangs(episode);
+                case HUNG_READS -> hangs.readsHang(episode);
+                case UNREACHABLE_LEADER -> hangs.leaderCannotBeCalled(episode);
                 default -> play(fault, episode);
             }
             if (replacementFailed) return false;
@@ -211,8 +218,7 @@ final class Nemesis {
     }
 
     private void noteIfMajorityWasHealthy(Episode episode, long since) {
-        if (edition.includes(Edition.V2) && hasHealthyMajority(episode))
-            history.record(new Fact.HealthyMajority(since, history.now(), episode.toString()));
+        if (edition.includes(Edition.V2) && hasHealthyMajority(episode)) history.record(episode.healthyMajority(since));
     }
 
     /** On top of whatever the voters suffer, never in its place. */
@@ -352,6 +358,9 @@ final class Nemesis {
                     STALLED_THREADS,
                     STALLED_ROUND,
                     FAILED_HAND_OVER,
+                    HUNG_DISK,
+                    HUNG_READS,
+                    UNREACHABLE_LEADER,
                     POWER_LOSS_WHILE_COMPRESSING,
                     AMNESIA,
                     MEMBERSHIP_CHANGE,

@@ -61,6 +61,13 @@ record NetworkFaults(Rig rig, Dice dice) {
         return disturb(victims, detail.toString(), (from, to) -> cut.contains(List.of(from, to)), Link.CUT);
     }
 
+    /** As a firewall's rule does, which drops or rejects what comes in and lets the node's own connections out. */
+    Strike shutPeerPort(Machine victim) {
+        boolean drops = dice.percent(50);
+        FaultyNetwork.Trouble trouble = rig.network().disturbCallsTo(victim.place(), drops ? Link.CUT : Link.RESET);
+        return strike(List.of(victim), drops ? "calls are dropped" : "calls are reset", trouble);
+    }
+
     Strike delay(List<Machine> victims) {
         return delay(victims, dice.percent(50) ? dice.between(2, 40) : dice.between(40, 500));
     }
@@ -81,7 +88,10 @@ record NetworkFaults(Rig rig, Dice dice) {
     }
 
     private Strike disturb(List<Machine> victims, String detail, BiPredicate<Integer, Integer> links, Link link) {
-        FaultyNetwork.Trouble trouble = rig.network().disturb(links, link);
+        return strike(victims, detail, rig.network().disturb(links, link));
+    }
+
+    private Strike strike(List<Machine> victims, String detail, FaultyNetwork.Trouble trouble) {
         return new Strike(
                 victims, detail, trouble::metTraffic, dice.percent(50) ? trouble::mend : trouble::mendAndReset);
     }

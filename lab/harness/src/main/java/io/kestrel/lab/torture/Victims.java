@@ -1,10 +1,14 @@
 package io.kestrel.lab.torture;
 
 import io.kestrel.lab.torture.load.Dice;
+import io.kestrel.lab.torture.load.Edition;
+import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.machine.Machine;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -13,11 +17,14 @@ import java.util.Set;
  */
 final class Victims {
     private final Rig rig;
+    private final Duration timeToFindLeader;
     private final Dice dice;
     private final Set<Machine> harmedDisks = new LinkedHashSet<>();
 
-    Victims(Rig rig, Dice dice) {
+    Victims(Rig rig, Edition edition, Dice dice) {
         this.rig = rig;
+        // On busy cores one question may go unanswered, and a fault that is meant for the leader would strike another.
+        timeToFindLeader = edition.includes(Edition.V5) ? Duration.ofSeconds(5) : Duration.ZERO;
         this.dice = dice;
     }
 
@@ -62,7 +69,11 @@ final class Victims {
 
     List<Machine> leaderFirst() {
         List<Machine> order = dice.shuffled(rig.machines());
-        rig.leader().ifPresent(leader -> Collections.swap(order, 0, order.indexOf(leader)));
+        Patience.within(timeToFindLeader, () -> {
+            Optional<Machine> leader = rig.leader();
+            leader.ifPresent(found -> Collections.swap(order, 0, order.indexOf(found)));
+            return leader.isPresent();
+        });
         return order;
     }
 

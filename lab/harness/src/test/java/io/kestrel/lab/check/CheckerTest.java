@@ -89,6 +89,23 @@ class CheckerTest {
     }
 
     @Test
+    void aPauseIsExcusedAsFarAsOtherProcessesHeldUpEveryMajority() throws IOException {
+        Script script = Script.sound();
+        pauseWhileStarved(script, List.of("n1", "n2"), 500_000);
+
+        assertThat(script.judge(folder).broken()).isEmpty();
+    }
+
+    @Test
+    void readsMayFailDuringAFault() throws IOException {
+        Script script = Script.sound();
+        script.add(new Fact.Whole(0, script.now()));
+        failFreshLookUpsAmongMoreReads(script);
+
+        assertThat(script.judge(folder).broken()).isEmpty();
+    }
+
+    @Test
     void everyPromiseHasALie() {
         assertThat(lies().map(Lie::breaks).distinct()).containsExactlyInAnyOrder(Promise.values());
     }
@@ -231,7 +248,28 @@ class CheckerTest {
                 new Lie(
                         Promise.HEALTHY_MAJORITY_SERVES,
                         "a long pause beside a healthy majority",
-                        s -> s.add(new Fact.HealthyMajority(0, s.now() + 2_000_001, "a kill"))),
+                        s -> s.add(new Fact.HealthyMajority(0, s.now() + 2_000_001, "a kill", List.of("n1", "n2"), 2))),
+                new Lie(
+                        Promise.HEALTHY_MAJORITY_SERVES,
+                        "a long pause while the voter that was struck waited for a core",
+                        s -> pauseWhileStarved(s, List.of("n2", "n3"), 0)),
+                new Lie(
+                        Promise.HEALTHY_MAJORITY_SERVES,
+                        "a long pause while a voter that no majority needs waited for a core",
+                        s -> pauseWhileStarved(s, List.of("n1", "n2", "n3"), 0)),
+                new Lie(
+                        Promise.HEALTHY_MAJORITY_SERVES,
+                        "a long pause while a voter waited for its own threads",
+                        s -> pauseWhileStarved(s, List.of("n1", "n2"), 4_000_000)),
+                new Lie(
+                        Promise.HEALTHY_MAJORITY_SERVES,
+                        "a long wait for a sale through a healthy majority",
+                        s -> s.add(new Fact.AwaitedSale(
+                                new Fact.HealthyMajority(0, 2_000_001, "hung reads", List.of("n1", "n2"), 2)))),
+                new Lie(Promise.READS_ARE_ANSWERED, "a whole cluster fails its fresh look-ups", s -> {
+                    s.add(new Fact.Whole(0, Long.MAX_VALUE));
+                    failFreshLookUpsAmongMoreReads(s);
+                }),
                 new Lie(Promise.NO_COMMIT_WITHOUT_MAJORITY, "a commit in an outage", s -> {
                     s.add(new Fact.NoMajority(s.now(), Long.MAX_VALUE));
                     commit(s, s.member("k", 1));
@@ -245,7 +283,7 @@ class CheckerTest {
                     s.add(new Fact.Request(List.of(), List.of(s.member("k", 1)), List.of(late)));
                 }),
                 new Lie(Promise.ANSWERED_IN_TIME, "late while its node waited for a core", s -> {
-                    s.add(new Fact.Starved("n1", 0, 8_000_000, 5_000_000));
+                    s.add(new Fact.Starved("n1", 0, 8_000_000, 5_000_000, 0));
                     var late = new Fact.Attempt(
                             new Call("n1", Call.Route.HTTP, 1_000_000, 6_500_000),
                             1_000,
@@ -257,6 +295,18 @@ class CheckerTest {
                         Promise.EVERY_CALL_SETTLES,
                         "refused after unknown",
                         s -> s.request(s.member("k", 1), new Answer.Unknown(""), new Answer.Refused(""))));
+    }
+
+    /** Nothing commits for five seconds, and n1 waits four of them for a core. */
+    private static void pauseWhileStarved(Script s, List<String> unharmed, long ownMicros) {
+        long from = s.now();
+        s.add(new Fact.HealthyMajority(from, from + 5_000_000, "a fault", unharmed, 2));
+        s.add(new Fact.Starved("n1", from, from + 5_000_000, 4_000_000, ownMicros));
+    }
+
+    private static void failFreshLookUpsAmongMoreReads(Script s) {
+        for (int i = 0; i < 20; i++) s.add(new Fact.Unanswered(s.call(), new Fact.Question(true, FRESH), "not ready"));
+        for (int i = 0; i < 100; i++) s.read(FRESH, 2, 10, false, 1, 2);
     }
 
     private static Stream<Lie> aboutLimits() {

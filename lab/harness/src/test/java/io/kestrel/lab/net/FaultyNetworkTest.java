@@ -35,4 +35,26 @@ class FaultyNetworkTest {
             }
         }
     }
+
+    @Test
+    void aNodeThatCannotBeCalledStillCallsAndIsAnswered() throws IOException {
+        var first = InetAddress.getByName(FaultyNetwork.hostOf(0));
+        var second = InetAddress.getByName(FaultyNetwork.hostOf(1));
+        try (var network = new FaultyNetwork();
+                var listener = new ServerSocket(0, 1, second)) {
+            int proxyPort = Integer.parseInt(
+                    network.proxy(1, 0, listener.getLocalPort()).split(":")[1]);
+            network.disturbCallsTo(0, Link.CUT);
+            try (var caller = new Socket(second, proxyPort, first, 0);
+                    var callee = listener.accept()) {
+                callee.getOutputStream().write(1);
+                assertThat(caller.getInputStream().read()).isEqualTo(1);
+                assertThat(network.isCut(1, 0)).isFalse();
+
+                network.disturbCallsTo(1, Link.RESET);
+                caller.getOutputStream().write(2);
+                assertThat(callee.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+    }
 }

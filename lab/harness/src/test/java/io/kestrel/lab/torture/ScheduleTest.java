@@ -45,6 +45,14 @@ class ScheduleTest {
     }
 
     @Test
+    void theFourthEditionKeepsItsOwn() {
+        assertThat(Fault.of(Edition.V4).stream()
+                        .filter(fault -> !Fault.of(Edition.V3).contains(fault))
+                        .map(fault -> fault + ":" + fault.reach()))
+                .containsExactly("STALLED_THREADS:SCRIPTED", "STALLED_ROUND:SCRIPTED", "FAILED_HAND_OVER:SCRIPTED");
+    }
+
+    @Test
     void aRecordedSeedDrawsTheSameEpisodes() {
         var schedule =
                 new Schedule(Fault.of(Edition.V1), RoundDice.of(RECORDED_SEED).faults());

@@ -59,8 +59,8 @@ public final class TortureCommand implements Callable<Integer> {
             names = "--edition",
             paramLabel = "E",
             description =
-                    "The faults and calls that a seed draws from, of: ${COMPLETION-CANDIDATES}. Default: the last.")
-    Edition edition = Edition.LATEST;
+                    "The faults and calls that a seed draws from, of: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    Edition edition = Edition.DEFAULT;
 
     @Option(names = "--nodes", paramLabel = "3|5", description = "The number of voters. Default: 3.")
     int nodes = 3;

@@ -41,6 +41,11 @@ enum Bug {
             Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.Subscriptions", "deliver")),
     /** A client's own deadline would hide this over gRPC, and the longer timeout of an append with no key would too. */
     ANSWERS_HTTP_LATE(Fault.DELAY, Promise.ANSWERED_IN_TIME, new Stalled("gateway.http.StoreRoutes", "group")),
+    /** So long that no wait for a core can excuse it, and yet soon enough for promise 10. */
+    ELECTS_LATE(
+            Fault.LEADER_ISOLATED,
+            Promise.HEALTHY_MAJORITY_SERVES,
+            new Gutted("consensus.core.Environment", "electionTimeoutNanos", 12_000_000_000L)),
     /** It takes a resend for a duplicate of what was lost, and so calls its key reused. */
     ENDED_EPOCH_KNOWS_A_LOST_KEY(
             Fault.STALLED_ROUND, Promise.INVALID_IS_TRUE, new Gutted("node.commit.Epoch", "hasEnded")),
@@ -63,7 +68,7 @@ enum Bug {
     record Replaced(String type, String method, String by) implements Change {}
 
     /** It does nothing but return this number, or null. */
-    record Gutted(String type, String method, int result) implements Change {
+    record Gutted(String type, String method, long result) implements Change {
         Gutted(String type, String method) {
             this(type, method, 0);
         }

@@ -170,12 +170,12 @@ public final class BugPlanter implements ClassFileTransformer {
                                 method -> method.methodName().equalsString(change.method()), callFirst));
     }
 
-    private static void onlyReturn(CodeBuilder code, TypeKind kind, int result) {
+    private static void onlyReturn(CodeBuilder code, TypeKind kind, long result) {
         switch (kind) {
             case VOID -> {}
             case REFERENCE -> code.aconst_null();
-            case LONG -> code.loadConstant((long) result);
-            default -> code.loadConstant(result);
+            case LONG -> code.loadConstant(result);
+            default -> code.loadConstant(Math.toIntExact(result));
         }
         code.return_(kind);
     }

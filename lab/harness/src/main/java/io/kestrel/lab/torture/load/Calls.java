@@ -11,6 +11,7 @@ import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
@@ -145,31 +146,39 @@ final class Calls {
     }
 
     Optional<ReadResult> read(Door door, Read read) {
-        return ask(door, () -> door.read(read, TIMEOUT), (call, result) -> {
+        var question = new Fact.Question(false, Facts.reach(read.consistency()));
+        return ask(door, question, () -> door.read(read, TIMEOUT), (call, result) -> {
             saw(result.head());
             List<Fact.Selected> selections = IntStream.range(
                             0, read.selections().size())
                     .mapToObj(i -> Facts.selected(
                             read.selections().get(i), result.matches().get(i)))
                     .toList();
-            history.record(new Fact.Reading(
-                    call, Facts.reach(read.consistency()), result.head().value(), selections));
+            history.record(
+                    new Fact.Reading(call, question.reach(), result.head().value(), selections));
         });
     }
 
     void lookUp(String key, Consistency consistency, Dice dice) {
-        Door door = doors.any(dice);
-        ask(door, () -> door.lookUp(key, consistency, TIMEOUT), (call, result) -> {
-            AppendResult.Committed found = result.committed();
-            history.record(new Fact.LookUp(
-                    call,
-                    Facts.reach(consistency),
-                    key,
-                    result.head().value(),
-                    found == null ? 0 : found.first().value(),
-                    found == null ? 0 : found.last().value(),
-                    result.declined() == null ? null : Facts.ground(result.declined())));
-        });
+        lookUp(doors.any(dice), key, consistency);
+    }
+
+    /** Returns whether it was answered. */
+    boolean lookUp(Door door, String key, Consistency consistency) {
+        var question = new Fact.Question(true, Facts.reach(consistency));
+        Optional<KeyLookup> answer =
+                ask(door, question, () -> door.lookUp(key, consistency, TIMEOUT), (call, result) -> {
+                    AppendResult.Committed found = result.committed();
+                    history.record(new Fact.LookUp(
+                            call,
+                            question.reach(),
+                            key,
+                            result.head().value(),
+                            found == null ? 0 : found.first().value(),
+                            found == null ? 0 : found.last().value(),
+                            result.declined() == null ? null : Facts.ground(result.declined())));
+                });
+        return answer.isPresent();
     }
 
     /** One attempt, through any door. */
@@ -198,7 +207,7 @@ final class Calls {
     /** One attempt. Empty unless it was acknowledged, with the position after which the change holds. */
     Optional<Position> attempt(RuleChange change, Dice dice) {
         RuleDoor door = doors.anyForRules(dice);
-        return ask(door.node(), door.route(), () -> door.change(change, timeout(dice)), (_, _) -> {});
+        return ask(door.node(), door.route(), null, () -> door.change(change, timeout(dice)), (_, _) -> {});
     }
 
     void listRules(Dice dice) {
@@ -206,13 +215,14 @@ final class Calls {
         ask(
                 door.node(),
                 door.route(),
+                null,
                 () -> door.rules(TIMEOUT),
                 (call, rules) -> history.record(
                         new Fact.RuleList(call, rules.stream().map(Facts::rule).toList())));
     }
 
     void askForStatus(DirectDoor door) {
-        ask(door, () -> door.handle().status(TIMEOUT).join(), (call, status) -> {
+        ask(door, null, () -> door.handle().status(TIMEOUT).join(), (call, status) -> {
             if (status.ready())
                 history.record(new Fact.Ready(call, status.head().value(), String.valueOf(status.history())));
         });
@@ -230,18 +240,25 @@ final class Calls {
         }
     }
 
-    private <T> Optional<T> ask(Door door, Supplier<T> question, BiConsumer<Call, T> recorder) {
-        return ask(door.node(), door.route(), question, recorder);
+    private <T> Optional<T> ask(
+            Door door, Fact.@Nullable Question question, Supplier<T> attempt, BiConsumer<Call, T> recorder) {
+        return ask(door.node(), door.route(), question, attempt, recorder);
     }
 
-    private <T> Optional<T> ask(String node, Call.Route route, Supplier<T> question, BiConsumer<Call, T> recorder) {
+    private <T> Optional<T> ask(
+            String node,
+            Call.Route route,
+            Fact.@Nullable Question question,
+            Supplier<T> attempt,
+            BiConsumer<Call, T> recorder) {
         long start = history.now();
         T answer;
         try {
-            answer = question.get();
+            answer = attempt.get();
         } catch (CompletionException | UnavailableException | InvalidRequestException | UncheckedIOException e) {
             Throwable cause = Causes.unwrap(e);
-            history.record(new Fact.Unanswered(new Call(node, route, start, history.now()), cause.toString()));
+            history.record(
+                    new Fact.Unanswered(new Call(node, route, start, history.now()), question, cause.toString()));
             if (cause instanceof InvalidRequestException) {
                 history.observe(Promise.INVALID_IS_TRUE, false, node + " called a question invalid: " + cause);
             }

@@ -12,9 +12,14 @@ public enum Edition {
     /** With files that are copied, archived and compressed. */
     V3,
     /** With threads that stall alone. */
-    V4;
+    V4,
+    /** With disks and reads that hang, and a leader that cannot be called. */
+    V5;
 
-    public static final Edition LATEST = V4;
+    public static final Edition LATEST = V5;
+
+    /** The last that the store is known to pass. */
+    public static final Edition DEFAULT = V4;
 
     public boolean includes(Edition other) {
         return compareTo(other) >= 0;

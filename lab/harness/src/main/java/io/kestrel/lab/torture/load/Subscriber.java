@@ -66,7 +66,7 @@ final class Subscriber {
             }
         } catch (CompletionException e) {
             history.record(new Fact.Unanswered(
-                    new Call(door.node(), door.route(), start, history.now()), "subscription: " + e.getCause()));
+                    new Call(door.node(), door.route(), start, history.now()), null, "subscription: " + e.getCause()));
         } finally {
             feed.close().run();
         }

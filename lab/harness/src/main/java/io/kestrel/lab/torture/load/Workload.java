@@ -147,6 +147,10 @@ public final class Workload implements AutoCloseable {
         return new Lull(doors, calls, words, dice.split(), task -> spawn(errandsUnderWay, task), () -> lulled = false);
     }
 
+    public Probes probes() {
+        return new Probes(doors, calls, words, task -> spawn(errandsUnderWay, task));
+    }
+
     /** How much of the load was really offered, once it has settled. */
     public Fact.Offered offered() {
         return new Fact.Offered(errandsDue.sum(), errandsStarted.sum(), errandsHeldBack.sum());

@@ -23,7 +23,10 @@ public record Controls(Set<Ailment> ailments, int syncMillis, long clockOffsetMi
 
     public enum Ailment {
         FULL,
+        /** Writes and syncs hang. */
         STALLED,
+        /** Reads of the log and of the index hang, as if nothing were cached. */
+        HUNG_READS,
         /** The next sync fails. Later ones succeed, as they do on Linux, which tempts a node to try again. */
         FAILING_SYNC,
         SLOW,

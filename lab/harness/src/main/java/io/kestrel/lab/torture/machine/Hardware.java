@@ -34,6 +34,7 @@ public final class Hardware implements DiskHealth, InstantSource {
     private final Path folder;
     private final AtomicBoolean syncHasFailed = new AtomicBoolean();
     private volatile Controls controls;
+    private boolean meetsIndexReads;
 
     private Hardware(Path folder) throws IOException {
         this.folder = folder;
@@ -93,7 +94,7 @@ public final class Hardware implements DiskHealth, InstantSource {
 
     @Override
     public void beforeWrite(boolean needsSpace) throws IOException {
-        sitOutStall();
+        sitOut(Ailment.STALLED);
         if (needsSpace && isFull()) throw new IOException("No space left on device");
     }
 
@@ -101,12 +102,26 @@ public final class Hardware implements DiskHealth, InstantSource {
     public void beforeSync() throws IOException {
         long extraNanos = meets(Ailment.SLOW) ? TimeUnit.MILLISECONDS.toNanos(controls.syncMillis()) : 0;
         pause(extraNanos + ThreadLocalRandom.current().nextLong(2 * USUAL_SYNC_NANOS));
-        sitOutStall();
+        sitOut(Ailment.STALLED);
         if (meets(Ailment.FAILING_SYNC) && !syncHasFailed.getAndSet(true)) throw new IOException("Input/output error");
     }
 
-    private void sitOutStall() {
-        while (meets(Ailment.STALLED)) pause(POLL_NANOS);
+    @Override
+    public void beforeRead(Path file, long offset) {
+        sitOut(Ailment.HUNG_READS);
+    }
+
+    private void sitOut(Ailment ailment) {
+        while (meets(ailment)) pause(POLL_NANOS);
+    }
+
+    /** The index's classes are changed only for the first fault that needs it, so that until then the node runs as any other. */
+    private void obey(Controls next) {
+        if (next.ailments().contains(Ailment.HUNG_READS) && !meetsIndexReads) {
+            IndexReads.precedeBy(() -> sitOut(Ailment.HUNG_READS));
+            meetsIndexReads = true;
+        }
+        controls = next;
     }
 
     private boolean meets(Ailment ailment) {
@@ -127,7 +142,7 @@ public final class Hardware implements DiskHealth, InstantSource {
             // The plainest way to read it, since every node does so a hundred times a second.
             try (var in = new FileInputStream(file)) {
                 byte[] text = in.readNBytes(Controls.MOST_BYTES);
-                if (!Arrays.equals(text, known)) controls = Controls.parse(text);
+                if (!Arrays.equals(text, known)) obey(Controls.parse(text));
                 known = text;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

@@ -110,8 +110,8 @@ public final class Machine {
         noticeCrash();
         if (node.isAlive()) return;
         history.record(new Fact.Started(id(), history.now()));
-        // A node may fairly decline to start while it cannot write, and a failing sync has yet to strike it.
-        mayStopByItself = has(Ailment.FULL) || has(Ailment.FAILING_SYNC);
+        mayStopByItself = false;
+        if (!has(Ailment.FAILING_SYNC)) forgetMeeting(Ailment.FAILING_SYNC);
         if (!keepsSeals) node.loseSeal();
         node.start();
         endedAt = Instant.MAX;
@@ -215,12 +215,8 @@ public final class Machine {
     }
 
     public void afflict(Ailment ailment, UnaryOperator<Controls> settings) {
-        try {
-            if (!has(ailment)) Files.deleteIfExists(ailment.markerIn(folder));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        if (ailment == Ailment.FAILING_SYNC) mayStopByItself = true;
+        noticeCrash();
+        if (!has(ailment)) forgetMeeting(ailment);
         controls = settings.apply(controls.with(ailment));
         write(controls, folder);
     }
@@ -246,7 +242,7 @@ public final class Machine {
 
     public void noteReady() {
         crashes = 0;
-        if (!has(Ailment.FAILING_SYNC)) mayStopByItself = false;
+        mayStopByItself = false;
     }
 
     /** Ends its part in the history. */
@@ -272,9 +268,19 @@ public final class Machine {
 
     private void noticeCrash() {
         if (!node.endedByItself() || mayStopByItself) return;
-        history.observe(Promise.NO_CRASHES, false, id() + " stopped by itself. " + node.describe());
         mayStopByItself = true;
+        // Of all that ails a disk, only a sync that has really failed may stop its node.
+        if (met(Ailment.FAILING_SYNC)) return;
+        history.observe(Promise.NO_CRASHES, false, id() + " stopped by itself. " + node.describe());
         crashes++;
+    }
+
+    private void forgetMeeting(Ailment ailment) {
+        try {
+            Files.deleteIfExists(ailment.markerIn(folder));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void noteStopped() {

@@ -2,24 +2,13 @@ package io.kestrel.lab.torture.machine;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassHierarchyResolver;
-import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeTransform;
-import java.lang.classfile.MethodModel;
-import java.lang.classfile.MethodTransform;
-import java.lang.constant.ClassDesc;
-import java.lang.constant.ConstantDescs;
-import java.lang.constant.MethodTypeDesc;
-import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.ProtectionDomain;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -29,25 +18,29 @@ import org.jspecify.annotations.Nullable;
  * process never shows what one thread does with a state that the others have left behind. It changes a class only when a
  * {@link ThreadStall} first names it, so until then the node starts and runs as any other.
  */
-public final class StallAgent implements ClassFileTransformer {
+public final class StallAgent {
     private static final String ROOT = "io.kestrel.";
     private static final Duration POLL = Duration.ofMillis(10);
 
     private record Order(String methods, AtomicInteger callsSpared, Path heldMarker) {}
 
     private static volatile @Nullable Order current;
+    private static volatile @Nullable Instrumentation instrumentation;
 
-    private final Instrumentation jvm;
     private final Path folder;
     private final Set<Class<?>> changed = new HashSet<>();
 
-    private StallAgent(Instrumentation jvm, Path folder) {
-        this.jvm = jvm;
+    private StallAgent(Path folder) {
         this.folder = folder;
     }
 
     public static void premain(String folder, Instrumentation jvm) {
-        Thread.ofPlatform().daemon().name("stalls").start(new StallAgent(jvm, Path.of(folder))::followOrders);
+        instrumentation = jvm;
+        Thread.ofPlatform().daemon().name("stalls").start(new StallAgent(Path.of(folder))::followOrders);
+    }
+
+    static Instrumentation instrumentation() {
+        return Objects.requireNonNull(instrumentation, "this node runs without the agent");
     }
 
     /** Each method of a changed class begins with this. */
@@ -84,47 +77,13 @@ public final class StallAgent implements ClassFileTransformer {
     }
 
     private void addEntryCalls(String methods) throws UnmodifiableClassException {
+        Instrumentation jvm = instrumentation();
         Set<Class<?>> named = new HashSet<>();
         for (Class<?> type : jvm.getAllLoadedClasses()) {
             boolean isNamed = type.getName().startsWith(methods) || methods.startsWith(type.getName() + ".");
             if (isNamed && jvm.isModifiableClass(type) && changed.add(type)) named.add(type);
         }
-        if (named.isEmpty()) return;
-        jvm.addTransformer(this, true);
-        jvm.retransformClasses(named.toArray(Class<?>[]::new));
-        jvm.removeTransformer(this);
-    }
-
-    @Override
-    public byte @Nullable [] transform(
-            ClassLoader loader, String name, @Nullable Class<?> loaded, ProtectionDomain domain, byte[] bytes) {
-        if (loaded == null) return null;
-        ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(
-                ClassHierarchyResolver.defaultResolver().orElse(ClassHierarchyResolver.ofResourceParsing(loader))));
-        return files.transformClass(files.parse(bytes), (type, member) -> {
-            if (member instanceof MethodModel method && !method.methodName().equalsString("<clinit>"))
-                type.transformMethod(
-                        method,
-                        MethodTransform.transformingCode(new EntryCall(
-                                loaded.getName() + "." + method.methodName().stringValue())));
-            else type.with(member);
-        });
-    }
-
-    private record EntryCall(String method) implements CodeTransform {
-        @Override
-        public void atStart(CodeBuilder code) {
-            code.ldc(method)
-                    .invokestatic(
-                            ClassDesc.of(StallAgent.class.getName()),
-                            "onEntry",
-                            MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_String));
-        }
-
-        @Override
-        public void accept(CodeBuilder code, CodeElement element) {
-            code.with(element);
-        }
+        new EntryCalls(StallAgent.class).addTo(named, jvm);
     }
 
     /** False if it was interrupted. Parking would swallow a wake-up that is meant for the node's own code. */

@@ -13,18 +13,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Records when the kernel kept a node waiting for a core, as a clue to why an answer was late. It excuses nothing, since
- * a node can starve itself. Only Linux tells; elsewhere nothing is recorded.
+ * Records when the kernel kept a node waiting for a core, and how long the node ran meanwhile, since a node can starve
+ * itself. Only Linux tells; elsewhere nothing is recorded.
  */
 public final class StarvationMeter implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofMillis(500);
 
+    private record Times(long ranMicros, long waitedMicros) {
+        static @Nullable Times of(Path thread) {
+            try {
+                String[] nanos = Files.readString(thread.resolve("schedstat")).split(" ");
+                return new Times(Long.parseLong(nanos[0]) / 1_000, Long.parseLong(nanos[1]) / 1_000);
+            } catch (IOException ended) {
+                return null;
+            }
+        }
+    }
+
     private final HistoryWriter history;
     private final Supplier<List<Machine>> machines;
     private final CompletableFuture<Void> sampling;
-    private Map<Path, Long> waitedMicros = Map.of();
+    private Map<Path, Times> lastSample = Map.of();
     private volatile boolean closed;
 
     public StarvationMeter(HistoryWriter history, Supplier<List<Machine>> machines) {
@@ -44,32 +56,35 @@ public final class StarvationMeter implements AutoCloseable {
         for (long from = history.now(); !closed; ) {
             Patience.pause(INTERVAL);
             long until = history.now();
-            var sample = new HashMap<Path, Long>();
+            var sample = new HashMap<Path, Times>();
             for (Machine machine : machines.get()) {
-                long waited = Math.min(until - from, longestWait(machine.node().pid(), sample));
-                if (waited > (until - from) / 2) history.record(new Fact.Starved(machine.id(), from, until, waited));
+                Times times = sinceLastSample(machine.node().pid(), sample);
+                long waited = Math.min(until - from, times.waitedMicros());
+                if (waited > (until - from) / 2)
+                    history.record(new Fact.Starved(machine.id(), from, until, waited, times.ranMicros()));
             }
-            waitedMicros = sample;
+            lastSample = sample;
             from = until;
         }
     }
 
-    /** Of any one thread, since the last sample. Nobody waits for the compiler's threads, so they do not count. */
-    private long longestWait(long pid, Map<Path, Long> sample) {
-        long longest = 0;
+    /** How long all threads ran, and the longest that one waited. Nobody waits for the compiler's, so their waits do not count. */
+    private Times sinceLastSample(long pid, Map<Path, Times> sample) {
+        long ran = 0;
+        long longestWait = 0;
         try (var threads = Files.newDirectoryStream(Path.of("/proc", Long.toString(pid), "task"))) {
             for (Path thread : threads) {
-                long total = Long.parseLong(
-                                Files.readString(thread.resolve("schedstat")).split(" ")[1])
-                        / 1_000;
-                long waited = total - waitedMicros.getOrDefault(thread, total);
-                sample.put(thread, total);
-                if (waited > longest
-                        && !Files.readString(thread.resolve("comm")).contains("Compiler")) longest = waited;
+                if (!(Times.of(thread) instanceof Times now)) continue;
+                Times before = lastSample.getOrDefault(thread, new Times(0, now.waitedMicros()));
+                sample.put(thread, now);
+                ran += now.ranMicros() - before.ranMicros();
+                long waited = now.waitedMicros() - before.waitedMicros();
+                if (waited > longestWait
+                        && !Files.readString(thread.resolve("comm")).contains("Compiler")) longestWait = waited;
             }
         } catch (IOException | DirectoryIteratorException endedOrNotLinux) {
             // What was read so far still holds.
         }
-        return longest;
+        return new Times(ran, longestWait);
     }
 }
