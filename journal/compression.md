@@ -111,7 +111,7 @@ for it. A node that is short of space also compresses during a rush, and that ha
 
 Looking at the segments once a minute seemed often enough. On a volume with 161 MB free, `bench onsale --scale 0.02` filled it between two looks, and 9,405 calls got no answer.
 Now the thread that samples the free space wakes the compression when less than a tenth is left. The same run then compressed 11 segments under load, and answered every call.
-This was checked by hand, and no automatic test covers it.
+This was checked by hand. `ShortOfSpaceTest` covers the waking.
 
 ## When the disk will be full
 

@@ -18,16 +18,29 @@ the same index or a lower one. An unknown format is only reported for a header w
 Before that, it steps over the damaged record's events, which have checksums of their own. If only the header is
 damaged, no byte that a client wrote is searched at all.
 
-One case remains. If the start of a record is gone together with its header, as in a torn write, its events are
-searched. A forged header is then believed in the log's last record, and in a second such record of one segment.
+If the start of a record is gone together with its header, as in a torn write, its events are searched all the same, and
+in the log's last record no real header follows to contradict a forged one. So a header that had to be searched for is
+believed there only if something outside the segment knows of that entry: `log/synced` reaches it, or `log/digests` has
+its digest. No client can write either. Otherwise the log ends before the damage. In any segment, a header that its
+digest contradicts is passed over, and one that its digest confirms cannot be contradicted.
+
+A header with one flipped bit is worked out from its checksum. Its record's end is then certain, and needs no such proof.
+If `log/synced` is destroyed, the search is believed as before: a stop is better than a silent loss.
+
+A secret in each header's checksum would have changed the format, and segments could no longer be copied between nodes.
 
 ## Test
 
-`ForgedHeaderTest`.
+`ForgedHeaderTest`. The script `disk-forged-header-in-a-torn-write` passed, and has gone.
 
 ## Cost
 
 The part of a segment beyond a damaged header is read twice.
+
+After a power cut, damage of more than a bit to a header from the last 250 ms now passes for a torn write, unless the
+digests of later entries reached the disk. Later records used to give it away. That is within the
+[limit](../../docs/healing.md#limits) that such damage already had, and does not touch a log that syncs its mark with
+every write.
 
 ## Review
 

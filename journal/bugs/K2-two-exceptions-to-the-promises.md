@@ -1,22 +1,22 @@
-# K2. Two faults of one node still need an operator
+# K2. Two faults of one node needed an operator
 
 ## How it showed
 
-The guides list both as exceptions. A voter that restarts after a later round of copying stops commits beside a dead
-voter ([guarantees](../../docs/guarantees.md#where-the-cluster-waits)). A node whose last write lies on an unreadable
-sector does not start ([healing](../../docs/healing.md#limits)).
+The guides listed both as exceptions. A voter that restarted after a later round of copying stopped commits beside a dead
+voter ([guarantees](../../docs/guarantees.md#where-the-cluster-waits)). A node whose last write lay on an unreadable
+sector did not start ([healing](../../docs/healing.md#limits)).
 
 ## Cause
 
-`CatchUpPromise` outlasts the restart only while the voter's floor covers its log, and an earlier round takes the log
-past it. `TailRecovery` will not cut off what it cannot read, and refuses to open the log.
+`CatchUpPromise` outlasted the restart only while the voter's floor covered its log, and an earlier round takes the log
+past it. `TailRecovery` would not cut off what it could not read, and refused to open the log.
 
 ## Fix
 
-None. Both are open.
+Both are fixed, and each has a file of its own: [the voter that restarts](K2-laggard-restarts-beside-a-dead-voter.md) and
+[the last write](K2-last-write-on-a-bad-sector.md). The guides now give each promise in full, and leave open bugs to the
+README.
 
 ## Test
 
-Both are expected to fail: `LaggardTest.theLeaderDiesWhileTheLaggardRestartsAfterALaterRoundOfCopying`, which appends
-entries to the closed log in place of copying segments, and
-`BadSectorTest.oneUnderTheLastWriteDoesNotKeepTheLogFromOpening`.
+Those files name them.

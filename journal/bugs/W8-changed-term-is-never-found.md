@@ -19,22 +19,42 @@ If a majority agrees on another digest, a finished segment is fetched from that 
 last segment, the log is set aside from the first difference and fetched again. With no majority, as between two voters,
 nothing is changed: the nodes report it, and `verify` fails.
 
-A node that leads before its scrubber has reached the entry can still pass it on. A changed membership that a start has
-already applied, from a segment that is finished by the time it is found, is at best put right in the log alone.
+That came too late for a node that led before its scrubber had reached the entry, or that applied a changed membership at
+its start. So the log now knows by itself. `log/digests` has a row for each entry, written just after the entry's sync:
+a digest of its term, kind and payload, one of the chain, and a checksum. Every scan, the one at start included, takes a
+header that its row contradicts for a damaged one. So does every read, through the offsets that scans make. The entry is
+then a hole like any other: Raft neither applies nor sends it, and a peer's copy replaces both it and its row.
+
+A row that is missing or fails its checksum says nothing, and the scrubber writes it again. The offset index could not
+serve: it has no checksum by which to tell who is wrong, and the last segment has none. Asking the voters at every start
+could not either, since beside an emptied voter there is no majority.
+
+If a changed membership was applied for lack of a digest, the scrubber now compares although the node takes itself for
+removed. It then sets the log aside from that entry, so that Raft and the checkpoints forget it too.
+
+One case is open: an entry that changes while it has no row can still be passed on before the scrubber compares it. That
+takes a second fault on the same disk, or the first pass after an upgrade. In the last segment nothing else on the disk
+can show it. In a finished one the offset index disagrees, but to believe it would turn one flipped bit there into a
+lost entry of a sole voter.
 
 ## Test
 
-`ChangedEntryTest`.
+`ChangedRecordTest` changes every entry of a log in turn. `ChangedEntryTest` has both late cases on whole nodes, and
+deletes the digests in those that test the comparison with the voters. The open case is
+`ChangedRecordTest.oneWhoseDigestIsLostTooIsNotHandedOn`, which is expected to fail.
 
 ## Cost
 
 One small call to each voter for each segment that a node scrubs, read replicas included. No message has changed.
+
+A new file of 12 bytes an entry, which earlier releases ignore. Each append opens it and writes to it, without a sync.
+A start, a truncation and a repair sync it. A read of an entry that is no batch reads its row.
 
 ## Review
 
 By reading, a healthy node is not condemned while the majority is healthy: only committed entries are compared, a
 membership's bytes are sorted, and no call crosses histories.
 
-Both gaps above were shown on real processes, and are open. A changed term reached a second voter of three, and was
-still on both after `kestrel verify`. A voter whose changed membership left it out took itself for removed, and its log
-was not put right either.
+Before there were digests, both late cases were shown on real processes. A changed term reached a second voter of three,
+and a voter whose changed membership left it out took itself for removed. Both scripts now pass, the first without its
+demand that the wrong term still be there once the node is ready.

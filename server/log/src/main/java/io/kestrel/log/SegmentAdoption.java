@@ -4,6 +4,7 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
@@ -50,6 +51,8 @@ public final class SegmentAdoption {
             // The two logs need not be cut into files at the same entries, so the first file is taken entry by entry.
             if (!new SegmentAdoption(log).appendRestOf(wanted.getFirst(), staging)) return false;
             log.keepUp();
+            // The check below goes by checksums and the chain, and would pass an entry that has changed.
+            if (wanted.size() > 1 && !log.repair().damagedSegments().isEmpty()) return false;
             Segment tail = SegmentCatalog.list(directory, options.origin()).getLast();
             ownTail = new FinishedSegment(
                     log.fingerprintAt(tail.firstIndex() - 1), wanted.getFirst().last());
@@ -63,6 +66,7 @@ public final class SegmentAdoption {
             Disk.rename(segment.offsetIndex(staging), segment.offsetIndex(directory));
             // One at a time, or a power loss could leave a gap.
             Disk.syncDirectory(directory);
+            EntryDigestWriter.copy(staging, directory, segment.firstIndex(), copy.last().index());
         }
         return true;
     }

@@ -85,7 +85,7 @@ public final class SegmentLog implements AutoCloseable {
         sequentialReads = new SequentialReadDetector(catalog, readersInOrder);
         reader = new LogReader(catalog, sequentialReads, damage, options.origin());
         reader.digestResolver.confirmTheFile();
-        writer = new LogWriter(catalog, reader, options, mark, reserve, tail.endOffset);
+        writer = new LogWriter(catalog, reader, options, mark, reserve, tail.endOffset, tail.leavesItsEnd);
         repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
         compressor = new SegmentCompressor(catalog, reader, damage, repair);
         upkeep = Thread.ofPlatform().daemon().name("log-upkeep").unstarted(this::keepUpUntilClosed);

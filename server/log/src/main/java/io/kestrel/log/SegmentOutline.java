@@ -1,7 +1,6 @@
 package io.kestrel.log;
 
 import io.kestrel.log.batch.Fingerprint;
-import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.RecordHeader;
@@ -38,7 +37,7 @@ public record SegmentOutline(List<Long> indexes, byte[] digest) {
             boolean beginsATerm = previous == null
                     || previous.fingerprint().term() != header.fingerprint().term();
             if (beginsATerm) endTheTerm();
-            if (!isChainedBatch(header)) include(header, record.payload());
+            if (!header.isChainedBatch()) include(header, record.payload());
             else if (beginsATerm) include(header, COVERED_BY_THE_CHAIN);
             previous = header;
         }
@@ -62,16 +61,12 @@ public record SegmentOutline(List<Long> indexes, byte[] digest) {
         MessageDigest digest = sha256();
         for (long index : indexes) {
             RecordHeader header = reader.header(index, LogReader.Proof.REQUIRED);
-            byte[] payload = isChainedBatch(header)
+            byte[] payload = header.isChainedBatch()
                     ? COVERED_BY_THE_CHAIN
                     : reader.record(index, LogReader.Proof.REQUIRED).payload();
             update(digest, header, payload);
         }
         return digest.digest();
-    }
-
-    private static boolean isChainedBatch(RecordHeader header) {
-        return header.chained() && header.kind() == LogEntry.Kind.BATCH;
     }
 
     private static void update(MessageDigest digest, RecordHeader header, byte[] payload) {

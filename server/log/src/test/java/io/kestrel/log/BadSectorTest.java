@@ -2,8 +2,6 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.BadSectors;
@@ -140,6 +138,25 @@ class BadSectorTest {
         }
         for (int at = 0; at < sizeOf(firstSegment); at += BadSectors.BYTES) disk.spoilSectorAt(firstSegment, at);
 
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            assertThat(expected.unreadableIn(log)).isPositive();
+            assertThat(log.recovery()).isEqualTo(new RecoveryResult(0, 0));
+        }
+
+        disk.mendSectors();
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            expected.assertHeldBy(log);
+        }
+    }
+
+    @Test
+    void anEndThatNoMarkDescribesKeepsTheLogFromOpeningAndIsNotCutOff() throws IOException {
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS.withPrepareBytes(0))) {
+            log.append(expected.grow(20));
+        }
+        Files.delete(folder.resolve("synced"));
+        for (int at = 0; at < sizeOf(firstSegment); at += BadSectors.BYTES) disk.spoilSectorAt(firstSegment, at);
+
         assertThatThrownBy(() -> SegmentLog.openUnwatched(folder, OPTIONS))
                 .hasCauseInstanceOf(DyingDiskException.class);
 
@@ -158,10 +175,79 @@ class BadSectorTest {
         Path tail = SegmentCatalog.list(folder, ChainHead.EMPTY).getLast().file(folder);
         disk.spoilSectorAt(tail, sizeOf(tail) - 1);
 
-        Throwable refusal =
-                catchThrowable(() -> SegmentLog.openUnwatched(folder, OPTIONS).close());
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            assertThat(log.recovery()).isEqualTo(new RecoveryResult(0, 0));
+            for (long segment : log.repair().damagedSegments()) log.repair().repair(segment, expected.asPeer());
+            expected.assertHeldBy(log);
+        }
+        assertThat(disk.hasBadSectors(tail)).isFalse();
+    }
 
-        assumeTrue(refusal == null, () -> "expected failure: one bad sector keeps the node from starting: " + refusal);
+    @Test
+    void anyInTheLastSegmentCostNoEntryWhateverComesBeforeTheRepair() {
+        for (long seed = 0; seed < 300; seed++) {
+            try {
+                spoilTheEndAndHeal(new SplittableRandom(seed));
+            } catch (RuntimeException | AssertionError | IOException e) {
+                throw new AssertionError("seed " + seed, e);
+            }
+        }
+    }
+
+    private static void spoilTheEndAndHeal(SplittableRandom random) throws IOException {
+        var disk = new MemoryDisk(random.split());
+        Path folder = disk.path("/log");
+        var expected = new ExpectedLog(ChainHead.EMPTY, random.split());
+        LogOptions options = OPTIONS.withPrepareBytes(random.nextInt(2) * 4 * BadSectors.BYTES);
+        SegmentLog log = SegmentLog.openUnwatched(folder, options);
+        boolean witnessed = random.nextBoolean();
+        log.witnessEveryWriteWhile(() -> witnessed);
+        for (int left = 1 + random.nextInt(40); left > 0; left--) log.append(expected.grow(1 + random.nextInt(3)));
+        if (!witnessed) log.close();
+        disk.losePower();
+        Path tail = SegmentCatalog.list(folder, ChainHead.EMPTY).getLast().file(folder);
+        for (int left = 1 + random.nextInt(3); left > 0; left--) disk.spoilSectorAt(tail, random.nextInt(sizeOf(tail)));
+
+        log = SegmentLog.openUnwatched(folder, options);
+        for (int left = random.nextInt(4); left > 0; left--) {
+            if (random.nextBoolean()) log.append(expected.grow(2));
+            if (random.nextBoolean()) continue;
+            log.close();
+            log = SegmentLog.openUnwatched(folder, options);
+        }
+        assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
+        expected.unreadableIn(log);
+        boolean recovers = random.nextInt(3) == 0;
+        if (recovers) disk.mendSectors();
+        for (int pass = 0; pass < 2; pass++) heal(log, recovers ? (_, _, _) -> List.of() : expected.asPeer());
+        expected.assertHeldBy(log);
+        log.append(expected.grow(3));
+        log.close();
+
+        try (var restarted = SegmentLog.openUnwatched(folder, options)) {
+            expected.assertHeldBy(restarted);
+            heal(restarted, (_, _, _) -> List.of());
+        }
+        assertThat(disk.filesIn(folder)).noneMatch(disk::hasBadSectors);
+    }
+
+    /** The mark may lag after a power cut, so nothing on this disk says what the sector held. */
+    @Test
+    void oneUnderWritesThatTheMarkMayHaveMissedCountsAsALoss() throws IOException {
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS.withPrepareBytes(0))) {
+            log.append(expected.grow(3));
+        }
+        SegmentLog crashing = SegmentLog.openUnwatched(folder, OPTIONS.withPrepareBytes(0));
+        crashing.append(expected.grow(3));
+        byte[] mark = Files.readAllBytes(folder.resolve("synced"));
+        crashing.append(expected.grow(3));
+        disk.tamper(folder.resolve("synced"), _ -> mark);
+        for (int at = 0; at < sizeOf(firstSegment); at += BadSectors.BYTES) disk.spoilSectorAt(firstSegment, at);
+
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            assertThat(log.lastIndex()).isEqualTo(6);
+            assertThat(log.recovery().mayHaveLostAcknowledgedData()).isTrue();
+        }
     }
 
     @Test

@@ -55,6 +55,44 @@ class ForgedHeaderTest {
     }
 
     @Test
+    void oneInATornWriteIsCutOffWithIt() throws IOException {
+        List<LogEntry> entries = entriesWithAForgery(4, 5, 1);
+        Path folder = write("/log", entries.subList(0, 3));
+        byte[] mark = Files.readAllBytes(folder.resolve("synced"));
+        byte[] digests = Files.readAllBytes(folder.resolve("digests"));
+        write("/log", entries.subList(3, 4));
+        disk.tamper(folder.resolve("synced"), _ -> mark);
+        disk.tamper(folder.resolve("digests"), _ -> digests);
+        wipeStarts(folder, entries, 4);
+
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            assertThat(log.lastIndex()).isEqualTo(3);
+            assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
+            assertThat(log.repair().damagedSegments()).isEmpty();
+        }
+    }
+
+    @Test
+    void oneInALastRecordWhoseStartIsGoneDoesNotBecomeTheEndOfTheLog() throws IOException {
+        List<LogEntry> entries = entriesWithAForgery(4, 5, 1);
+        Path folder = write("/log", entries);
+        wipeStarts(folder, entries, 4);
+
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            assertThat(log.lastIndex()).isEqualTo(3);
+            assertThat(log.recovery().mayHaveLostAcknowledgedData()).isTrue();
+        }
+    }
+
+    @Test
+    void oneInASecondRecordWhoseStartIsGoneContradictsNoRealOne() throws IOException {
+        List<LogEntry> entries = entriesWithAForgery(3, 2, 1);
+        Path folder = write("/log", entries);
+        wipeStarts(folder, entries, 1, 3);
+        assertHeals(folder, entries);
+    }
+
+    @Test
     void oneInASecondDamagedRecordContradictsNoRealOne() throws IOException {
         List<LogEntry> entries = entriesWithAForgery(3, 2, 1);
         Path folder = write("/log", entries);
@@ -87,15 +125,26 @@ class ForgedHeaderTest {
 
     private void flipHeaders(Path folder, List<LogEntry> entries, int... indexes) throws IOException {
         disk.tamper(FIRST.file(folder), bytes -> {
+            for (int index : indexes) bytes[offsetOf(index, entries) + 30] ^= 1;
+            return bytes;
+        });
+    }
+
+    private void wipeStarts(Path folder, List<LogEntry> entries, int... indexes) {
+        disk.tamper(FIRST.file(folder), bytes -> {
             for (int index : indexes) {
-                int at = entries.stream()
-                        .limit(index - 1)
-                        .mapToInt(entry -> RecordHeader.BYTES + entry.payload().length)
-                        .sum();
-                bytes[at + 30] ^= 1;
+                int at = offsetOf(index, entries);
+                Arrays.fill(bytes, at, at + RecordHeader.BYTES + Batch.HEADER_BYTES, (byte) 0);
             }
             return bytes;
         });
+    }
+
+    private static int offsetOf(int index, List<LogEntry> entries) {
+        return entries.stream()
+                .limit(index - 1)
+                .mapToInt(entry -> RecordHeader.BYTES + entry.payload().length)
+                .sum();
     }
 
     private List<LogEntry> entriesWithAForgery(long inIndex, long claimedIndex, int version) throws IOException {
@@ -104,7 +153,8 @@ class ForgedHeaderTest {
         int at = Files.readString(FIRST.file(disk.path("/probe")), StandardCharsets.ISO_8859_1)
                 .indexOf(probe);
         var chain = new ChainHead(inIndex - 1, ChainHead.EMPTY.hash(), 0);
-        byte[] forged = new RecordHeader(new Fingerprint(claimedIndex, 1, chain), LogEntry.Kind.NO_OP, false, 0, 0, 0)
+        var claimed = new Fingerprint(claimedIndex, 1, chain);
+        byte[] forged = new RecordHeader(claimed, LogEntry.Kind.NO_OP, false, 0, 0, claimedIndex - 1)
                 .encode(at);
         forged[VERSION_AT] = (byte) version;
         Bytes.putInt(forged, 0, Bytes.checksum(forged, Integer.BYTES, forged.length) ^ at);

@@ -3,22 +3,75 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.model.Member;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** On one voter the term of a committed entry changes, with a right checksum. The hash chain does not cover that. */
+/** On one voter a committed term or membership changes, with right checksums. The hash chain does not cover that. */
 class ChangedEntryTest {
     @TempDir
     Path root;
+
+    @Test
+    void aChangedTermDoesNotReachAVoterThatLostItsDiskMeanwhile() throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            voters.sell(4);
+            Fingerprint right = stopAndLowerATerm(voters, "n2", 4, 0);
+            await(() -> holds(voters, "n1", right));
+            // No majority is left that could outvote the changed entry.
+            voters.stop("n3");
+            Disk.deleteTree(voters.folder("n3"));
+            voters.start("n2");
+
+            await(() -> holds(voters, "n2", right));
+            voters.start("n3");
+            await(() -> holds(voters, "n3", right));
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    @Test
+    void aChangedMembershipIsRepairedBeforeItIsApplied() throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            voters.sell(15);
+            stopAndLeaveItOutOfEachMembership(voters, "n2", 15);
+            voters.start("n2");
+
+            await(() -> voters.status("n2").ready());
+            assertThat(voters.status("n2").members()).extracting(Member::id).containsExactly("n1", "n2", "n3");
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    @Test
+    void aChangedMembershipThatWasAppliedForLackOfDigestsIsGivenUp() throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            voters.sell(15);
+            stopAndLeaveItOutOfEachMembership(voters, "n2", 15);
+            Files.delete(voters.folder("n2").resolve("log/digests"));
+            voters.start("n2");
+
+            await(() -> voters.status("n2").ready());
+            assertThat(voters.status("n2").members()).extracting(Member::id).containsExactly("n1", "n2", "n3");
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
 
     @Test
     void anOldSegmentIsReplacedWhereItLies() throws IOException {
@@ -59,16 +112,24 @@ class ChangedEntryTest {
                             .toString()
                             .contains("in a term"));
             assertThat(voters.folder("n1").resolve("log/damaged")).doesNotExist();
-            assertThat(voters.folder("n2").resolve("log/damaged")).doesNotExist();
+            // The offset index that disagreed is kept, but nothing of the log.
+            assertThat(FileKind.EVIDENCE.allIn(voters.folder("n2"))).allMatch(file -> file.toString().contains(".offsets."));
         }
     }
 
-    /** Changes the entry of the second event in that segment, and returns it as it was. */
+    /** The digests of its entries are gone too, so that only the other voters can tell. */
     private static Fingerprint restartWithALowerTerm(InProcessVoters voters, String id, long head, int number)
             throws IOException {
-        await(() -> voters.status(id).head().value() == head
-                && voters.node(id).state().log().head().position() == head);
-        voters.stop(id);
+        Fingerprint right = stopAndLowerATerm(voters, id, head, number);
+        Files.delete(voters.folder(id).resolve("log/digests"));
+        voters.start(id);
+        return right;
+    }
+
+    /** Changes the entry of the second event in that segment, and returns it as it was. */
+    private static Fingerprint stopAndLowerATerm(InProcessVoters voters, String id, long head, int number)
+            throws IOException {
+        stopAt(voters, id, head);
         Path log = voters.folder(id).resolve("log");
         Segment segment = SegmentCatalog.list(log, ChainHead.EMPTY).get(number);
         byte[] bytes = Files.readAllBytes(segment.file(log));
@@ -85,8 +146,35 @@ class ChangedEntryTest {
                 old.syncedThrough());
         System.arraycopy(changed.encode(at), 0, bytes, at, RecordHeader.BYTES);
         Files.write(segment.file(log), bytes);
-        voters.start(id);
         return old.fingerprint();
+    }
+
+    /** Its checkpoints go too, so that it reads the memberships at its start. */
+    private static void stopAndLeaveItOutOfEachMembership(InProcessVoters voters, String id, long head)
+            throws IOException {
+        stopAt(voters, id, head);
+        byte[] payload = Voters.of(List.of("n1", "n3", "n9")).writeTo(new Encoder()).toBytes();
+        Path log = voters.folder(id).resolve("log");
+        for (Segment segment : SegmentCatalog.list(log, ChainHead.EMPTY)) {
+            byte[] bytes = Files.readAllBytes(segment.file(log));
+            for (int at = 0;
+                    at + RecordHeader.BYTES <= bytes.length && RecordHeader.decode(bytes, at, at) instanceof RecordHeader old;
+                    at += (int) old.recordBytes()) {
+                if (old.kind() != LogEntry.Kind.CONFIGURATION) continue;
+                var entry = new LogEntry(old.index(), old.fingerprint().term(), old.kind(), payload);
+                RecordHeader changed = LogRecord.following(old.chain(), entry, old.syncedThrough()).header();
+                ByteBuffer.wrap(bytes).position(at).put(changed.encode(at)).put(payload);
+            }
+            Files.write(segment.file(log), bytes);
+        }
+        Files.deleteIfExists(voters.folder(id).resolve("checkpoint-a"));
+        Files.deleteIfExists(voters.folder(id).resolve("checkpoint-b"));
+    }
+
+    private static void stopAt(InProcessVoters voters, String id, long head) {
+        await(() -> voters.status(id).head().value() == head
+                && voters.node(id).state().log().head().position() == head);
+        voters.stop(id);
     }
 
     private static RecordHeader headerAt(byte[] segment, int at) {

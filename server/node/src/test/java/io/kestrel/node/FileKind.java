@@ -41,6 +41,8 @@ enum FileKind {
     LOST(Worth.OPTIONAL, "log/lost"),
     /** Any one of its three slots will do, and a power cut may tear one. */
     SYNCED(Worth.NONE, "log/synced"),
+    /** Each row has its own checksum, and a power cut may tear one. */
+    DIGESTS(Worth.NONE, "log/digests"),
     RESERVE(Worth.NONE, "log/reserve"),
 
     INDEX_CURRENT(Worth.NEEDED, "index/CURRENT"),

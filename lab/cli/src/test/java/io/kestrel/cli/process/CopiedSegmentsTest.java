@@ -254,6 +254,8 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
             at += (int) header.recordBytes();
         }
         Files.write(file, bytes, StandardOpenOption.WRITE);
+        // Or the node might put it right before it is copied.
+        Files.delete(file.resolveSibling("digests"));
     }
 
     /** These tests edit plain segments, which a node on a nearly full disk would compress at once. */

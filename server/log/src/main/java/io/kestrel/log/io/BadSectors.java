@@ -40,7 +40,7 @@ public final class BadSectors {
     }
 
     /** Like {@link Disk#read}, but leaves out what cannot be read. */
-    static void readAround(Path path, FileChannel file, long offset, byte[] target) throws IOException {
+    public static void readAround(Path path, FileChannel file, long offset, byte[] target) throws IOException {
         try {
             Disk.read(file, offset, target, 0);
         } catch (IOException e) {

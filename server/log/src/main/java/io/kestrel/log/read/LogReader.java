@@ -11,6 +11,7 @@ import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.segment.DamageList;
+import io.kestrel.log.segment.EntryDigests;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.OffsetIndexFile;
 import io.kestrel.log.segment.Offsets;
@@ -92,7 +93,7 @@ public final class LogReader {
     public RecordHeader header(long index, Proof proof) {
         return read(By.INDEX, index, proof, (records, offsets) -> {
             RecordHeader header = headerAt(records, offsets.entry(index), index);
-            return header != null && offsets.vouchesFor(header) ? header : null;
+            return header != null && isAsWritten(header, offsets) ? header : null;
         });
     }
 
@@ -211,14 +212,20 @@ public final class LogReader {
         return header != null && header.index() == index ? header : null;
     }
 
-    private static @Nullable LogRecord recordAt(SegmentFile records, Offsets offsets, int offset, long index)
+    private @Nullable LogRecord recordAt(SegmentFile records, Offsets offsets, int offset, long index)
             throws IOException {
         RecordHeader header = headerAt(records, offset, index);
-        if (header == null || !offsets.vouchesFor(header)) return null;
+        if (header == null || !isAsWritten(header, offsets)) return null;
         if (header.payloadBytes() > MAX_UNCHECKED_BYTES && header.recordBytes() > records.size() - offset) return null;
         byte[] payload = new byte[header.payloadBytes()];
         int read = records.read((long) offset + RecordHeader.BYTES, payload, 0);
         return read < payload.length ? null : LogRecord.verified(header, payload);
+    }
+
+    /** The offsets say nothing of an entry's kind, and only for a batch of the chain is that beyond doubt. */
+    private boolean isAsWritten(RecordHeader header, Offsets offsets) throws IOException {
+        return offsets.vouchesFor(header)
+                && (header.isChainedBatch() || !EntryDigests.contradict(catalog.directory, header));
     }
 
     private static byte @Nullable [] eventAt(SegmentFile records, Offsets.Extent extent, long position)
@@ -227,7 +234,15 @@ public final class LogReader {
         long gap = (long) extent.nextOffset() - extent.offset();
         boolean gapIsUseful = gap > EventRecord.HEADER_BYTES && gap <= MAX_UNCHECKED_BYTES;
         byte[] bytes = new byte[gapIsUseful ? (int) gap : TYPICAL_EVENT_BYTES];
-        int read = records.read(extent.offset(), bytes, 0);
+        int read;
+        try {
+            read = records.read(extent.offset(), bytes, 0);
+        } catch (IOException e) {
+            if (!Disk.isUnreadable(e)) throw e;
+            // The bad sector may lie beyond the event.
+            bytes = new byte[EventRecord.HEADER_BYTES];
+            read = records.read(extent.offset(), bytes, 0);
+        }
         if (EventRecord.checksum(bytes, 0) != extent.checksum()) return null;
         int length = EventRecord.length(bytes, 0);
         if (length > read) {
@@ -240,7 +255,7 @@ public final class LogReader {
 
     private boolean isOwn(RecordHeader header) {
         try {
-            Attempt<RecordHeader> check = (_, offsets) -> offsets.vouchesFor(header) ? header : null;
+            Attempt<RecordHeader> check = (_, offsets) -> isAsWritten(header, offsets) ? header : null;
             return tryOnce(catalog.ofIndex(header.index()), true, check) != null;
         } catch (IOException leftToTheOrdinaryRead) {
             return false;

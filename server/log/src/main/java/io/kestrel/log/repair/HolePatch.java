@@ -6,6 +6,7 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.io.Quarantine;
+import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
@@ -133,6 +134,7 @@ final class HolePatch implements Closeable {
             advance(draft, end, records.get(to - 1).header().fingerprint());
             return to;
         }
+        EntryDigestWriter.replace(catalog.directory, records.subList(from, to));
 
         if (startsSegment) catalog.insert(segment);
         SegmentTable table = catalog.tableInMemory(segment);

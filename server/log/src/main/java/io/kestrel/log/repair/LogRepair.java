@@ -5,12 +5,14 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.log.io.BadSectors;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.read.LogReader.Proof;
 import io.kestrel.log.segment.DamageList;
+import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
@@ -18,6 +20,7 @@ import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.log.segment.SegmentDigests;
 import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentScan;
+import io.kestrel.log.segment.SegmentTable;
 import io.kestrel.log.write.LogWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -274,6 +277,8 @@ public final class LogRepair {
                     if (catalog.truncations() != truncations) continue;
                     damage.note(scan);
                     if (span.next() != null && span.equals(catalog.ofIndex(index))) adoptOffsets(scan);
+                    else if (span.next() == null) fillInTheTail(scan);
+                    if (scan.fillsGapsInDigests()) EntryDigestWriter.replace(catalog.directory, scan);
                     return new Inspection(segment, lastIndex, scan, truncations);
                 } finally {
                     catalog.rewriting.unlock();
@@ -284,10 +289,27 @@ public final class LogRepair {
         }
     }
 
+    private void fillInTheTail(SegmentScan scan) {
+        SegmentTable tail = catalog.tail();
+        Fingerprint last = readableFingerprint(scan.table().lastIndex()).orElse(null);
+        boolean isWhole = scan.holes().isEmpty() && scan.brokenAtIndex() == 0;
+        if (isWhole && tail.segment().equals(scan.table().segment()) && last != null && last.chain().equals(scan.chainAtEnd()))
+            tail.fillInFrom(scan.table());
+    }
+
     private void adoptOffsets(SegmentScan scan) throws IOException {
         Segment segment = scan.table().segment();
         if (catalog.tableInMemory(segment) != null) catalog.remember(scan.table());
         reader.repairOffsetIndex(scan);
+        if (scan.holes().isEmpty() && scan.table().isProven() && !scan.isCompressed() && !scan.badSectors().isEmpty())
+            cutOffTheRest(scan);
+    }
+
+    /** A bad sector beyond a finished segment's last record costs no entry, but would fail each compression and copy. */
+    private void cutOffTheRest(SegmentScan scan) throws IOException {
+        try (var file = Disk.openForWriting(scan.table().segment().file(catalog.directory))) {
+            Disk.truncate(file, scan.endOffset());
+        }
     }
 
     /** What lies before a hole. */

@@ -3,6 +3,7 @@ package io.kestrel.log.repair;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.Quarantine;
+import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.log.segment.SegmentFile;
@@ -67,6 +68,7 @@ final class SegmentDraft implements Closeable {
         Path file = segment.file(catalog.directory);
         new Quarantine(catalog.directory).copy(file, 0, Long.MAX_VALUE);
         rewrite.commit(catalog.directory);
+        EntryDigestWriter.replace(catalog.directory, scan);
         catalog.remember(scan.table());
         catalog.files.forget(segment);
     }

@@ -41,7 +41,7 @@ final class StrayEnd {
 
     private static boolean endsTheLog(Segment segment, Segment next, Path directory, long mark) throws IOException {
         if (Files.exists(segment.offsetIndex(directory))) return false;
-        SegmentScan scan = SegmentScan.ofTail(directory, segment);
+        SegmentScan scan = SegmentScan.ofTail(directory, segment, mark);
         long last = scan.table().lastIndex();
         // After a power cut the mark may lag. If the next file then begins before it, either may be the stray.
         boolean holdsTheMark = last == mark || (last > mark && next.firstIndex() > mark);

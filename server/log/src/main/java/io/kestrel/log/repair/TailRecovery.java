@@ -1,12 +1,14 @@
 package io.kestrel.log.repair;
 
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EventRecord;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.read.LogReader;
+import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.Offsets;
 import io.kestrel.log.segment.RecordHeader;
@@ -25,6 +27,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,15 +38,22 @@ import org.slf4j.LoggerFactory;
  * <p>A fault beyond the last entry known to have been synced is a torn write: the log ends before it. A fault up to
  * there is damage. If a readable header still follows, it stays in the log as a hole for peers to fill, and nothing
  * is lost. If none does, the log is cut and the loss is reported.
+ *
+ * <p>A bad sector may yet give its bytes back, so one that could hold an acknowledged entry is never cut off. The
+ * {@link SyncMark} then says with which entry the log ends, and what cannot be read is a hole.
  */
 public final class TailRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(TailRecovery.class);
     private static final int COPY_BYTES = 256 << 10;
 
     private final Path directory;
+    private final SyncMark.@Nullable Reading marked;
     public final List<Segment> segments;
     final List<Segment> dropped = new ArrayList<>();
     final List<Segment> strays;
+    /** Files that hold no entry that is known to have been synced, and cannot be read well enough to be copied. */
+    private final List<Segment> unreadable = new ArrayList<>();
+
     public final SegmentTable table;
     public final Fingerprint tip;
     public final long endOffset;
@@ -50,43 +61,84 @@ public final class TailRecovery {
     public final boolean hasHoles;
     public final long brokenAtIndex;
 
+    /** If so, the last file stays as it is, and the next entry must begin a new one. */
+    public final boolean leavesItsEnd;
+
+    /** Whether what cannot be read may hold acknowledged entries that the mark does not know of. */
+    private boolean mayHideEntries;
+
     /** Only looks; {@link #carryOut} changes the files. */
     public TailRecovery(Path directory, ChainHead origin) throws IOException {
         this.directory = directory;
         segments = SegmentCatalog.list(directory, origin);
-        long synced = SyncMark.read(directory);
+        marked = SyncMark.read(directory);
+        long synced = marked == null ? 0 : marked.index();
         strays = StrayEnd.among(segments, directory, synced);
         segments.removeAll(strays);
         SegmentScan scan;
         long keep;
         while (true) {
             Segment last = segments.getLast();
-            scan = SegmentScan.ofTail(directory, last);
             // A segment is begun only once the one before it has been synced.
-            synced = Math.max(Math.max(synced, scan.syncedThrough()), last.firstIndex() - 1);
+            synced = Math.max(synced, last.firstIndex() - 1);
+            scan = SegmentScan.ofTail(directory, last, marked == null ? Long.MAX_VALUE : synced);
+            synced = Math.max(synced, scan.syncedThrough());
             keep = lastIndexToKeep(scan, synced);
-            if (keep >= last.firstIndex() || segments.size() == 1) break;
-            requireReadableFrom(0, scan);
+            if (keep >= last.firstIndex()) break;
+            if (!isReadableFrom(0, scan)) {
+                if (synced >= last.firstIndex()) break;
+                unreadable.add(last);
+            }
+            if (segments.size() == 1) break;
             dropped.add(segments.removeLast());
         }
         syncedThrough = synced;
         table = scan.table();
         table.truncateAfter(keep);
-        hasHoles = !scan.holes().isEmpty() && scan.holes().getFirst().firstIndex() <= keep;
-
         brokenAtIndex = scan.brokenAtIndex() <= keep ? scan.brokenAtIndex() : 0;
 
-        RecordHeader header = keep == 0 ? null : lastHeader();
-        tip = header == null ? new Fingerprint(0, 0, origin) : header.fingerprint();
+        RecordHeader header = keep < table.segment().firstIndex() ? null : lastHeader();
         endOffset = header == null ? 0 : table.entry(keep) + header.recordBytes();
-        requireReadableFrom(endOffset, scan);
+        boolean endIsReadable = isReadableFrom(endOffset, scan);
+        boolean hidesTheTip = !endIsReadable && keep < synced;
+        if (hidesTheTip) tip = markedTip();
+        else tip = header == null ? new Fingerprint(0, 0, origin) : header.fingerprint();
+        table.extendTo(tip);
+        hasHoles = hidesTheTip || (!scan.holes().isEmpty() && scan.holes().getFirst().firstIndex() <= keep);
+        // Nothing that was acknowledged lies beyond an exact mark.
+        leavesItsEnd = !endIsReadable
+                && !unreadable.contains(table.segment())
+                && (hidesTheTip || mayHideEntries || firstBadSectorFrom(endOffset, scan) < endOffset);
     }
 
-    /** What is cut off is set aside first. Bytes that the disk may yet give back cannot be, so they are never cut. */
-    private void requireReadableFrom(long offset, SegmentScan scan) throws DyingDiskException {
-        long from = scan.isCompressed() ? 0 : offset;
-        if (scan.badSectors().higher(from - BadSectors.BYTES) != null)
-            throw new DyingDiskException("The end of " + scan.table().segment().file(directory) + " cannot be read");
+    /** Refuses to go on unless it is, or the mark says what may lie there. */
+    private boolean isReadableFrom(long offset, SegmentScan scan) throws DyingDiskException {
+        if (firstBadSectorFrom(scan.isCompressed() ? 0 : offset, scan) == Long.MAX_VALUE) return true;
+        if (scan.isCompressed() || marked == null || marked.entry() == null) throw cannotRead(scan.table());
+        mayHideEntries = !marked.exact();
+        return false;
+    }
+
+    private static long firstBadSectorFrom(long offset, SegmentScan scan) {
+        return Objects.requireNonNullElse(scan.badSectors().higher(offset - BadSectors.BYTES), Long.MAX_VALUE);
+    }
+
+    /** The last entry by the mark's word alone, provided that the file has room for all that leads up to it. */
+    private Fingerprint markedTip() throws IOException {
+        if (marked == null || !(marked.entry() instanceof Fingerprint last) || last.index() != syncedThrough)
+            throw cannotRead(table);
+        Segment segment = table.segment();
+        long events = last.chain().position() - segment.firstPosition() + 1;
+        long leastBytes =
+                (last.index() - segment.firstIndex() + 1) * RecordHeader.BYTES + events * EventRecord.HEADER_BYTES;
+        try (var file = SegmentFile.open(segment.file(directory))) {
+            if (events < 0 || leastBytes > file.storedBytes()) throw cannotRead(table);
+        }
+        return last;
+    }
+
+    private DyingDiskException cannotRead(SegmentTable last) {
+        return new DyingDiskException("The end of " + last.segment().file(directory) + " cannot be read");
     }
 
     boolean losesSyncedEntries() {
@@ -96,7 +148,6 @@ public final class TailRecovery {
     public RecoveryResult carryOut(SyncMark mark, DiskReserve reserve) throws IOException {
         StrayEnd.setAside(strays, directory);
         var note = new DataLossMarker(directory);
-        Path file = table.segment().file(directory);
         if (losesSyncedEntries()) {
             LOG.error(
                     "Entries {} to {} of the log in {} had been synced, and are damaged or missing. They will be fetched again; until then this node counts as having lost data.",
@@ -105,28 +156,40 @@ public final class TailRecovery {
                     directory);
             reserve.releaseReserve();
             note.write(syncedThrough);
-            mark.lowerTo(tip.index());
+            mark.lowerTo(tip);
+        } else if (mayHideEntries) {
+            LOG.error(
+                    "The end of the log in {} cannot be read, and the power may have failed before its last writes were noted. Until it has caught up, this node counts as having lost data.",
+                    directory);
+            reserve.releaseReserve();
+            note.write(tip.index() + 1);
         }
 
-        new Quarantine(directory).sync();
+        var quarantine = new Quarantine(directory);
+        quarantine.sync();
         long cutBytes = 0;
         for (Segment segment : dropped) {
+            if (unreadable.contains(segment)) quarantine.move(segment.file(directory));
             cutBytes += setAside(segment.file(directory), 0);
             Files.deleteIfExists(segment.offsetIndex(directory));
             Files.deleteIfExists(segment.file(directory));
             Disk.syncDirectory(directory);
         }
+        Path file = table.segment().file(directory);
+        if (unreadable.contains(table.segment())) quarantine.move(file);
         // A copy, a truncation or the loss of later files can leave a compressed segment last.
         SegmentRewrite.decompress(directory, table.segment());
-        cutBytes += setAside(file, endOffset);
+        if (leavesItsEnd) LOG.warn("The end of {} cannot be read, and stays as it is. Check this disk.", file);
+        else cutBytes += setAside(file, endOffset);
         Files.deleteIfExists(table.segment().offsetIndex(directory));
         try (var channel = Disk.openForWriting(file)) {
-            Disk.truncate(channel, endOffset);
+            if (!leavesItsEnd) Disk.truncate(channel, endOffset);
             if (tip.index() > syncedThrough) Disk.unlessFull(() -> writeAgain(channel, table.entry(syncedThrough + 1)));
             Disk.syncOnce(() -> channel.force(true));
         }
         Disk.syncDirectory(directory);
-        mark.raiseTo(tip.index());
+        EntryDigestWriter.dropAfter(directory, tip.index());
+        mark.raiseTo(tip);
         mark.settle();
         return new RecoveryResult(note.read(), losesSyncedEntries() ? 0 : cutBytes);
     }
@@ -177,7 +240,7 @@ public final class TailRecovery {
         try (var channel = FileChannel.open(file)) {
             for (long end = channel.size(); end > from; end -= COPY_BYTES) {
                 byte[] part = new byte[(int) Math.min(COPY_BYTES, end - from)];
-                BadSectors.readExactly(file, channel, end - part.length, part, 0);
+                BadSectors.readAround(file, channel, end - part.length, part);
                 for (int i = part.length; i > 0; i--) {
                     if (part[i - 1] != 0) return end - part.length + i;
                 }

@@ -8,7 +8,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,23 @@ final class HeaderSearch {
     /** More than any append may hold. A damaged length must not exhaust the heap. */
     private static final int MOST_EVENT_BYTES = 16 << 20;
 
+    interface Test {
+        boolean passes(RecordHeader header, long offset) throws IOException;
+    }
+
     private HeaderSearch() {}
+
+    /** What the header at {@code offset} was, if a single bit of it has flipped. Its record's end then needs no search. */
+    static @Nullable RecordHeader beforeAFlip(long offset, SegmentReader in) throws IOException {
+        if (!(in.bytesAt(offset, RecordHeader.BYTES) instanceof byte[] bytes)) return null;
+        for (int bit = 0; bit < bytes.length * Byte.SIZE; bit++) {
+            byte mask = (byte) (1 << bit % Byte.SIZE);
+            bytes[bit / Byte.SIZE] ^= mask;
+            if (RecordHeader.decode(bytes, 0, offset) instanceof RecordHeader header) return header;
+            bytes[bit / Byte.SIZE] ^= mask;
+        }
+        return null;
+    }
 
     /**
      * Where the intact events end of the record that begins at {@code offset}, or its header if there are none. Events have
@@ -39,18 +54,20 @@ final class HeaderSearch {
         return end;
     }
 
-    /** The offsets of the plausible headers that no later one contradicts. */
-    static NavigableSet<Long> from(long offset, SegmentReader in, BiPredicate<RecordHeader, Long> isPlausible)
+    /** The offsets of the plausible headers that no later one contradicts. None can contradict one that is known. */
+    static NavigableSet<Long> from(long offset, SegmentReader in, Test isPlausible, Test isKnown)
             throws IOException {
         NavigableMap<Long, Long> offsetByIndex = new TreeMap<>();
+        long lastKnown = 0;
         for (long at = offset; at + RecordHeader.BYTES <= in.size(); ) {
             RecordHeader header = headerAt(in, at);
-            if (header == null || !isPlausible.test(header, at)) {
+            if (header == null || header.index() <= lastKnown || !isPlausible.passes(header, at)) {
                 at++;
                 continue;
             }
             offsetByIndex.tailMap(header.index(), true).clear();
             offsetByIndex.put(header.index(), at);
+            if (isKnown.passes(header, at)) lastKnown = header.index();
             // A forged length could lead past the real records, but no client knows their checksum beforehand.
             boolean intact = in.bytesAt(at + RecordHeader.BYTES, header.payloadBytes()) instanceof byte[] payload
                     && header.vouchesFor(payload);
@@ -60,7 +77,7 @@ final class HeaderSearch {
     }
 
     /** Only a header whose place is certain can prove that a later release wrote the log. */
-    private static @Nullable RecordHeader headerAt(SegmentReader in, long offset) throws IOException {
+    static @Nullable RecordHeader headerAt(SegmentReader in, long offset) throws IOException {
         try {
             return in.headerAt(offset);
         } catch (StartupException unknownFormat) {

@@ -81,6 +81,11 @@ public record RecordHeader(
         return BYTES + (long) payloadBytes;
     }
 
+    /** Whether the hash chain covers its payload. */
+    public boolean isChainedBatch() {
+        return chained && kind == LogEntry.Kind.BATCH;
+    }
+
     /** The same on every replica that has this entry. */
     int digest() {
         return payloadChecksum ^ Long.hashCode(SegmentDigests.of(chain()) + 0x9e3779b97f4a7c15L * fingerprint.term());

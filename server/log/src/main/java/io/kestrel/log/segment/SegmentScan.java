@@ -6,6 +6,8 @@ import io.kestrel.log.batch.EventRecord;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.LargeEntryLock;
+import io.kestrel.log.segment.EntryDigests.Finding;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -36,12 +38,19 @@ public final class SegmentScan {
     /** What was written to this file, if that is still remembered. Any other header counts as damage. */
     private @Nullable SegmentTable written;
 
+    /** Null for a file that is not yet part of a log. A header that they contradict counts as damage. */
+    private @Nullable EntryDigests digests;
+
+    private final ByteArrayOutputStream digestRows = new ByteArrayOutputStream();
+    private boolean lacksDigests;
+
     private Consumer<LogRecord> onRecord = _ -> {};
     private NavigableSet<Long> badSectors = new TreeSet<>();
     /** Null until the end of a damaged record has had to be searched for. From then on, records begin only at these offsets. */
     private @Nullable NavigableSet<Long> believed;
 
     private LongConsumer onBytesRead = _ -> {};
+    private long writtenThrough = Long.MAX_VALUE;
     private long unreportedBytes;
     private boolean holdsLargeRecord;
     private boolean compressed;
@@ -59,9 +68,15 @@ public final class SegmentScan {
         this.position = segment.firstPosition() - 1;
     }
 
-    /** Scans the last segment, whose end only the file itself knows. */
-    public static SegmentScan ofTail(Path directory, Segment segment) throws IOException {
+    /**
+     * Scans the last segment, whose end only the file itself knows.
+     *
+     * @param writtenThrough the last entry that is known to have been written, or the highest number if nothing is known
+     */
+    public static SegmentScan ofTail(Path directory, Segment segment, long writtenThrough) throws IOException {
         var scan = new SegmentScan(segment, null);
+        scan.writtenThrough = writtenThrough;
+        scan.digests = EntryDigests.in(directory);
         scan.read(() -> SegmentReader.of(segment.file(directory), _ -> {}), Long.MAX_VALUE);
         return scan;
     }
@@ -83,6 +98,7 @@ public final class SegmentScan {
             throws IOException {
         var scan = new SegmentScan(segment, before);
         scan.onRecord = onRecord;
+        scan.digests = EntryDigests.in(directory);
         return scan.readThrough(lastIndex, segment.file(directory), onBytesRead);
     }
 
@@ -114,6 +130,7 @@ public final class SegmentScan {
             throws IOException {
         var scan = new SegmentScan(segment, before);
         scan.onRecord = onRecord;
+        scan.digests = EntryDigests.in(catalog.directory);
         SegmentTable tail = catalog.tail();
         if (tail.segment().equals(segment)) scan.written = tail;
         scan.readThrough(lastIndex, segment.file(catalog.directory), onBytesRead);
@@ -161,6 +178,11 @@ public final class SegmentScan {
         return badSectors;
     }
 
+    /** Where the last record that was found ends. */
+    public long endOffset() {
+        return offset;
+    }
+
     /** That of a compressed file. It makes no hole, and takes no peer to repair. */
     public boolean fileHeaderIsDamaged() {
         return fileHeaderIsDamaged;
@@ -193,6 +215,15 @@ public final class SegmentScan {
             if (e instanceof NoSuchFileException || Disk.isUnreadable(e)) return false;
             throw e;
         }
+    }
+
+    /** Whether the log's {@link EntryDigests} should be written from this scan, which shows nothing against the segment. */
+    public boolean fillsGapsInDigests() {
+        return lacksDigests && holes.isEmpty() && brokenAtIndex == 0 && (written != null || table.isProven());
+    }
+
+    byte[] digestRows() {
+        return digestRows.toByteArray();
     }
 
     /** The highest entry that some record says had been synced. */
@@ -242,6 +273,8 @@ public final class SegmentScan {
         }
         if (record != null && brokenAtIndex == 0) onRecord.accept(record);
         table.put(header, offset, record == null ? null : record.batch());
+        digestRows.write(EntryDigests.rowOf(header));
+        lacksDigests |= findingOn(header) != Finding.SAME;
         chain = header.chain();
         position = chain.position();
         offset += header.recordBytes();
@@ -267,23 +300,43 @@ public final class SegmentScan {
     }
 
     private boolean skipToNextHeader(SegmentReader in, long lastIndex) throws IOException {
-        long missing = table.lastIndex() + 1;
         if (believed == null) {
+            long following = Math.min(table.lastIndex() + 2, lastIndex);
+            if (HeaderSearch.beforeAFlip(offset, in) instanceof RecordHeader flipped
+                    && resumeAt(offset + flipped.recordBytes(), in, following, this::isPlausible)) return true;
             long end = HeaderSearch.pastEvents(offset, in);
-            if (resumeAt(end, in, Math.min(missing + 1, lastIndex))) return true;
-            believed = HeaderSearch.from(end, in, (header, at) -> header.index() > missing && isPlausible(header, at));
+            if (resumeAt(end, in, following, this::isNoForgery)) return true;
+            believed = HeaderSearch.from(end, in, this::mayLieBeyondTheDamage, (header, _) -> isKnown(header));
         }
         for (long at : believed.tailSet(offset + RecordHeader.BYTES, true)) {
-            if (resumeAt(at, in, lastIndex)) return true;
+            if (resumeAt(at, in, lastIndex, this::isNoForgery)) return true;
         }
         return false;
     }
 
+    private boolean mayLieBeyondTheDamage(RecordHeader header, long at) throws IOException {
+        return header.index() > table.lastIndex() + 1
+                && isPlausible(header, at)
+                && findingOn(header) != Finding.OF_ANOTHER_CHAIN;
+    }
+
+    /**
+     * For a header that had to be searched for, and so may be a client's data. In the log's last record no real one follows to
+     * contradict it. So something outside the segment must say that there is such an entry.
+     */
+    private boolean isNoForgery(RecordHeader header, long at) throws IOException {
+        return mayLieBeyondTheDamage(header, at) && (header.index() <= writtenThrough || isKnown(header));
+    }
+
+    private boolean isKnown(RecordHeader header) throws IOException {
+        return findingOn(header) == Finding.SAME;
+    }
+
     /** Ends a hole there, if a header begins there whose index is beyond the next and at most {@code highest}. */
-    private boolean resumeAt(long at, SegmentReader in, long highest) throws IOException {
+    private boolean resumeAt(long at, SegmentReader in, long highest, HeaderSearch.Test test) throws IOException {
         long missing = table.lastIndex() + 1;
-        RecordHeader next = in.headerAt(at);
-        if (next == null || next.index() <= missing || next.index() > highest || !isPlausible(next, at)) return false;
+        RecordHeader next = HeaderSearch.headerAt(in, at);
+        if (next == null || next.index() <= missing || next.index() > highest || !test.passes(next, at)) return false;
         holes.add(new Hole(missing, next.index() - 1, offset, at));
         for (long index = missing; index < next.index(); index++)
             table.putUnknown(index, next.chain().position());
@@ -294,7 +347,7 @@ public final class SegmentScan {
     }
 
     /** A file has room for only so many entries and events, whatever a header with a good checksum claims. */
-    private boolean isPlausible(RecordHeader header, long at) {
+    private boolean isPlausible(RecordHeader header, long at) throws IOException {
         long end = at + header.recordBytes();
         long events = header.chain().position() - segment.firstPosition() + 1;
         return end <= Integer.MAX_VALUE
@@ -302,6 +355,11 @@ public final class SegmentScan {
                 && header.index() - segment.firstIndex() <= at / RecordHeader.BYTES
                 && header.syncedThrough() < header.index()
                 && header.chain().position() >= position
-                && events <= end / EventRecord.HEADER_BYTES;
+                && events <= end / EventRecord.HEADER_BYTES
+                && findingOn(header) != Finding.CHANGED;
+    }
+
+    private Finding findingOn(RecordHeader header) throws IOException {
+        return digests == null ? Finding.UNKNOWN : digests.on(header);
     }
 }

@@ -4,6 +4,7 @@ import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.EventRecord;
+import io.kestrel.log.batch.Fingerprint;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,21 @@ public final class SegmentTable implements Offsets {
     /** Adds an entry whose header is gone. The chain had reached {@code position} at most. */
     synchronized void putUnknown(long index, long position) {
         put(index, UNKNOWN, 0, 0, eventsThrough(position));
+    }
+
+    /** Adds entries through that one, of which nothing can be read. */
+    public synchronized void extendTo(Fingerprint last) {
+        while (lastIndex() < last.index()) putUnknown(lastIndex() + 1, last.chain().position());
+    }
+
+    /** Takes over what a later scan of the same entries has found, for a sector may become readable again. */
+    public synchronized void fillInFrom(SegmentTable whole) {
+        System.arraycopy(whole.entryOffsets, 0, entryOffsets, 0, whole.entryCount);
+        System.arraycopy(whole.eventsThroughEntry, 0, eventsThroughEntry, 0, whole.entryCount);
+        System.arraycopy(whole.terms, 0, terms, 0, whole.entryCount);
+        System.arraycopy(whole.entryDigests, 0, entryDigests, 0, whole.entryCount);
+        System.arraycopy(whole.eventOffsets, 0, eventOffsets, 0, whole.eventCount);
+        System.arraycopy(whole.eventChecksums, 0, eventChecksums, 0, whole.eventCount);
     }
 
     public synchronized void truncateAfter(long index) {

@@ -7,6 +7,7 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.read.LogReader;
+import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Offsets;
@@ -41,6 +42,9 @@ public final class LogWriter implements Closeable {
     private final DiskReserve reserve;
     private final ActiveSegmentFile tail;
 
+    /** The end of the last segment could not be read, and is not written over. */
+    private boolean tailIsClosed;
+
     private volatile long busySinceNanos = IDLE;
     private volatile boolean closing;
     private volatile BooleanSupplier witnessesEveryWrite = () -> false;
@@ -53,13 +57,15 @@ public final class LogWriter implements Closeable {
             LogOptions options,
             SyncMark mark,
             DiskReserve reserve,
-            long endOffset)
+            long endOffset,
+            boolean tailIsClosed)
             throws IOException {
         this.catalog = catalog;
         this.reader = reader;
         this.options = options;
         this.mark = mark;
         this.reserve = reserve;
+        this.tailIsClosed = tailIsClosed;
 
         this.tail = new ActiveSegmentFile(tailPath(), endOffset, options);
     }
@@ -69,7 +75,7 @@ public final class LogWriter implements Closeable {
         guarded(() -> {
             if (tailWasRepaired.getAndSet(false)) tail.switchTo(tailPath(), tail.endOffset());
             for (int from = 0, to; from < records.size(); from = to) {
-                if (isSegmentFull(tail.endOffset(), catalog.tip())) startSegment();
+                if (tailIsClosed || isSegmentFull(tail.endOffset(), catalog.tip())) startSegment();
                 long end = tail.endOffset();
                 Fingerprint last = catalog.tip();
                 for (to = from; to < records.size() && !isSegmentFull(end, last); to++) {
@@ -119,7 +125,7 @@ public final class LogWriter implements Closeable {
             try (mark;
                     tail) {
                 if (failure != null) return;
-                mark.settle();
+                mark.settle(true);
                 catalog.segmentDigests.touch();
                 catalog.segmentDigests.save(catalog::tip);
             }
@@ -148,10 +154,12 @@ public final class LogWriter implements Closeable {
             offset += record.header().recordBytes();
         }
         Fingerprint last = records.getLast().header().fingerprint();
-        mark.raiseTo(last.index());
+        EntryDigestWriter.append(catalog.directory, records);
+        mark.raiseTo(last);
         // Only after the records' own sync: a mark that reached the disk first would make a tear look like damage.
-        if (witnessesEveryWrite.getAsBoolean()) {
-            for (boolean again = false; !mark.settle(); again = true) awaitRoom(again);
+        boolean witnesses = witnessesEveryWrite.getAsBoolean();
+        if (witnesses || mark.isBinding()) {
+            for (boolean again = false; !mark.settle(witnesses); again = true) awaitRoom(again);
         }
         catalog.advanceTo(last);
     }
@@ -171,6 +179,7 @@ public final class LogWriter implements Closeable {
         onceThereIsRoom(() -> tail.switchTo(next.file(catalog.directory), 0));
         Disk.syncDirectory(catalog.directory);
         catalog.startTail(next);
+        tailIsClosed = false;
     }
 
     /** Works from the back and syncs each step, so that a crash at any point leaves a prefix of the log. */
@@ -189,8 +198,10 @@ public final class LogWriter implements Closeable {
 
         var quarantine = new Quarantine(directory);
         if (setAside) new DataLossMarker(directory).write(catalog.tip().index());
-        mark.lowerTo(index);
-        catalog.retreatTo(last == null ? reader.fingerprint(0) : last.fingerprint());
+        Fingerprint tip = last == null ? reader.fingerprint(0) : last.fingerprint();
+        mark.lowerTo(tip);
+        EntryDigestWriter.dropAfter(directory, index);
+        catalog.retreatTo(tip);
         for (Segment segment : catalog.segments().reversed()) {
             Files.deleteIfExists(segment.offsetIndex(directory));
             if (segment.equals(keep)) break;
@@ -203,6 +214,7 @@ public final class LogWriter implements Closeable {
         tail.switchTo(keep.file(directory), endOffset);
         Disk.syncDirectory(directory);
         tail.cutAtEnd();
+        tailIsClosed = false;
         table.truncateAfter(index);
         catalog.endWith(table);
         catalog.files.forget(keep);

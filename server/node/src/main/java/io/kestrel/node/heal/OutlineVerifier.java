@@ -1,10 +1,16 @@
 package io.kestrel.node.heal;
 
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.SegmentOutline;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.segment.LogRecord;
+import io.kestrel.model.NodeStatus;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Collections;
@@ -15,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * Compares the {@link SegmentOutline} of each segment that is scrubbed with the voters' logs. The hash chain covers only the
@@ -47,7 +52,7 @@ final class OutlineVerifier {
     }
 
     private final SegmentLog log;
-    private final LongSupplier committedIndex;
+    private final Consensus consensus;
     private final BooleanSupplier chainIsAgreed;
     private final RepairPeers voters;
     private final LogRepairer repairer;
@@ -58,14 +63,14 @@ final class OutlineVerifier {
 
     OutlineVerifier(
             SegmentLog log,
-            LongSupplier committedIndex,
+            Consensus consensus,
             BooleanSupplier chainIsAgreed,
             RepairPeers voters,
             LogRepairer repairer,
             Incidents incidents,
             Resync resync) {
         this.log = log;
-        this.committedIndex = committedIndex;
+        this.consensus = consensus;
         this.chainIsAgreed = chainIsAgreed;
         this.voters = voters;
         this.repairer = repairer;
@@ -75,7 +80,7 @@ final class OutlineVerifier {
 
     /** Must come before the segment is read, so that no entry can be replaced and then committed in between. */
     Collector newCollector() {
-        return new Collector(committedIndex.getAsLong());
+        return new Collector(consensus.durableIndex());
     }
 
     /** The segments that were found to differ, and are not put right yet. */
@@ -86,9 +91,9 @@ final class OutlineVerifier {
     /** Blocks. For a segment without damage. Returns what it has put right. */
     Optional<String> compare(long segment, Collector scrubbed) {
         RepairPeers.Roll roll = voters.roll();
+        if (scrubbed.lastIndex == 0 || roll.others().isEmpty()) return Optional.empty();
         // A log that differs in its events is the chain verifier's to deal with.
-        if (scrubbed.lastIndex == 0 || roll.others().isEmpty() || !chainIsAgreed.getAsBoolean())
-            return Optional.empty();
+        if (!chainIsAgreed.getAsBoolean() && !isLeftOut(roll)) return Optional.empty();
         if (System.nanoTime() - restUntilNanos < 0) return Optional.empty();
         SegmentOutline outline = scrubbed.outline.build();
         ByteBuffer own = ByteBuffer.wrap(outline.digest());
@@ -106,7 +111,7 @@ final class OutlineVerifier {
             return Optional.empty();
         }
         try {
-            if (!replace(segment, outline, majority)) return Optional.empty();
+            if (!replace(segment, outline, majority, roll)) return Optional.empty();
         } catch (DamagedLogException repairedFirst) {
             return Optional.empty();
         }
@@ -114,6 +119,11 @@ final class OutlineVerifier {
         incidents.reportEachTime("This node has fetched part of its log again, since " + describe(segment)
                 + ". Check this node's disk.");
         return Optional.of(describe(segment));
+    }
+
+    /** Such a voter's chain is never agreed, and it may be a changed membership that leaves it out. */
+    private boolean isLeftOut(RepairPeers.Roll roll) {
+        return !roll.includesSelf() && consensus.role() != NodeStatus.Role.REPLICA;
     }
 
     private Map<String, ByteBuffer> ask(RepairPeers.Roll roll, SegmentOutline outline, ByteBuffer own) {
@@ -131,21 +141,34 @@ final class OutlineVerifier {
     }
 
     /**
-     * An old segment is replaced where it lies. Raft holds the terms and memberships of the newest entries in memory, so those
-     * are set aside and fetched again, with a restart.
+     * An old segment is replaced where it lies. Raft holds the membership in force and the terms of the newest entries in memory,
+     * so those are set aside and fetched again, with a restart.
      */
-    private boolean replace(long segment, SegmentOutline outline, List<String> majority) {
-        long committed = committedIndex.getAsLong();
-        if (!log.finishedSegments(segment - 1, committed - 1, 1).isEmpty()) {
+    private boolean replace(long segment, SegmentOutline outline, List<String> majority, RepairPeers.Roll roll) {
+        if (!(lastCommonIndex(segment, outline.indexes(), majority.getFirst()).orElse(null) instanceof Long common))
+            return false;
+        long firstDifferent =
+                outline.indexes().stream().filter(index -> index > common).findFirst().orElseThrow();
+        long committed = consensus.durableIndex();
+        boolean isOld = !log.finishedSegments(segment - 1, committed - 1, 1).isEmpty();
+        if (isOld && !isLeftOut(roll) && !names(roll, log.entry(firstDifferent))) {
             return log.repair().readableFingerprint(committed).orElse(null) instanceof Fingerprint anchor
                     && repairer.refetch(segment, anchor, majority);
         }
-        lastCommonIndex(segment, outline.indexes(), majority.getFirst()).ifPresent(common -> {
-            incidents.report("This node's log is set aside after entry %d and fetched again, since %s."
-                    .formatted(common, describe(segment)));
-            resync.refetchAfter(common);
-        });
+        incidents.report("This node's log is set aside after entry %d and fetched again, since %s."
+                .formatted(common, describe(segment)));
+        resync.refetchAfter(common);
         return false;
+    }
+
+    private static boolean names(RepairPeers.Roll roll, LogEntry entry) {
+        if (entry.kind() != LogEntry.Kind.CONFIGURATION || !roll.includesSelf()) return false;
+        try {
+            List<String> named = Voters.readFrom(new Decoder(entry.payload())).all();
+            return named.size() == roll.size() && named.containsAll(roll.others().keySet());
+        } catch (MalformedException _) {
+            return false;
+        }
     }
 
     /** Empty if the voter stops answering. */
