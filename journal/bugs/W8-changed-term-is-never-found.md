@@ -41,7 +41,8 @@ lost entry of a sole voter.
 
 `ChangedRecordTest` changes every entry of a log in turn. `ChangedEntryTest` has both late cases on whole nodes, and
 deletes the digests in those that test the comparison with the voters. The open case is
-`ChangedRecordTest.oneWhoseDigestIsLostTooIsNotHandedOn`, which is expected to fail.
+`ChangedRecordTest.oneWhoseDigestIsLostTooIsNotHandedOn` and the script
+`disk-changed-term-without-a-digest-spreads`, which are expected to fail.
 
 ## Cost
 

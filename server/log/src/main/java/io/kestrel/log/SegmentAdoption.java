@@ -66,7 +66,8 @@ public final class SegmentAdoption {
             Disk.rename(segment.offsetIndex(staging), segment.offsetIndex(directory));
             // One at a time, or a power loss could leave a gap.
             Disk.syncDirectory(directory);
-            EntryDigestWriter.copy(staging, directory, segment.firstIndex(), copy.last().index());
+            EntryDigestWriter.copy(
+                    staging, directory, segment.firstIndex(), copy.last().index());
         }
         return true;
     }

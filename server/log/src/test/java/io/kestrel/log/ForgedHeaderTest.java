@@ -154,8 +154,7 @@ class ForgedHeaderTest {
                 .indexOf(probe);
         var chain = new ChainHead(inIndex - 1, ChainHead.EMPTY.hash(), 0);
         var claimed = new Fingerprint(claimedIndex, 1, chain);
-        byte[] forged = new RecordHeader(claimed, LogEntry.Kind.NO_OP, false, 0, 0, claimedIndex - 1)
-                .encode(at);
+        byte[] forged = new RecordHeader(claimed, LogEntry.Kind.NO_OP, false, 0, 0, claimedIndex - 1).encode(at);
         forged[VERSION_AT] = (byte) version;
         Bytes.putInt(forged, 0, Bytes.checksum(forged, Integer.BYTES, forged.length) ^ at);
         return entriesWith(inIndex, forged);

@@ -113,7 +113,8 @@ class ChangedEntryTest {
                             .contains("in a term"));
             assertThat(voters.folder("n1").resolve("log/damaged")).doesNotExist();
             // The offset index that disagreed is kept, but nothing of the log.
-            assertThat(FileKind.EVIDENCE.allIn(voters.folder("n2"))).allMatch(file -> file.toString().contains(".offsets."));
+            assertThat(FileKind.EVIDENCE.allIn(voters.folder("n2")))
+                    .allMatch(file -> file.toString().contains(".offsets."));
         }
     }
 
@@ -153,16 +154,19 @@ class ChangedEntryTest {
     private static void stopAndLeaveItOutOfEachMembership(InProcessVoters voters, String id, long head)
             throws IOException {
         stopAt(voters, id, head);
-        byte[] payload = Voters.of(List.of("n1", "n3", "n9")).writeTo(new Encoder()).toBytes();
+        byte[] payload =
+                Voters.of(List.of("n1", "n3", "n9")).writeTo(new Encoder()).toBytes();
         Path log = voters.folder(id).resolve("log");
         for (Segment segment : SegmentCatalog.list(log, ChainHead.EMPTY)) {
             byte[] bytes = Files.readAllBytes(segment.file(log));
             for (int at = 0;
-                    at + RecordHeader.BYTES <= bytes.length && RecordHeader.decode(bytes, at, at) instanceof RecordHeader old;
+                    at + RecordHeader.BYTES <= bytes.length
+                            && RecordHeader.decode(bytes, at, at) instanceof RecordHeader old;
                     at += (int) old.recordBytes()) {
                 if (old.kind() != LogEntry.Kind.CONFIGURATION) continue;
                 var entry = new LogEntry(old.index(), old.fingerprint().term(), old.kind(), payload);
-                RecordHeader changed = LogRecord.following(old.chain(), entry, old.syncedThrough()).header();
+                RecordHeader changed = LogRecord.following(old.chain(), entry, old.syncedThrough())
+                        .header();
                 ByteBuffer.wrap(bytes).position(at).put(changed.encode(at)).put(payload);
             }
             Files.write(segment.file(log), bytes);

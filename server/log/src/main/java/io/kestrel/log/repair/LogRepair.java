@@ -293,16 +293,20 @@ public final class LogRepair {
         SegmentTable tail = catalog.tail();
         Fingerprint last = readableFingerprint(scan.table().lastIndex()).orElse(null);
         boolean isWhole = scan.holes().isEmpty() && scan.brokenAtIndex() == 0;
-        if (isWhole && tail.segment().equals(scan.table().segment()) && last != null && last.chain().equals(scan.chainAtEnd()))
-            tail.fillInFrom(scan.table());
+        if (isWhole
+                && tail.segment().equals(scan.table().segment())
+                && last != null
+                && last.chain().equals(scan.chainAtEnd())) tail.fillInFrom(scan.table());
     }
 
     private void adoptOffsets(SegmentScan scan) throws IOException {
         Segment segment = scan.table().segment();
         if (catalog.tableInMemory(segment) != null) catalog.remember(scan.table());
         reader.repairOffsetIndex(scan);
-        if (scan.holes().isEmpty() && scan.table().isProven() && !scan.isCompressed() && !scan.badSectors().isEmpty())
-            cutOffTheRest(scan);
+        if (scan.holes().isEmpty()
+                && scan.table().isProven()
+                && !scan.isCompressed()
+                && !scan.badSectors().isEmpty()) cutOffTheRest(scan);
     }
 
     /** A bad sector beyond a finished segment's last record costs no entry, but would fail each compression and copy. */

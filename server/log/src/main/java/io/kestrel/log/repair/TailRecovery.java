@@ -104,7 +104,8 @@ public final class TailRecovery {
         if (hidesTheTip) tip = markedTip();
         else tip = header == null ? new Fingerprint(0, 0, origin) : header.fingerprint();
         table.extendTo(tip);
-        hasHoles = hidesTheTip || (!scan.holes().isEmpty() && scan.holes().getFirst().firstIndex() <= keep);
+        hasHoles = hidesTheTip
+                || (!scan.holes().isEmpty() && scan.holes().getFirst().firstIndex() <= keep);
         // Nothing that was acknowledged lies beyond an exact mark.
         leavesItsEnd = !endIsReadable
                 && !unreadable.contains(table.segment())

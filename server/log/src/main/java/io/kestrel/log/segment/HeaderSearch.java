@@ -55,8 +55,7 @@ final class HeaderSearch {
     }
 
     /** The offsets of the plausible headers that no later one contradicts. None can contradict one that is known. */
-    static NavigableSet<Long> from(long offset, SegmentReader in, Test isPlausible, Test isKnown)
-            throws IOException {
+    static NavigableSet<Long> from(long offset, SegmentReader in, Test isPlausible, Test isKnown) throws IOException {
         NavigableMap<Long, Long> offsetByIndex = new TreeMap<>();
         long lastKnown = 0;
         for (long at = offset; at + RecordHeader.BYTES <= in.size(); ) {

@@ -66,7 +66,8 @@ public final class SegmentTable implements Offsets {
 
     /** Adds entries through that one, of which nothing can be read. */
     public synchronized void extendTo(Fingerprint last) {
-        while (lastIndex() < last.index()) putUnknown(lastIndex() + 1, last.chain().position());
+        while (lastIndex() < last.index())
+            putUnknown(lastIndex() + 1, last.chain().position());
     }
 
     /** Takes over what a later scan of the same entries has found, for a sector may become readable again. */

@@ -46,7 +46,8 @@ record MarkSlot(long index, @Nullable Fingerprint entry, long exactIn) {
 
     byte[] encode() {
         var out = ByteBuffer.allocate(BYTES).putInt(0).putLong(index).putInt(0);
-        byte[] bytes = Objects.requireNonNull(entry).writeTo(out).putLong(exactIn).array();
+        byte[] bytes =
+                Objects.requireNonNull(entry).writeTo(out).putLong(exactIn).array();
         Bytes.putInt(bytes, 0, Bytes.checksum(bytes, Integer.BYTES, REST_AT));
         Bytes.putInt(bytes, REST_AT, Bytes.checksum(bytes, REST_AT + Integer.BYTES, BYTES));
         return bytes;

@@ -52,16 +52,16 @@ public final class SyncMark implements Closeable {
         MarkSlot second = readSlot(file, 2);
         nextSlot = indexIn(first) <= indexIn(second) ? 1 : 2;
         binding = Stream.of(first, second)
-                .anyMatch(slot -> slot != null
-                        && slot.index() == Math.max(indexIn(first), indexIn(second))
-                        && slot.isBinding());
+                .anyMatch(slot ->
+                        slot != null && slot.index() == Math.max(indexIn(first), indexIn(second)) && slot.isBinding());
     }
 
     /** Null if it is missing or damaged. */
     public static @Nullable Reading read(Path directory) throws IOException {
         long boot = MarkSlot.bootOf(directory);
         try (var file = FileChannel.open(directory.resolve(FILE))) {
-            // A mark is synced as soon as it is begun. These are the bytes of the file "format", which would pass for a slot.
+            // A mark is synced as soon as it is begun. These are the bytes of the file "format", which would pass for a
+            // slot.
             if (file.size() <= MarkSlot.REST_AT) return null;
             return Stream.of(readSlot(file, LAZY_SLOT), readSlot(file, 1), readSlot(file, 2))
                     .filter(Objects::nonNull)

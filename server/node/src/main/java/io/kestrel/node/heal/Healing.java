@@ -130,8 +130,7 @@ public final class Healing implements AutoCloseable {
     public void watch(Consensus consensus, Indexer indexer) {
         voters.follow(consensus::members);
         var chain = new ChainVerifier(log, consensus, voters, incidents, resync);
-        var outlines =
-                new OutlineVerifier(log, consensus, chain::isAgreed, voters, repairer, incidents, resync);
+        var outlines = new OutlineVerifier(log, consensus, chain::isAgreed, voters, repairer, incidents, resync);
         var scrubber = new Scrubber(log, consensus, indexer, outlines, incidents);
         var pace = new ScrubRate(
                 config.size().log().scrubbing().bytesPerSecond(),

@@ -147,8 +147,10 @@ final class OutlineVerifier {
     private boolean replace(long segment, SegmentOutline outline, List<String> majority, RepairPeers.Roll roll) {
         if (!(lastCommonIndex(segment, outline.indexes(), majority.getFirst()).orElse(null) instanceof Long common))
             return false;
-        long firstDifferent =
-                outline.indexes().stream().filter(index -> index > common).findFirst().orElseThrow();
+        long firstDifferent = outline.indexes().stream()
+                .filter(index -> index > common)
+                .findFirst()
+                .orElseThrow();
         long committed = consensus.durableIndex();
         boolean isOld = !log.finishedSegments(segment - 1, committed - 1, 1).isEmpty();
         if (isOld && !isLeftOut(roll) && !names(roll, log.entry(firstDifferent))) {
@@ -165,7 +167,8 @@ final class OutlineVerifier {
         if (entry.kind() != LogEntry.Kind.CONFIGURATION || !roll.includesSelf()) return false;
         try {
             List<String> named = Voters.readFrom(new Decoder(entry.payload())).all();
-            return named.size() == roll.size() && named.containsAll(roll.others().keySet());
+            return named.size() == roll.size()
+                    && named.containsAll(roll.others().keySet());
         } catch (MalformedException _) {
             return false;
         }
