@@ -2,6 +2,7 @@ package io.kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.gateway.call.AnswerSize;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Condition;
@@ -10,6 +11,8 @@ import io.kestrel.model.Group;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.node.admission.ReasonSize;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import io.netty.buffer.ByteBufAllocator;
@@ -85,6 +88,16 @@ class LongAnswersTest extends GatewayTest {
         assertThat(exchange.ask(request).getGroup().getResultsList())
                 .hasSize(MEMBERS)
                 .allMatch(Wire.AppendResult::hasDeclined);
+    }
+
+    @Test
+    void anAnswerForWhichTheNodeHasReservedRoomIsNotChargedAgain() {
+        List<AppendResult> answers = Collections.nCopies(MEMBERS, CLOSED);
+        long bytes = ReasonSize.toCharge(MEMBERS * ReasonSize.of(CLOSED));
+        Charge charge = new MemoryAccount(bytes, bytes).newGroup(true).newShare().open();
+        assertThat(charge.tryReserve(bytes)).isTrue();
+
+        assertThat(AnswerSize.charge(charge, answers)).isEqualTo(answers);
     }
 
     /** Where the bytes wait that a socket has not taken. */

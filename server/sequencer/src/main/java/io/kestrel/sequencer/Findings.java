@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class Findings {
     private static final int MOST_TAGS_DERIVED_SERIALLY = 256;
 
     private final Group group;
+    private final Consumer<AppendResult> beforeKeeping;
     private final @Nullable AppendResult[] earlier;
     private final Tally[] shared;
     private final Tally[][] own;
@@ -74,6 +76,12 @@ public final class Findings {
 
     /** Findings as of the start of the log, where nothing is known yet. */
     public Findings(Group group) {
+        this(group, _ -> {});
+    }
+
+    /** @param beforeKeeping sees the earlier answer of each key that is used up, and throws if there is no room for it */
+    public Findings(Group group, Consumer<AppendResult> beforeKeeping) {
+        this.beforeKeeping = beforeKeeping;
         this.group = group;
         this.earlier = new AppendResult[group.members().size()];
         this.shared = tallies(group.shared());
@@ -93,8 +101,11 @@ public final class Findings {
     public Findings advance(History history) {
         if (history.head() <= asOf && history.closedKeys() <= closedKeys) return this;
         for (int member = 0; member < earlier.length; member++) {
-            if (earlier[member] == null)
-                earlier[member] = history.lookUp(group.members().get(member).key());
+            if (earlier[member] == null
+                    && history.lookUp(group.members().get(member).key()) instanceof AppendResult answer) {
+                beforeKeeping.accept(answer);
+                earlier[member] = answer;
+            }
         }
         // After a duplicate nothing more commits, so the conditions no longer matter.
         if (earlier[0] == null) {

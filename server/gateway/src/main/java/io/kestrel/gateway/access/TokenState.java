@@ -4,6 +4,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -11,19 +12,26 @@ import org.jspecify.annotations.Nullable;
 /** One token's standing. Every call made with the token shares it, so a change reaches open streams at once. */
 public final class TokenState {
     /** For where no token is asked for. */
-    public static final TokenState ANYONE = new TokenState("a caller with no token", Grant.ADMIN);
+    public static final TokenState ANYONE = new TokenState("a caller with no token", Grant.ADMIN, 0);
 
     private final Set<Runnable> onRevoked = ConcurrentHashMap.newKeySet();
+    private final long hash;
     private volatile String holder;
     private volatile @Nullable Grant grant;
 
-    private TokenState(String holder, Grant grant) {
+    private TokenState(String holder, Grant grant, long hash) {
+        this.hash = hash;
         this.holder = holder;
         this.grant = grant;
     }
 
     static TokenState of(Token token) {
-        return new TokenState(holderOf(token), token.grant());
+        return new TokenState(holderOf(token), token.grant(), HexFormat.fromHexDigitsToLong(token.sha256(), 0, 16));
+    }
+
+    /** The start of its secret's hash, which every node knows it by. */
+    public long hash() {
+        return hash;
     }
 
     /** As the audit log names it. */

@@ -9,6 +9,7 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.ReasonSize;
 import java.util.List;
 
 /** What the events or rules in an answer hold. */
@@ -20,9 +21,6 @@ public final class AnswerSize {
     private static final int RULE_OVERHEAD_BYTES = 128;
     private static final int SHORT_MEMBERS = 64;
     private static final int SHORT_BYTES = 8 << 10;
-
-    /** So much of the names in a group's Declined answers is not charged, so that a lone append always learns its own. */
-    private static final int FREE_DECLINED_BYTES = 16 << 10;
 
     private static final AppendResult NO_ROOM = new AppendResult.Unknown(
             "this node has no room for the answer now; send the append again with the same key");
@@ -40,8 +38,18 @@ public final class AnswerSize {
     }
 
     /** @param answers to the members of a group */
-    public static long ofAppends(List<?> answers) {
-        return ofMissed(answers) + Math.max(0, ofDeclined(answers) - FREE_DECLINED_BYTES);
+    public static long ofAppends(List<AppendResult> answers) {
+        return ofMissed(answers) + ofDeclined(answers);
+    }
+
+    /**
+     * Charges for the answers to a group, and returns them without what there was no room for. A Conflict's missed events are
+     * cut short to none. The node has reserved room for the reasons of the closed keys that it knew of. If others do not fit,
+     * they become Unknown and not Refused, since their keys are closed, and a resend learns why.
+     */
+    public static List<AppendResult> charge(Charge charge, List<AppendResult> answers) {
+        boolean keepsDeclined = charge.tryGrowIntoReserve(ReasonSize.toCharge(ofDeclined(answers)));
+        return keepsDeclined && tryCharge(charge, ofMissed(answers)) ? answers : cutShort(answers, keepsDeclined);
     }
 
     /** Whether the answers are so few and so small that, even as JSON, they need no pacing. */
@@ -49,19 +57,13 @@ public final class AnswerSize {
         return answers.size() <= SHORT_MEMBERS && ofMissed(answers) + ofDeclined(answers) <= SHORT_BYTES;
     }
 
-    /** A key that was closed earlier brings its reason from the log, and the request has not paid for that. */
-    private static long ofDeclined(List<?> answers) {
+    private static long ofDeclined(List<AppendResult> answers) {
         long bytes = 0;
-        for (int i = 0; i < answers.size(); i++) {
-            if (!(answers.get(i) instanceof AppendResult.Declined declined) || !declined.duplicate()) continue;
-            bytes += Limits.utf8Bytes("tag", declined.tag());
-            if (declined.reason() instanceof AppendResult.BrokenRule broken)
-                bytes += broken.rule().length();
-        }
+        for (int i = 0; i < answers.size(); i++) bytes += ReasonSize.of(answers.get(i));
         return bytes;
     }
 
-    private static long ofMissed(List<?> answers) {
+    private static long ofMissed(List<AppendResult> answers) {
         long bytes = 0;
         for (int i = 0; i < answers.size(); i++) {
             if (answers.get(i) instanceof AppendResult.Conflict conflict && conflict.missed() != null)
@@ -70,14 +72,9 @@ public final class AnswerSize {
         return bytes;
     }
 
-    /**
-     * The same answers without what there was no room for. A Conflict's missed events are cut short to none. A Declined from
-     * the log becomes Unknown and not Refused, since its key is closed, and a resend learns why.
-     */
-    public static List<AppendResult> cutShort(List<?> answers) {
-        boolean keepsDeclined = ofDeclined(answers) <= FREE_DECLINED_BYTES;
+    private static List<AppendResult> cutShort(List<AppendResult> answers, boolean keepsDeclined) {
         return answers.stream()
-                .map(answer -> cutShort((AppendResult) answer, keepsDeclined))
+                .map(answer -> cutShort(answer, keepsDeclined))
                 .toList();
     }
 

@@ -93,7 +93,7 @@ public final class Call {
         this.streams = client.streams();
         this.permit = permit;
         this.caller = Caller.within(
-                        client.id(),
+                        client.idFor(permit.token()),
                         timeout.compareTo(AdmissionControl.LONGEST_TIMEOUT) > 0
                                 ? AdmissionControl.LONGEST_TIMEOUT
                                 : timeout)
@@ -377,9 +377,7 @@ public final class Call {
         return admission.append(group, caller).handle((answers, failure) -> {
             try {
                 if (failure != null) return group.answerAll(AdmissionControl.unknownAfter(failure));
-                return AnswerSize.tryCharge(charge, AnswerSize.ofAppends(answers))
-                        ? answers
-                        : AnswerSize.cutShort(answers);
+                return AnswerSize.charge(charge, answers);
             } finally {
                 charge.release();
             }

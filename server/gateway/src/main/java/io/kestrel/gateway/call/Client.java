@@ -3,6 +3,7 @@ package io.kestrel.gateway.call;
 import io.kestrel.gateway.access.TokenState;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount.Share;
+import io.kestrel.node.api.Caller;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.HashMap;
@@ -58,8 +59,9 @@ public final class Client extends ChannelInboundHandlerAdapter {
         this.shares = anonymous;
     }
 
-    public long id() {
-        return id;
+    /** What the node's queues know its calls with this token by. */
+    public long idFor(TokenState token) {
+        return Caller.clientOf(token.hash(), id);
     }
 
     /** From now on it spends this token's part of the account. Returns false if that has no room for another connection. */

@@ -128,17 +128,22 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
     }
 
     /** An answer is charged as soon as it exists, since it may wait for the event loop and then for its reader. */
+    @SuppressWarnings("unchecked") // The only list among the outcomes is that of a group's answers.
     private void record(@Nullable Object outcome, @Nullable Throwable error) {
-        answerBytes = outcome instanceof ReadResult read
-                ? AnswerSize.of(read)
-                : outcome instanceof List<?> answers ? AnswerSize.ofAppends(answers) : 0;
         failure = error;
         result = outcome;
-        if (AnswerSize.tryCharge(charge, answerBytes)) return;
         // A read can be refused, but an append's answer stands.
-        answerBytes = 0;
-        result = outcome instanceof List<?> answers ? AnswerSize.cutShort(answers) : null;
-        if (result == null) failure = AdmissionControl.overloaded();
+        if (outcome instanceof List<?> answers) {
+            List<AppendResult> kept = AnswerSize.charge(charge, (List<AppendResult>) answers);
+            result = kept;
+            answerBytes = AnswerSize.ofAppends(kept);
+        } else if (outcome instanceof ReadResult read) {
+            answerBytes = AnswerSize.of(read);
+            if (AnswerSize.tryCharge(charge, answerBytes)) return;
+            answerBytes = 0;
+            result = null;
+            failure = AdmissionControl.overloaded();
+        }
     }
 
     void writeReply(RepliesMessage message) {

@@ -21,6 +21,7 @@ public final class Charge {
     private volatile long bytes;
     private volatile boolean abandoned;
     private int references = 1;
+    private long reservedBytes;
     private boolean overdrawn;
 
     Charge(MemoryAccount.@Nullable Share share) {
@@ -51,6 +52,31 @@ public final class Charge {
             resize(bytes + moreBytes);
             return true;
         }
+    }
+
+    /** Takes room ahead of time, for what cannot be refused by the time that it exists. */
+    public boolean tryReserve(long moreBytes) {
+        if (share == null || moreBytes <= 0) return true;
+        synchronized (this) {
+            if (!tryGrow(moreBytes)) return false;
+            reservedBytes += moreBytes;
+            return true;
+        }
+    }
+
+    /** Like {@link #tryGrow}, but it first uses up what was reserved. */
+    public boolean tryGrowIntoReserve(long moreBytes) {
+        if (share == null || moreBytes <= 0) return true;
+        synchronized (this) {
+            if (!tryGrow(moreBytes - reservedBytes)) return false;
+            reservedBytes = Math.max(0, reservedBytes - moreBytes);
+            return true;
+        }
+    }
+
+    /** Whether a writer's charge could grow so far if the node had nothing else to do. */
+    public boolean couldGrow(long moreBytes) {
+        return share == null || share.fitsOverdraft(bytes + moreBytes);
     }
 
     /** Records what is held already, with or without room. What then asks for room is refused the sooner. */

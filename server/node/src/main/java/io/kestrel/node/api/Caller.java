@@ -6,18 +6,31 @@ import java.time.Duration;
 /**
  * Who is asking, and for how long.
  *
- * @param client tells connections apart, so that queues can be fair to each
+ * @param client tells connections apart, so that queues can be fair to each. See {@link #clientOf}.
  * @param deadlineNanos on the scale of {@link System#nanoTime()}
  * @param charge for the request's memory. The caller holds it until the answer; a queue that may hold the request for longer
  *     retains it.
  */
 public record Caller(long client, long deadlineNanos, Charge charge) {
+    /** A client's number has its connection in these bits, and its token in the others. */
+    public static final long CONNECTION_MASK = (1L << 40) - 1;
+
     public Caller(long client, long deadlineNanos) {
         this(client, deadlineNanos, Charge.NONE);
     }
 
     public static Caller within(long client, Duration timeout) {
         return new Caller(client, System.nanoTime() + timeout.toNanos());
+    }
+
+    /** @param tokenHash the same on every node, so that a token gains nothing by calling through several */
+    public static long clientOf(long tokenHash, long connection) {
+        return (tokenHash & ~CONNECTION_MASK) | (connection & CONNECTION_MASK);
+    }
+
+    /** Tells tokens apart, for what anyone could get more of by opening more connections. */
+    public long token() {
+        return client & ~CONNECTION_MASK;
     }
 
     public Caller holding(Charge newCharge) {

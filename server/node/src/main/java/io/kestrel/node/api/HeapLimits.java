@@ -58,6 +58,13 @@ public final class HeapLimits {
                 Duration.ofSeconds(1));
     }
 
+    public static UnavailableException tooManyClosedKeys() {
+        return new UnavailableException(
+                "a node with %d MiB of heap has no room for the answers to so many closed keys; split the group, or raise the node's -Xmx"
+                        .formatted(BYTES >> 20),
+                Duration.ofSeconds(1));
+    }
+
     /** The request is refused and not invalid, since a larger node may take it, or may have taken it already. */
     public static UnavailableException tooSmall() {
         return new UnavailableException(

@@ -73,10 +73,10 @@ public final class Appends implements AutoCloseable {
 
         this.largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
         Forwarder forwarder = new Forwarder(consensus, network, workers, memory.newGroup(true));
-        this.precheck =
-                new FollowerPrecheck(state.indexed(), readIndex, answers, workers.failures(), forwarder::forward);
+        var closedKeys = new ClosedKeyCheck(state.indexed(), workers.resolves(), workers.failures(), forwarder::forward);
+        this.precheck = new FollowerPrecheck(state.indexed(), readIndex, answers, workers.failures(), closedKeys::pass);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
-        forwarder.serve(PeerServices.RELAYED_APPEND, pending -> relay(pending, forwarder));
+        forwarder.serve(PeerServices.RELAYED_APPEND, pending -> relay(pending, closedKeys::pass));
         forwarder.serve(PeerServices.APPEND, pending -> accept(pending, _ -> pending.giveUp(Unavailable.noLeader())));
     }
 
@@ -157,10 +157,10 @@ public final class Appends implements AutoCloseable {
     }
 
     /** A node feeds its children while it has no index, as in a rebuild. It needs none to pass their appends on either. */
-    private CompletableFuture<List<AppendResult>> relay(PendingAppend pending, Forwarder forwarder) {
-        if (readiness.isReady() || !readiness.hasSoundLog()) return accept(pending, forwarder::forward);
+    private CompletableFuture<List<AppendResult>> relay(PendingAppend pending, Consumer<PendingAppend> upstream) {
+        if (readiness.isReady() || !readiness.hasSoundLog()) return accept(pending, upstream);
         workers.deadlines().watch(pending);
-        forwarder.forward(pending);
+        upstream.accept(pending);
         return pending.answer;
     }
 

@@ -59,7 +59,7 @@ final class Forwarder {
     private final PatientCallers patientCallers;
 
     /** Keeps this node's clients apart from the leader's own, and from other nodes', in the leader's fair queues. */
-    private final long clientSalt = ThreadLocalRandom.current().nextLong();
+    private final long clientSalt = ThreadLocalRandom.current().nextLong() & Caller.CONNECTION_MASK;
 
     Forwarder(Consensus consensus, PeerNetwork network, Workers workers, MemoryAccount.Group forwarded) {
         this.shares = Stream.generate(forwarded::newShare).limit(SHARES).toList();

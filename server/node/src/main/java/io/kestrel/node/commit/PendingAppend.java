@@ -15,7 +15,9 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleSet;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.ReasonSize;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.Findings;
@@ -72,6 +74,7 @@ final class PendingAppend implements Deadlines.Watched {
     private volatile @Nullable List<AppendResult> settled;
     private List<EncodedAppend> encoded = List.of();
     private long balancesCharged;
+    private long reasonBytes;
     /** Only the thread that sets it can find itself here, so it need not be volatile. */
     private @Nullable Thread turnThread;
 
@@ -89,7 +92,7 @@ final class PendingAppend implements Deadlines.Watched {
         this.mayCloseKey = mayCloseKey(group);
         this.group = group;
         this.caller = caller;
-        this.findings = new Findings(group);
+        this.findings = new Findings(group, this::reserveRoomFor);
         this.weightBytes = estimateBytes(group);
         this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft() / 8);
     }
@@ -142,6 +145,20 @@ final class PendingAppend implements Deadlines.Watched {
         }
         if (!caller.charge().tryGrow(BALANCE_BYTES * (balances - balancesCharged))) throw Unavailable.overloaded();
         balancesCharged = Math.max(balances, balancesCharged);
+    }
+
+    /**
+     * Takes room for the reason of a closed key now, while the group can still be Refused. Later, an answer that does not fit
+     * could only be Unknown, and so would that of every resend.
+     *
+     * @throws UnavailableException if its client has no room for it
+     */
+    void reserveRoomFor(AppendResult earlier) {
+        long total = reasonBytes + ReasonSize.of(earlier);
+        long moreBytes = ReasonSize.toCharge(total) - ReasonSize.toCharge(reasonBytes);
+        if (!caller.charge().tryReserve(moreBytes))
+            throw caller.charge().couldGrow(moreBytes) ? Unavailable.overloaded() : HeapLimits.tooManyClosedKeys();
+        reasonBytes = total;
     }
 
     /** Does the encoding ahead of the serial step. */

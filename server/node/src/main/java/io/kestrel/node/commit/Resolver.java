@@ -176,7 +176,8 @@ final class Resolver {
             return pending.findings;
         } finally {
             pending.isBeingCounted = false;
-            if (!inTime || earlier != null) unfinished.save(pending.key(), generation, pending.findings.progress());
+            if (!inTime || earlier != null)
+                unfinished.save(pending.key(), pending.caller.token(), generation, pending.findings.progress());
         }
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.node.work;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.node.api.Caller;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +17,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With equal turns a crowd of them would all miss their deadlines, again and again. So one at a time is preferred until it
  * ends: its turn is as long as all the others' together. It is the newest, which has the most time left.
+ *
+ * <p>A token may use every place, but only while no other wants one. The token that holds the most then gives one up.
  */
 final class LongWalks {
     private final Semaphore cores;
-    private final Map<Long, Integer> byClient = new HashMap<>();
     /** The oldest first. */
     private final List<Walk> walks = new ArrayList<>();
 
@@ -38,6 +40,7 @@ final class LongWalks {
         private boolean isLong;
         private boolean hasCore;
         private int stretchesInTurn;
+        private volatile boolean evicted;
 
         /** @param onLong runs once, before the first wait */
         Walk(Caller caller, Runnable onLong) {
@@ -47,6 +50,7 @@ final class LongWalks {
 
         void pause() {
             if (caller.charge().isAbandoned()) throw new OutOfTimeException();
+            if (evicted) throw Unavailable.overloaded();
             if (!isLong) {
                 if (!tryEnter(this)) throw Unavailable.overloaded();
                 isLong = true;
@@ -77,15 +81,34 @@ final class LongWalks {
 
     /** A client may hold only as many as are still free, so that there is room for one that holds few. */
     private synchronized boolean tryEnter(Walk walk) {
-        if (byClient.getOrDefault(walk.caller.client(), 0) >= mostWalks - walks.size()) return false;
-        byClient.merge(walk.caller.client(), 1, Integer::sum);
+        long held = walks.stream()
+                .filter(other -> other.caller.client() == walk.caller.client())
+                .count();
+        if (held >= mostWalks - walks.size() && !tryEvictFor(walk.caller.token())) return false;
         walks.add(walk);
         if (preferred == null) preferred = walk;
         return true;
     }
 
+    /**
+     * Ends the newest walk of the token that holds the most, which has the least to lose, and never the preferred one. That token
+     * is left with no fewer than this one, so the two cannot go on evicting each other.
+     */
+    private boolean tryEvictFor(long token) {
+        Map<Long, Integer> held = new HashMap<>();
+        for (Walk walk : walks) held.merge(walk.caller.token(), 1, Integer::sum);
+        int most = Collections.max(held.values());
+        if (most < held.getOrDefault(token, 0) + 2) return false;
+        Walk newest = walks.reversed().stream()
+                .filter(walk -> held.getOrDefault(walk.caller.token(), 0) == most && !walk.equals(preferred))
+                .findFirst()
+                .orElseThrow();
+        newest.evicted = true;
+        walks.remove(newest);
+        return true;
+    }
+
     private synchronized void leave(Walk walk) {
-        byClient.computeIfPresent(walk.caller.client(), (_, held) -> held == 1 ? null : held - 1);
         walks.remove(walk);
         if (walk.equals(preferred)) preferred = walks.isEmpty() ? null : walks.getLast();
     }

@@ -62,6 +62,20 @@ class ForwarderTest {
         assertThat(stays.charge().isAbandoned()).isFalse();
     }
 
+    @Test
+    void theLeaderKnowsATokenWhicheverNodeItCameThrough() throws InterruptedException {
+        forwarderOn(leader).serve(PeerServices.APPEND, pending -> {
+            arrived.add(pending);
+            return pending.answer;
+        });
+        long client = Caller.clientOf(0x1234_5678_9abc_def0L, 1);
+
+        Caller forwarded = onTheLeader(
+                forwarderOn(follower), client, memory.newGroup(false).newShare());
+
+        assertThat(forwarded.token()).isEqualTo(new Caller(client, 0).token()).isNotZero();
+    }
+
     private Caller onTheLeader(Forwarder forwarder, long client, MemoryAccount.Share connection)
             throws InterruptedException {
         Caller caller = Caller.within(client, Duration.ofHours(1)).holding(connection.open());

@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class UnfinishedChecksTest {
+    private static final long TOKEN = 1;
+    private static final long OTHER_TOKEN = 2;
     private static final CheckProgress PROGRESS = new Findings(
                     Group.of(Append.of(Event.of("Sold")).onlyIf(Clause.noneEver(Query.tagged("seat:A1")))))
             .progress();
@@ -22,35 +24,56 @@ class UnfinishedChecksTest {
 
     @Test
     void theEldestIsKeptHoweverLargeAndNobodyPushesItOut() {
-        tooSmallForOne.save("eldest", 0, PROGRESS);
-        tooSmallForOne.save("next", 0, PROGRESS);
+        tooSmallForOne.save("eldest", TOKEN, 0, PROGRESS);
+        tooSmallForOne.save("next", TOKEN, 0, PROGRESS);
 
         assertThat(tooSmallForOne.get("eldest", 0)).isNotNull();
         assertThat(tooSmallForOne.get("next", 0)).isNull();
 
         tooSmallForOne.forget("eldest");
-        tooSmallForOne.save("next", 0, PROGRESS);
+        tooSmallForOne.save("next", TOKEN, 0, PROGRESS);
         assertThat(tooSmallForOne.get("next", 0)).isNotNull();
     }
 
     @Test
     void onlyAnAppendThatIsNoLongerResentGivesUpItsRoom() {
-        tooSmallForOne.save("eldest", 0, PROGRESS);
+        tooSmallForOne.save("eldest", TOKEN, 0, PROGRESS);
         nowNanos.addAndGet(2 * UnfinishedChecks.PATIENCE_NANOS);
-        tooSmallForOne.save("eldest", 0, PROGRESS);
-        tooSmallForOne.save("next", 0, PROGRESS);
+        tooSmallForOne.save("eldest", TOKEN, 0, PROGRESS);
+        tooSmallForOne.save("next", TOKEN, 0, PROGRESS);
         assertThat(tooSmallForOne.get("next", 0)).isNull();
 
         nowNanos.addAndGet(2 * UnfinishedChecks.PATIENCE_NANOS);
-        tooSmallForOne.save("next", 0, PROGRESS);
+        tooSmallForOne.save("next", TOKEN, 0, PROGRESS);
 
         assertThat(tooSmallForOne.get("eldest", 0)).isNull();
         assertThat(tooSmallForOne.get("next", 0)).isNotNull();
     }
 
     @Test
+    void aTokenThatFillsItMakesRoomForAnotherAndCannotTakeThatBack() {
+        var checks = new UnfinishedChecks(16 << 10, nowNanos::get);
+        for (int i = 100; i < 200; i++) checks.save("k" + i, TOKEN, 0, PROGRESS);
+        assertThat(checks.get("k199", 0)).isNull();
+
+        checks.save("sale", OTHER_TOKEN, 0, PROGRESS);
+        for (int i = 100; i < 200; i++) checks.save("k" + i, TOKEN, 0, PROGRESS);
+
+        assertThat(checks.get("sale", 0)).isNotNull();
+        assertThat(checks.get("k100", 0)).isNotNull();
+    }
+
+    @Test
+    void anEldestThatIsLargerThanTheRoomKeepsNoOtherOut() {
+        var checks = new UnfinishedChecks(16 << 10, nowNanos::get);
+        checks.save("k".repeat(16 << 10), TOKEN, 0, PROGRESS);
+        checks.save("sale", OTHER_TOKEN, 0, PROGRESS);
+        assertThat(checks.get("sale", 0)).isNotNull();
+    }
+
+    @Test
     void nothingIsTakenOverFromAnIndexThatHasBeenReplaced() {
-        tooSmallForOne.save("eldest", 0, PROGRESS);
+        tooSmallForOne.save("eldest", TOKEN, 0, PROGRESS);
 
         assertThat(tooSmallForOne.get("eldest", 1)).isNull();
     }

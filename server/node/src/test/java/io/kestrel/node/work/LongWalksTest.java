@@ -2,6 +2,7 @@ package io.kestrel.node.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import java.time.Duration;
 import java.util.List;
@@ -10,6 +11,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LongWalksTest {
+    private static final long ONE_TOKEN = 1L << 60;
+    private static final long OTHER_TOKEN = 2L << 60;
+
     private final LongWalks walks = new LongWalks(1, 16);
     private final AtomicInteger othersTurns = new AtomicInteger();
 
@@ -28,6 +32,41 @@ class LongWalksTest {
 
             first.pause();
             assertThat(othersTurns).hasValue(3);
+        }
+    }
+
+    @Test
+    void aTokenThatHoldsEveryPlaceGivesUpHalfOfThemButNotThePreferredOne() {
+        // With a core for each, so that one thread can play them all.
+        var roomy = new LongWalks(64, 16);
+        List<LongWalks.Walk> endless = walksOf(roomy, ONE_TOKEN, 16);
+        assertThat(endless).allMatch(LongWalksTest::goesOn);
+        assertThat(walksOf(roomy, ONE_TOKEN, 17).getLast()).matches(walk -> !goesOn(walk));
+
+        List<LongWalks.Walk> others = walksOf(roomy, OTHER_TOKEN, 16).stream()
+                .filter(LongWalksTest::goesOn)
+                .toList();
+
+        assertThat(others).hasSize(8);
+        assertThat(endless.stream().filter(LongWalksTest::goesOn)).containsExactlyElementsOf(endless.subList(0, 8));
+        assertThat(walksOf(roomy, ONE_TOKEN, 16)).noneMatch(LongWalksTest::goesOn);
+        assertThat(others).allMatch(LongWalksTest::goesOn);
+    }
+
+    /** Each has a connection of its own. */
+    private static List<LongWalks.Walk> walksOf(LongWalks walks, long token, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(connection -> Caller.within(Caller.clientOf(token, connection), Duration.ofMinutes(2)))
+                .map(caller -> walks.new Walk(caller, () -> {}))
+                .toList();
+    }
+
+    private static boolean goesOn(LongWalks.Walk walk) {
+        try {
+            walk.pause();
+            return true;
+        } catch (UnavailableException _) {
+            return false;
         }
     }
 
