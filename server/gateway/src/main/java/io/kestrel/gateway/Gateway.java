@@ -23,13 +23,20 @@ public final class Gateway implements AutoCloseable {
 
     private final List<Transport> transports;
     private final AdmissionControl admission;
+    private final PreAuthLimiter strangers;
     private final GrpcServer grpc;
     private final HttpServer http;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private Gateway(List<Transport> transports, AdmissionControl admission, GrpcServer grpc, HttpServer http) {
+    private Gateway(
+            List<Transport> transports,
+            AdmissionControl admission,
+            PreAuthLimiter strangers,
+            GrpcServer grpc,
+            HttpServer http) {
         this.transports = transports;
         this.admission = admission;
+        this.strangers = strangers;
         this.grpc = grpc;
         this.http = http;
     }
@@ -61,6 +68,7 @@ public final class Gateway implements AutoCloseable {
             return new Gateway(
                     transports,
                     admission,
+                    accessControl.preAuthLimiter(),
                     grpc,
                     HttpServer.open(options.http(), httpLoops, accessControl, admission, administration, views));
         } catch (RuntimeException e) {
@@ -81,6 +89,11 @@ public final class Gateway implements AutoCloseable {
     /** What connections, requests and unwritten answers hold now. */
     public long bytesInFlight() {
         return admission.bytesInFlight();
+    }
+
+    /** The same, with what is charged apart: unfinished frames, and connections that have shown no token yet. */
+    public long chargedBytes() {
+        return admission.bytesInFlight() + admission.bufferBytes() + strangers.chargedBytes();
     }
 
     /** Refuses new requests, gives those in flight a second to be answered, and closes every connection. */

@@ -94,7 +94,8 @@ class LongAnswersTest extends GatewayTest {
     void anAnswerForWhichTheNodeHasReservedRoomIsNotChargedAgain() {
         List<AppendResult> answers = Collections.nCopies(MEMBERS, CLOSED);
         long bytes = ReasonSize.toCharge(MEMBERS * ReasonSize.of(CLOSED));
-        Charge charge = new MemoryAccount(bytes, bytes).newGroup(true).newShare().open();
+        Charge charge =
+                new MemoryAccount(bytes, bytes).newGroup(true).newShare().open();
         assertThat(charge.tryReserve(bytes)).isTrue();
 
         assertThat(AnswerSize.charge(charge, answers)).isEqualTo(answers);

@@ -79,6 +79,7 @@ public final class MemoryStore implements EventStore, Administration {
     final AtomicInteger stalledThreads = new AtomicInteger();
     volatile Member leader = SELF;
     volatile @Nullable AppendResult forcedAnswer;
+    volatile @Nullable Matches forcedPage;
     volatile int failAfterPages = Integer.MAX_VALUE;
     /** While it is set, a streamed read finds nothing yet. */
     volatile boolean searching;
@@ -334,6 +335,7 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     private Matches page(Selection selection, Position head) {
+        if (forcedPage instanceof Matches forced) return forced;
         List<StoredEvent> found = matching(selection, head);
         if (selection.mode() == Selection.Mode.COUNT) return Matches.counted(found.size());
         if (selection.mode() == Selection.Mode.BACKWARDS) found = found.reversed();

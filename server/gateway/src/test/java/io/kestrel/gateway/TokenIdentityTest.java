@@ -40,7 +40,11 @@ class TokenIdentityTest extends GatewayTest {
                     .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
                     .build();
             if (onExchange) new RawExchange(channel).ask(RawExchange.append(1, SALE));
-            else assertThat(StoreGrpc.newBlockingStub(channel).append(ToWire.append(SALE)).hasCommitted()).isTrue();
+            else
+                assertThat(StoreGrpc.newBlockingStub(channel)
+                                .append(ToWire.append(SALE))
+                                .hasCommitted())
+                        .isTrue();
             channel.shutdownNow();
             return store.lastCaller;
         }

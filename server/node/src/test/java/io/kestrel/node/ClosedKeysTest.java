@@ -69,9 +69,10 @@ class ClosedKeysTest {
                 key,
                 false,
                 false);
-        ScriptedNode.await(() ->
-                store.append(Group.of(overTheLimit), ScriptedNode.caller()).join().getFirst()
-                        instanceof AppendResult.Declined);
+        ScriptedNode.await(() -> store.append(Group.of(overTheLimit), ScriptedNode.caller())
+                        .join()
+                        .getFirst()
+                instanceof AppendResult.Declined);
         return Append.of(Event.of("Sold")).withKey(key);
     }
 

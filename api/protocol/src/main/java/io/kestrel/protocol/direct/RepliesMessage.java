@@ -26,8 +26,7 @@ public final class RepliesMessage {
     public void add(long id, ReadResult read) {
         int reply = begin(id);
         int result = out.begin(Wire.Reply.READ_FIELD_NUMBER);
-        out.number(Wire.ReadResult.HEAD_FIELD_NUMBER, read.head().value());
-        for (Matches matches : read.matches()) write(out, Wire.ReadResult.MATCHES_FIELD_NUMBER, matches);
+        ReadCodec.write(out, read);
         out.end(result);
         out.end(reply);
     }

@@ -65,6 +65,10 @@ public final class PreAuthConnections<T> {
         if (party.weights.isEmpty()) parties.remove(party.address, party);
     }
 
+    public synchronized long totalWeight() {
+        return totalWeight;
+    }
+
     private synchronized @Nullable T takeExcess() {
         if (totalWeight <= mostWeight) return null;
         Party heaviest = Collections.max(parties.values(), Comparator.comparingLong(party -> party.weight));

@@ -56,6 +56,10 @@ public final class PreAuthLimiter extends ChannelInboundHandlerAdapter {
         if (connection.pipeline().get(PendingConnection.class) instanceof PendingConnection stranger) stranger.admit();
     }
 
+    public long chargedBytes() {
+        return unauthenticated.totalWeight();
+    }
+
     /** On a listener's pipeline, what is read is a new connection. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {

@@ -160,6 +160,10 @@ public final class AdmissionControl {
         return memory.usedBytes();
     }
 
+    public long bufferBytes() {
+        return buffers.usedBytes();
+    }
+
     /** A shutdown waits for each request from here until its {@link #markAnswered}. */
     public void admit() {
         if (closing) throw new UnavailableException("this node is shutting down; try another", Duration.ZERO);

@@ -73,9 +73,7 @@ public final class AnswerSize {
     }
 
     private static List<AppendResult> cutShort(List<AppendResult> answers, boolean keepsDeclined) {
-        return answers.stream()
-                .map(answer -> cutShort(answer, keepsDeclined))
-                .toList();
+        return answers.stream().map(answer -> cutShort(answer, keepsDeclined)).toList();
     }
 
     private static AppendResult cutShort(AppendResult answer, boolean keepsDeclined) {

@@ -4,8 +4,10 @@ import io.kestrel.gateway.access.TokenState;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount.Share;
 import io.kestrel.node.api.Caller;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslContext;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
@@ -19,9 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Client extends ChannelInboundHandlerAdapter {
     /** Its codec's buffers and tables. */
-    private static final int CONNECTION_BYTES = 16 << 10;
+    private static final int CONNECTION_BYTES = 20 << 10;
+    /** Its keys and state, most of them outside the heap. */
+    private static final int TLS_BYTES = 8 << 10;
     /** The charge for the connection covers so much of its unfinished frames or lines. */
-    private static final int FREE_BUFFER_BYTES = 8 << 10;
+    private static final int FREE_BUFFER_BYTES = 2 << 10;
+    /** So much it may hold even when there is no room, since any request can be split on its way. */
+    private static final int GRANTED_BUFFER_BYTES = 8 << 10;
     /** About the most that either server writes to a socket that takes no more. */
     private static final int UNWRITTEN_BYTES = 192 << 10;
 
@@ -50,6 +56,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
     private Charge connection = Charge.NONE;
     private Charge unwritten = Charge.NONE;
     private Charge buffers = Charge.NONE;
+    private @Nullable TlsRecords records;
     private boolean removed;
 
     Client(long id, AdmissionControl admission, Shares anonymous) {
@@ -64,6 +71,12 @@ public final class Client extends ChannelInboundHandlerAdapter {
         return Caller.clientOf(token.hash(), id);
     }
 
+    /** Adds TLS to the connection's pipeline, and charges for what it holds. */
+    public void secure(Channel channel, SslContext tls) {
+        records = new TlsRecords();
+        channel.pipeline().addLast(records, tls.newHandler(channel.alloc()));
+    }
+
     /** From now on it spends this token's part of the account. Returns false if that has no room for another connection. */
     public boolean identify(TokenState token) {
         shares = sharesByToken.computeIfAbsent(token, admission::newShares);
@@ -76,12 +89,16 @@ public final class Client extends ChannelInboundHandlerAdapter {
     }
 
     /** Returns whether there is room for what its codec now holds of unfinished frames or lines. If not, it must be closed. */
-    public boolean tryHoldBuffers(long bytes) {
+    public boolean tryHoldBuffers(long codecBytes) {
+        // A stranger is charged for every byte that it sends.
+        long bytes = codecBytes + (records != null && owner != null ? records.heldBytes() : 0);
         long chargedBytes = bytes > FREE_BUFFER_BYTES && !removed ? bytes : 0;
         if (chargedBytes == buffers.bytes()) return true;
         buffers.release();
         buffers = shares.buffers().open();
-        return buffers.tryGrow(chargedBytes);
+        if (chargedBytes > GRANTED_BUFFER_BYTES) return buffers.tryGrow(chargedBytes);
+        buffers.resize(chargedBytes);
+        return true;
     }
 
     public Share requests() {
@@ -123,7 +140,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
     private boolean tryHandTo(TokenState token, Shares itsShares) {
         Charge room = itsShares.requests().open();
         if (token.isRevoked()
-                || !room.tryGrow(CONNECTION_BYTES)
+                || !room.tryGrow(CONNECTION_BYTES + (records == null ? 0 : TLS_BYTES))
                 || !admission.connections().tryOpen(token)) {
             room.release();
             return false;

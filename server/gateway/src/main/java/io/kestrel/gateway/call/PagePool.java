@@ -56,6 +56,11 @@ final class PagePool {
         return slot;
     }
 
+    /** A page's array has room to spare, and short tags and metadata take more on the wire than in the log. */
+    private static long heldBy(long pageBytes) {
+        return AnswerSize.COPIES * pageBytes * 5 / 4;
+    }
+
     /** Returns false if the reader should see to its call, and try again. */
     private boolean tryReserve(Charge page) {
         if (!firstInLine.isLocked() && page.tryGrow(LARGEST_PAGE_BYTES)) return true;
@@ -138,7 +143,7 @@ final class PagePool {
             long heldBytes = 0;
             try {
                 Matches matches = inTurn(page);
-                heldBytes = AnswerSize.COPIES * AnswerSize.of(matches.events());
+                heldBytes = heldBy(AnswerSize.of(matches.events()));
                 readAtNanos = System.nanoTime();
                 sending = heldBytes > 0;
                 return matches;
@@ -157,7 +162,7 @@ final class PagePool {
             sent();
             long bytes = AnswerSize.of(events);
             if (bytes <= UNCHARGED_BYTES) return true;
-            if (firstInLine.isLocked() || !charge.tryGrow(AnswerSize.COPIES * bytes)) return false;
+            if (firstInLine.isLocked() || !charge.tryGrow(heldBy(bytes))) return false;
             readAtNanos = System.nanoTime();
             sending = true;
             return true;

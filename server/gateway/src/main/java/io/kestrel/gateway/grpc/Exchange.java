@@ -175,7 +175,10 @@ final class Exchange implements GrpcStream.Listener {
         boolean large = request.length() > AdmissionControl.LARGE_REQUEST_BYTES;
         // A large one is decoded later, from its message, and may need the overdraft that the message has.
         var pending = new PendingRequest(
-                stream.client().idFor(permit.token()), large ? message.charge().retain() : share.open(), admission, onDone);
+                stream.client().idFor(permit.token()),
+                large ? message.charge().retain() : share.open(),
+                admission,
+                onDone);
 
         inFlight++;
         if (large) {

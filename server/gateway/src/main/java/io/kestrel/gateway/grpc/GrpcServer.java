@@ -92,8 +92,8 @@ public final class GrpcServer implements AutoCloseable {
         // A frame that is not yet whole keeps the entire buffer that it came in, and each connection may have one.
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2 << 10, HeapLimits.PAGE_BYTES / 32));
-        if (tls != null) channel.pipeline().addLast(tls.grpc().newHandler(channel.alloc()));
         Client client = admission.newClient();
+        if (tls != null) client.secure(channel, tls.grpc());
         channel.pipeline().addLast(client, new Http2Connection(channel, client, this::onCall));
         connections.add(channel);
     }

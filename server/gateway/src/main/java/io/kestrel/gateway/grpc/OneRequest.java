@@ -126,7 +126,7 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
         open();
         Encoded message = Encoded.from(handler.method().streamResponse(answer));
         // The pages of a stream have charges of their own.
-        if (handler.method().getType().serverSendsOneMessage()) charge.resize(charge.bytes() + message.length());
+        if (handler.method().getType().serverSendsOneMessage()) charge.resize(charge.bytes() + message.bytes().length);
         stream.send(message);
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.grpc;
 
+import io.kestrel.node.admission.RequestSize;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -25,12 +26,14 @@ final class PlainFields {
     private int end;
     private int wireType;
     private int fields;
+    private long moreBytes;
 
     void open(byte[] message, int offset, int length) {
         bytes = message;
         at = offset;
         end = offset + length;
         fields = 0;
+        moreBytes = 0;
     }
 
     void close() {
@@ -50,6 +53,15 @@ final class PlainFields {
     /** How many it has met, at any depth. */
     int fields() {
         return fields;
+    }
+
+    /** What it has met holds so much beyond its bytes and fields. */
+    long moreBytes() {
+        return moreBytes;
+    }
+
+    void holds(int bytes) {
+        moreBytes += bytes;
     }
 
     long number() {
@@ -79,6 +91,7 @@ final class PlainFields {
         String text = new String(bytes, at, length, StandardCharsets.UTF_8);
         // This is what bytes that are not UTF-8 turn into.
         if (text.indexOf('\uFFFD') >= 0) throw new Unusual();
+        if (text.length() != length) moreBytes += RequestSize.ofText(text);
         at += length;
         return text;
     }

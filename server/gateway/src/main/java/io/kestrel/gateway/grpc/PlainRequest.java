@@ -17,6 +17,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.RequestSize;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -66,7 +67,8 @@ final class PlainRequest {
         try {
             ExchangeRequest request = reader.request();
             whole = true;
-            if (!charge.tryGrow(Charge.ofRequest(length, reader.in.fields()))) throw AdmissionControl.overloaded();
+            if (!charge.tryGrow(Charge.ofRequest(length, reader.in.fields()) + reader.in.moreBytes()))
+                throw AdmissionControl.overloaded();
             return request;
         } catch (Unusual | InvalidRequestException _) {
             return null;
@@ -116,6 +118,7 @@ final class PlainRequest {
     }
 
     private Append append() {
+        in.holds(RequestSize.MEMBER_BYTES);
         String key = "";
         boolean wantsMissed = false;
         boolean neverSent = false;
@@ -154,6 +157,7 @@ final class PlainRequest {
     }
 
     private Event event() {
+        in.holds(RequestSize.EVENT_BYTES);
         String type = "";
         Data data = Data.EMPTY;
         String id = "";
@@ -174,6 +178,7 @@ final class PlainRequest {
     }
 
     private Map<String, String> withEntry(Map<String, String> entries) {
+        in.holds(RequestSize.ENTRY_BYTES);
         String name = "";
         String value = "";
         int outer = in.enter();

@@ -9,6 +9,7 @@ import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.RequestSize;
 import io.kestrel.node.api.HeapLimits;
 import java.io.IOException;
 
@@ -26,11 +27,19 @@ public final class RequestParser {
     /** An unknown field is kept in a tree, with a list of its values. So is each group, which takes only two bytes. */
     private static final int FIELDS_PER_UNKNOWN = 6;
 
+    /** Outside a map, an entry of metadata stays a message of its own. */
+    private static final int LISTED_ENTRY_BYTES = 64;
+
+    private final byte[] bytes;
+    private final int offset;
     private final boolean large;
+    private long moreBytes;
     private int messages;
     private int fields;
 
-    private RequestParser(boolean large) {
+    private RequestParser(byte[] bytes, int offset, boolean large) {
+        this.bytes = bytes;
+        this.offset = offset;
         this.large = large;
     }
 
@@ -44,11 +53,11 @@ public final class RequestParser {
                     "is %d bytes, but an append may hold %d; split it".formatted(length, Limits.APPEND_BYTES));
         }
         try {
-            var counter = new RequestParser(length > AdmissionControl.LARGE_REQUEST_BYTES);
+            var counter = new RequestParser(bytes, offset, length > AdmissionControl.LARGE_REQUEST_BYTES);
             CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
             in.pushLimit(length);
             counter.count(prototype.getDescriptorForType(), in, false);
-            if (!charge.tryGrow(Charge.ofRequest(length, (long) counter.fields + counter.messages)))
+            if (!charge.tryGrow(Charge.ofRequest(length, (long) counter.fields + counter.messages) + counter.moreBytes))
                 throw AdmissionControl.overloaded();
             return (M) prototype.getParserForType().parseFrom(bytes, offset, length);
         } catch (IOException e) {
@@ -79,9 +88,14 @@ public final class RequestParser {
                         field.getName(), "has more entries than a request may hold; split it");
             }
             if (nested) {
+                moreBytes += moreBytesOf(field);
                 int outer = in.pushLimit(in.readRawVarint32());
                 count(field.getMessageType(), in, isEntry);
                 in.popLimit(outer);
+            } else if (field.getType() == FieldDescriptor.Type.STRING) {
+                int length = in.readRawVarint32();
+                in.skipRawBytes(length);
+                moreBytes += RequestSize.ofText(bytes, offset + in.getTotalBytesRead() - length, length);
             } else {
                 in.skipField(tag);
             }
@@ -99,6 +113,15 @@ public final class RequestParser {
         in.skipField(tag);
         boolean isGroup = WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP;
         fields += FIELDS_PER_UNKNOWN * (1 + (isGroup ? (in.getTotalBytesRead() - start) / 2 : 0));
+    }
+
+    private static int moreBytesOf(FieldDescriptor nested) {
+        return switch (nested.getName()) {
+            case "append", "members" -> RequestSize.MEMBER_BYTES;
+            case "events" -> RequestSize.EVENT_BYTES;
+            case "metadata" -> nested.isMapField() ? RequestSize.ENTRY_BYTES : LISTED_ENTRY_BYTES;
+            default -> 0;
+        };
     }
 
     private static boolean isMetadataEntry(FieldDescriptor field) {

@@ -20,6 +20,7 @@ import io.kestrel.protocol.ViewWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.EventPage;
 import io.kestrel.protocol.direct.PageCodec;
+import io.kestrel.protocol.direct.ReadCodec;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -36,8 +37,8 @@ final class StoreService {
                                 new Exchange(stream, GrpcHeaders.pinnedHistory(headers), permit, admission, news))
                 .async(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
                 .async(
-                        StoreGrpc.getReadMethod(),
-                        (read, call, out) -> out.when(call.submit(FromWire.read(read)), ToWire::readResult),
+                        ReadCodec.READ,
+                        (read, call, out) -> out.when(call.submit(FromWire.read(read)), result -> result),
                         null)
                 .async(
                         StoreGrpc.getAbandonMethod(),

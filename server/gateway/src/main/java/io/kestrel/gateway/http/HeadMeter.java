@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * connection closes.
  */
 final class HeadMeter extends ChannelInboundHandlerAdapter {
-    /** The charge for the connection covers this much. */
+    /** So much is charged, but needs no room, so that a short request can always be read and answered. */
     static final int FREE_BYTES = 16 << 10;
+    /** The charge for the connection covers this much. */
+    private static final int UNCHARGED_BYTES = 8 << 10;
     /** A line is held as it arrived or as text, and in the parser's buffer, which may be twice its length. */
     static final int COPIES = 3;
     /** An entry with its name and its value, apart from their characters. */
@@ -76,7 +78,7 @@ final class HeadMeter extends ChannelInboundHandlerAdapter {
         undecodedBytes = decodedInRead ? headBytes : undecodedBytes + headBytes;
 
         long heldBytes = COPIES * longestBytes + (long) HEADER_BYTES * mostHeaders;
-        if (heldBytes > FREE_BYTES && !context.isRemoved() && !tryHold(heldBytes)) context.close();
+        if (heldBytes > UNCHARGED_BYTES && !context.isRemoved() && !tryHold(heldBytes)) context.close();
     }
 
     @Override
@@ -92,6 +94,8 @@ final class HeadMeter extends ChannelInboundHandlerAdapter {
             charge = current.open();
             chargedTo = current;
         }
-        return charge.tryGrow(bytes - charge.bytes());
+        if (bytes > FREE_BYTES) return charge.tryGrow(bytes - charge.bytes());
+        charge.resize(bytes);
+        return true;
     }
 }

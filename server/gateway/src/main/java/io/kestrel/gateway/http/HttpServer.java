@@ -67,8 +67,8 @@ public final class HttpServer implements AutoCloseable {
     static void initChannel(Channel channel, AccessControl accessControl, AdmissionControl admission, Router router) {
         channel.config().setWriteBufferWaterMark(UNCHARGED_WRITES);
         ServerTls tls = accessControl.tls();
-        if (tls != null) channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
         Client client = admission.newClient();
+        if (tls != null) client.secure(channel, tls.http());
         var connection = new HttpConnection(channel, client, accessControl, admission, router);
         HeadMeter meter = connection.headMeter();
         var limits = new HttpDecoderConfig()

@@ -10,7 +10,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.util.ByteProcessor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Map;
@@ -106,7 +105,8 @@ final class Upload {
         long inUrl = parameters < 0 ? 0 : (head.uri().length() - parameters) / 4;
         return OVERHEAD_BYTES
                 + (long) HeadMeter.HEADER_BYTES * head.headers().size()
-                + Charge.ofRequest(headBytes + body.size(), inUrl + (body.size() == 0 ? 0 : values.count));
+                + Charge.ofRequest(headBytes + body.size(), inUrl)
+                + (body.size() == 0 ? 0 : values.heldBytes());
     }
 
     private void dropBody() {
@@ -145,21 +145,5 @@ final class Upload {
                 "body",
                 "is over %d bytes, and an append may hold %d; split it"
                         .formatted(LARGEST_BODY_BYTES, Limits.APPEND_BYTES));
-    }
-
-    /** Counts the values of a JSON text, each of which may become an object. */
-    private static final class ValueCounter implements ByteProcessor {
-        private long count;
-        private boolean inString;
-        private boolean escaped;
-
-        @Override
-        public boolean process(byte next) {
-            if (escaped) escaped = false;
-            else if (next == '"') inString = !inString;
-            else if (inString) escaped = next == '\\';
-            else if (next == ',' || next == '[' || next == '{') count++;
-            return true;
-        }
     }
 }

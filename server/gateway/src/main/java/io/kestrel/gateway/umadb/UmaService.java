@@ -11,11 +11,15 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.FromWire;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** {@code umadb.v1.DCB}. */
 public final class UmaService {
+    /** In one message. Each is an object until the message is encoded, which its page has not paid for. */
+    private static final int MOST_NAMES = 16_000;
+
     private UmaService() {}
 
     public static Service bind(AdmissionControl admission) {
@@ -58,7 +62,8 @@ public final class UmaService {
                 selection,
                 events -> inBatches(events, request.getBatchSize(), batch -> {
                     if (request.hasLimit()) page.setHead(batch.getLast().getPosition());
-                    out.accept(page.clearEvents().addAllEvents(batch).build());
+                    // The builder outlives the batch, and must not keep it.
+                    out.accept(page.clone().addAllEvents(batch).build());
                 }));
         if (sent == 0) out.accept(page.build());
     }
@@ -81,9 +86,10 @@ public final class UmaService {
                 after.isAfter(head) ? head : after,
                 out::open,
                 delivery -> inBatches(
-                        UmaView.withoutMarkers(delivery.events()).stream()
-                                .filter(stored -> stored.position().isAfter(after))
-                                .toList(),
+                        UmaView.only(
+                                delivery.events(),
+                                stored -> !Tracking.isMarker(stored)
+                                        && stored.position().isAfter(after)),
                         request.getBatchSize(),
                         batch -> out.accept(Uma.SubscribeResponse.newBuilder()
                                 .addAllEvents(batch)
@@ -94,9 +100,23 @@ public final class UmaService {
         int most = batchSize > 0 ? Math.min(batchSize, events.size()) : events.size();
         for (int from = 0; from < events.size(); from += most) {
             PageSplitter.split(
-                    events.subList(from, Math.min(events.size(), from + most)),
-                    (piece, _) ->
-                            sink.accept(piece.stream().map(UmaWire::sequenced).toList()));
+                    events.subList(from, Math.min(events.size(), from + most)), (piece, _) -> inFewNames(piece, sink));
         }
+    }
+
+    private static void inFewNames(List<StoredEvent> events, Consumer<List<Uma.SequencedEvent>> sink) {
+        List<Uma.SequencedEvent> batch = new ArrayList<>();
+        int names = 0;
+        for (StoredEvent stored : events) {
+            batch.add(UmaWire.sequenced(stored));
+            names += 1
+                    + stored.event().tags().size()
+                    + 2 * stored.event().metadata().size();
+            if (names < MOST_NAMES) continue;
+            sink.accept(batch);
+            batch = new ArrayList<>();
+            names = 0;
+        }
+        if (!batch.isEmpty()) sink.accept(batch);
     }
 }

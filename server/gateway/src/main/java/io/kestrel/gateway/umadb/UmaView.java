@@ -8,9 +8,12 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.api.Snapshot;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The log as UmaDB's clients see it: as of one fresh head, since they can ask for no other, and without markers. */
@@ -24,7 +27,26 @@ final class UmaView {
     }
 
     static List<StoredEvent> withoutMarkers(List<StoredEvent> events) {
-        return events.stream().filter(stored -> !Tracking.isMarker(stored)).toList();
+        return only(events, stored -> !Tracking.isMarker(stored));
+    }
+
+    /** A view and not a copy: a page of short tags, decoded all at once, takes twenty times what it was charged. */
+    static List<StoredEvent> only(List<StoredEvent> events, Predicate<StoredEvent> wanted) {
+        int[] kept = IntStream.range(0, events.size())
+                .filter(i -> wanted.test(events.get(i)))
+                .toArray();
+        if (kept.length == events.size()) return events;
+        return new AbstractList<>() {
+            @Override
+            public StoredEvent get(int index) {
+                return events.get(kept[index]);
+            }
+
+            @Override
+            public int size() {
+                return kept.length;
+            }
+        };
     }
 
     Position head() {

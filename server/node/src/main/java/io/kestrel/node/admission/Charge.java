@@ -15,7 +15,7 @@ public final class Charge {
     /** Two bytes on the wire can decode to a string or a list, with its header and its slot. */
     private static final int FIELD_BYTES = 64;
     /** Futures, queue entries and a short answer. */
-    private static final int REQUEST_BYTES = 512;
+    private static final int REQUEST_BYTES = 768;
 
     private final MemoryAccount.@Nullable Share share;
     private volatile long bytes;
@@ -30,7 +30,11 @@ public final class Charge {
 
     /** What a request holds once it is decoded, the bytes that it arrived as included. */
     public static long ofRequest(long wireBytes, long fields) {
-        return REQUEST_BYTES + COPIES * wireBytes + FIELD_BYTES * fields;
+        return REQUEST_BYTES + COPIES * wireBytes + ofFields(fields);
+    }
+
+    public static long ofFields(long fields) {
+        return FIELD_BYTES * fields;
     }
 
     public long bytes() {

@@ -32,11 +32,14 @@ public final class HeapLimits {
     /** For the progress of appends that ran out of time. It outlives their charges. */
     public static final long UNFINISHED_CHECKS_BYTES = BYTES / 64;
 
+    /** The larger is for an append with the most tags and the most entries of metadata. */
+    private static final long LEAST_OVERDRAFT_BYTES = BYTES < 480 << 20 ? 11 << 20 : 144 << 20;
+
     private HeapLimits() {}
 
     /** No one token gets more than half of it. The overdraft has room for the largest message, and the largest request decoded. */
     public static MemoryAccount newAccount() {
-        return new MemoryAccount(Math.min(BYTES / 3, 2L << 30), Math.max(BYTES / 4, 11 << 20));
+        return new MemoryAccount(Math.min(BYTES / 3, 2L << 30), Math.max(BYTES / 4, LEAST_OVERDRAFT_BYTES));
     }
 
     public static boolean hasRoomFor(long requestBytes) {

@@ -72,8 +72,9 @@ public final class Appends implements AutoCloseable {
                 state.indexed(), state.applied(), readIndex, workers.resolves(), workers.failures(), commitLoop);
 
         this.largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
-        Forwarder forwarder = new Forwarder(consensus, network, workers, memory.newGroup(true));
-        var closedKeys = new ClosedKeyCheck(state.indexed(), workers.resolves(), workers.failures(), forwarder::forward);
+        Forwarder forwarder = new Forwarder(consensus, network, workers, memory);
+        var closedKeys =
+                new ClosedKeyCheck(state.indexed(), workers.resolves(), workers.failures(), forwarder::forward);
         this.precheck = new FollowerPrecheck(state.indexed(), readIndex, answers, workers.failures(), closedKeys::pass);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
         forwarder.serve(PeerServices.RELAYED_APPEND, pending -> relay(pending, closedKeys::pass));

@@ -5,21 +5,15 @@ import com.google.protobuf.Message;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerCallException;
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
-import io.kestrel.model.Clause;
-import io.kestrel.model.Condition;
-import io.kestrel.model.Event;
-import io.kestrel.model.Group;
-import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
-import io.kestrel.model.Query;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.node.admission.RequestSize;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
@@ -36,7 +30,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -50,8 +46,13 @@ final class Forwarder {
 
     /** Clients of other nodes that meet in one share an allowance, which is harmless and keeps the table from growing. */
     private static final int SHARES = 256;
+    /** A prime, since the low bits of every token are the same. */
+    private static final int TOKENS = 251;
 
-    private final List<MemoryAccount.Share> shares;
+    private final MemoryAccount memory;
+    /** Each token has a group, as it does for its own connections. Two tokens may meet in one, too. */
+    private final Map<Integer, List<MemoryAccount.Share>> sharesByToken = new ConcurrentHashMap<>();
+
     private final Consensus consensus;
     private final PeerNetwork network;
     private final Deadlines deadlines;
@@ -61,8 +62,8 @@ final class Forwarder {
     /** Keeps this node's clients apart from the leader's own, and from other nodes', in the leader's fair queues. */
     private final long clientSalt = ThreadLocalRandom.current().nextLong() & Caller.CONNECTION_MASK;
 
-    Forwarder(Consensus consensus, PeerNetwork network, Workers workers, MemoryAccount.Group forwarded) {
-        this.shares = Stream.generate(forwarded::newShare).limit(SHARES).toList();
+    Forwarder(Consensus consensus, PeerNetwork network, Workers workers, MemoryAccount memory) {
+        this.memory = memory;
         this.consensus = consensus;
         this.network = network;
         this.deadlines = workers.deadlines();
@@ -111,9 +112,10 @@ final class Forwarder {
         network.serve(service, request -> {
             ByteBuffer in = ByteBuffer.wrap(request);
             long client = in.getLong();
-            Charge charge = shares.get(Math.floorMod(client, SHARES)).open();
             long nanosLeft = in.getLong();
-            Caller caller = Caller.within(client, Duration.ofNanos(nanosLeft)).holding(charge);
+            Caller sender = Caller.within(client, Duration.ofNanos(nanosLeft));
+            Charge charge = shareOf(sender).open();
+            Caller caller = sender.holding(charge);
             boolean patient = PatientCallers.isPatient(nanosLeft);
             if (patient) patientCallers.add(client, charge);
             CompletableFuture<List<AppendResult>> answered;
@@ -131,6 +133,16 @@ final class Forwarder {
         });
     }
 
+    private MemoryAccount.Share shareOf(Caller sender) {
+        return sharesByToken
+                .computeIfAbsent(
+                        Math.floorMod(sender.token(), TOKENS),
+                        _ -> Stream.generate(memory.newGroup(true)::newShare)
+                                .limit(SHARES)
+                                .toList())
+                .get(Math.floorMod(sender.client(), SHARES));
+    }
+
     /** Throws nothing, since a failure of the pool's work is taken for a refusal. */
     private static CompletableFuture<List<AppendResult>> accept(
             ByteBuffer in, Caller caller, Function<PendingAppend, CompletableFuture<List<AppendResult>>> appendHere) {
@@ -138,7 +150,7 @@ final class Forwarder {
             PendingAppend pending = in.get() == GROUP
                     ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
                     : new PendingAppend(decodeRuleChange(in), caller);
-            return caller.charge().tryGrow(Charge.ofRequest(0, fieldsOf(pending.group)))
+            return caller.charge().tryGrow(RequestSize.ofDecoded(pending.group))
                     ? pending.duringTurn(appendHere)
                     : refuse(Unavailable.overloaded());
         } catch (InvalidProtocolBufferException | RuntimeException failure) {
@@ -156,30 +168,6 @@ final class Forwarder {
     /** One refusal stands for every member. */
     private static CompletableFuture<List<AppendResult>> refuse(UnavailableException why) {
         return CompletableFuture.completedFuture(List.of(why.asRefusal()));
-    }
-
-    private static long fieldsOf(Group group) {
-        long fields = fieldsOf(group.shared());
-        for (Append member : group.members()) {
-            fields += 2 + fieldsOf(member.condition());
-            for (Limit limit : member.limits()) fields += fieldsOf(limit.taken()) + fieldsOf(limit.returned());
-            for (Event event : member.events())
-                fields += 3 + event.tags().size() + 2L * event.metadata().size();
-        }
-        return fields;
-    }
-
-    private static long fieldsOf(Condition condition) {
-        long fields = 0;
-        for (Clause clause : condition.clauses()) fields += fieldsOf(clause.query());
-        return fields;
-    }
-
-    private static long fieldsOf(Query query) {
-        long fields = 2;
-        for (Query.Item item : query.items())
-            fields += 1 + item.tags().size() + item.types().size();
-        return fields;
     }
 
     private static byte[] encode(PendingAppend pending, long client, long nanosLeft) {

@@ -76,6 +76,27 @@ class ForwarderTest {
         assertThat(forwarded.token()).isEqualTo(new Caller(client, 0).token()).isNotZero();
     }
 
+    @Test
+    void aTokenThatHasFilledItsPartOfTheLeaderLeavesRoomForAnother() throws InterruptedException {
+        forwarderOn(leader).serve(PeerServices.APPEND, pending -> {
+            arrived.add(pending);
+            return pending.answer;
+        });
+        Forwarder forwarder = forwarderOn(follower);
+        MemoryAccount.Share connection = memory.newGroup(false).newShare();
+        onTheLeader(forwarder, Caller.clientOf(1L << 60, 1), connection)
+                .charge()
+                .resize(memory.totalBytes() / 2);
+
+        var sale = new PendingAppend(
+                Group.of(Append.of(Event.of("Sold"))),
+                Caller.within(Caller.clientOf(2L << 60, 2), Duration.ofHours(1)));
+        forwarder.forward(sale);
+
+        while (arrived.isEmpty() && !sale.isAnswered()) Thread.sleep(1);
+        assertThat(arrived).hasSize(1);
+    }
+
     private Caller onTheLeader(Forwarder forwarder, long client, MemoryAccount.Share connection)
             throws InterruptedException {
         Caller caller = Caller.within(client, Duration.ofHours(1)).holding(connection.open());
@@ -93,7 +114,7 @@ class ForwarderTest {
                     case "upstream" -> leader.self();
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
-        return new Forwarder(following, network, workers, memory.newGroup(true));
+        return new Forwarder(following, network, workers, memory);
     }
 
     private static PeerNetwork open(String id) {
