@@ -64,6 +64,7 @@ Appends stay objects of the model, and keep a future each. Decoding was about 4 
 
 ## What is left
 
-- The charge is an estimate. What the window and the index keep after the answer is bounded by them, not by the account.
+- The charge is an estimate, which [a test](bugs/charges-below-the-live-heap.md) holds against the live heap. What the
+  window and the index keep after the answer is bounded by them, not by the account.
 - A writer that sends a large message very slowly keeps the overdraft. On a small node other large appends are refused meanwhile.
 - Processor time is shared by connection, not by token.

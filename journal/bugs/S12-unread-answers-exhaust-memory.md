@@ -25,8 +25,8 @@ have 64 KiB waiting for its socket without any charge.
 
 ## Cost
 
-A node too small for such an answer says Unknown each time. The keys can still be looked up, or sent singly. An answer
-to a group of over 64 takes a virtual thread.
+A node too small for such an answer [refuses the group](S12-unknown-for-ever-to-closed-keys.md). An answer to a group of
+over 64 takes a virtual thread.
 
 ## Review
 

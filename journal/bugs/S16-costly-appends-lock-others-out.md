@@ -32,6 +32,5 @@ costly conditions may reach the log close together.
 
 ## Review
 
-By reading, both parts held. What remains is the limit that the guide to indexing states: places for long walks are shared
-out by connection, so a client that keeps 16 connections open with endless conditions has others' costly conditions refused
-until its deadlines pass. Cheap conditions are not affected.
+By reading, both parts held. What remained was that places for long walks were shared out by connection.
+[That has a file of its own](S16-one-token-holds-every-long-walk.md).

@@ -24,6 +24,10 @@ and repeated entries of a list over gRPC.
 
 `TokenCommandTest`, `AuditLogTest.noPaddingHidesAnAdminsArguments` and `RequestTest`.
 
+`TokensOnDiskTest` cuts the power after a revocation, and records the syncs of a new folder. Its first test fails
+without the draft's sync, and its second without the folder's. That the draft is synced through the same channel shows
+in no test: it matters only if the kernel forgets a failed write between a close and an open.
+
 ## Cost
 
 A file `.tokens.lock` stays beside the tokens. A line of the audit log can be as long as the rule that it sets.

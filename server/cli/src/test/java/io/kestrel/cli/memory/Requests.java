@@ -184,7 +184,8 @@ final class Requests {
                 2000,
                 Kept.IN_GATEWAY,
                 clients -> clients.grpc(STORE + "Exchange", false, List.of(new byte[0]))));
-        byte[] compressible = ToWire.append(Append.of(Event.of("A").withData("x".repeat(Limits.DATA_BYTES)))).toByteArray();
+        byte[] compressible = ToWire.append(Append.of(Event.of("A").withData("x".repeat(Limits.DATA_BYTES))))
+                .toByteArray();
         loads.add(new Load(
                 "gzip", 3, Kept.WAITING, clients -> clients.grpc(STORE + "Append", true, List.of(compressible))));
     }
