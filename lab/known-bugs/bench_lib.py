@@ -1,0 +1,13 @@
+"""For the bugs that a benchmark shows. Each script runs a small one, so its figures are not those of the full size."""
+from rig import *
+
+# The same cores on any machine that has them, since a large one would have room to spare at these sizes.
+os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-4:])
+
+
+def bench(command):
+    """The figures of `kestrel bench`, with the names of the targets that it missed under "missed"."""
+    done = kestrel("bench", *command.split(), "--json", "--dir", f"{ROOT}/data", "--reports", f"{ROOT}/reports", timeout=240)
+    print(done.stderr, done.stdout, file=sys.stderr)
+    require(done.returncode == 0, "the benchmark did not finish, or its audit failed")
+    return json.loads(done.stdout)
