@@ -18,7 +18,7 @@ public enum Edition {
 
     public static final Edition LATEST = V5;
 
-    /** The last that the store is known to pass. */
+    /** The last that leaves enough slack for busy cores. */
     public static final Edition DEFAULT = V4;
 
     public boolean includes(Edition other) {
