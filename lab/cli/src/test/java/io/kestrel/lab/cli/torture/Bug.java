@@ -13,15 +13,17 @@ enum Bug {
             new Gutted("log.write.ActiveSegmentFile", "sync"),
             // It syncs only when a segment is full.
             new Preceded("log.write.ActiveSegmentFile", "switchTo", "cutAtEnd"),
-            // Without these three the store notices the loss and stops, which is a slower thing to wait for.
+            // Without these four the store notices the loss and stops, which is a slower thing to wait for.
             new Gutted("log.write.SyncMark", "raiseTo"),
             new Gutted("consensus.folder.DataFolder", "saveCheckpoint"),
+            new Gutted("consensus.folder.Witness", "isIn", 1),
             new Gutted("consensus.rejoin.Rejoin", "raiseFloor")),
     REJOIN_RULES_OFF(
             Fault.AMNESIA,
             Promise.DURABLE,
             new Gutted("consensus.rejoin.Standing", "trusted", 1),
-            // Or the forgetful node's seal would still keep it from voting for a log without its last commit.
+            // Or the forgetful node's seal would still keep it from serving, or voting for, a log without its last commit.
+            new Gutted("consensus.folder.Witness", "isIn", 1),
             new Gutted("consensus.rejoin.Rejoin", "raiseFloor")),
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
     /** Every key passes for one that was never sent before. */
