@@ -13,9 +13,14 @@ damaged end. An earlier round takes the log past the floor.
 ## Fix
 
 The promise also names the last entry, and is kept if the reopened log ends no earlier. The model loses an entry without
-that condition, and none with it.
+that condition, and none with it. A voter that stops again before Raft has started hands on the promise that it was given.
+
+A process that dies while it catches up still needs a new barrier, as [the guarantees](../../docs/guarantees.md#where-the-cluster-waits)
+say. It could keep a seal from the moment that it hears of its barrier: with `laggardSeals=1` the model lost nothing in
+1,000,000 walks for each of six clusters. That is not built, since such a seal must outweigh the mark of lost data, on
+which the rules for accepting a loss rely.
 
 ## Test
 
 `LaggardTest.theLeaderDiesWhileTheLaggardRestartsAfterALaterRoundOfCopying`, which appends entries to the closed log in
-place of copying segments, and `CatchUpPromiseTest`.
+place of copying segments, `itAlsoCountsIfItRestartsAgainBeforeItHasReadItsLog`, and `CatchUpPromiseTest`.

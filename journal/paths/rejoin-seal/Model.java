@@ -50,6 +50,8 @@ final class Model {
     boolean mixes, proofs, freezes;
     /** Whether a seal that proves its disk old knows of no commit at all. */
     boolean unaware;
+    /** Whether a laggard that hears of its barrier keeps a seal from then on, whose point is that barrier. */
+    boolean laggardSeals;
     Flaw flaw = Flaw.NONE;
     /** Report only a lost entry or a stale read, and roll back only to a prefix of the node's own log. */
     boolean lossOnly;
@@ -418,6 +420,7 @@ final class Model {
                 if (flaw != Flaw.HEARS_WITHOUT_FLOOR) takeFloor(s, n, point(c.log, k));
                 x.standing = Standing.CATCHING_UP;
                 x.bad = false;
+                if (laggardSeals && x.sealedAt == NO_SEAL) x.sealedAt = point(c.log, k);
             }
             case COMMIT -> c.commit = committable(c);
             case READ, ECHO -> {

@@ -7,6 +7,7 @@ import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.history.HistoryMonitor;
 import io.kestrel.consensus.history.HistoryStatus;
@@ -62,6 +63,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     private final HistoryMonitor historyMonitor;
     private final AtomicBoolean retired = new AtomicBoolean();
     private final AtomicBoolean closed = new AtomicBoolean();
+    private volatile @Nullable CatchUpPromise resumed;
 
     Voter(ConsensusOptions options, SegmentLog log, PeerNetwork network, Consumer<Throwable> onFatal) {
         String id = network.self().id();
@@ -194,12 +196,15 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         Sealer sealer = context.sealer();
         // It counts by its seal instead, which no barrier would expire if the next voter resumed without finding it.
         if (sealer.hasSealed()) return null;
+        // If Raft never started, nothing has been promised since.
+        if (sealer.lastVote().equals(Vote.NONE)) return resumed;
         return CatchUpPromise.of(context.self().incarnation(), sealer.lastVote(), sealer.lastEntry());
     }
 
     @Override
     public void resume(CatchUpPromise promise) {
         if (!promise.isKeptBy(folder.bootVote(), lastReadableEntry())) return;
+        resumed = promise;
         context.self().rejoin().raiseFloor(folder.bootVote().floor());
         context.self().rejoin().raiseTo(Standing.CATCHING_UP, promise.trustedSince());
     }

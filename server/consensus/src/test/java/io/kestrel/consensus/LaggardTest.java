@@ -3,9 +3,13 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.model.Member;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -159,6 +163,29 @@ class LaggardTest {
 
             cluster.awaitAllConfirmed();
             cluster.commit("sold");
+        }
+    }
+
+    @Test
+    void itAlsoCountsIfItRestartsAgainBeforeItHasReadItsLog() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit(BACKLOG);
+            TestNode laggard = cluster.others(cluster.leader()).getFirst();
+            wipeAndStarve(cluster, laggard);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+            Consensus first = laggard.consensus();
+            cluster.nodes.forEach(TestNode::kill);
+            CatchUpPromise promise = Objects.requireNonNull(first.promiseToKeep());
+
+            try (var log = SegmentLog.open(laggard.directory.resolve("log"), laggard.logOptions);
+                    var network = PeerNetwork.open(PeerOptions.of(
+                            "test", new Member(laggard.id, laggard.address, "", "", true), laggard.address))) {
+                Consensus second = Consensus.open(cluster.options(laggard.directory), log, network, laggard.fatal::add);
+                second.resume(promise);
+                second.close();
+
+                assertThat(second.promiseToKeep()).isSameAs(promise);
+            }
         }
     }
 

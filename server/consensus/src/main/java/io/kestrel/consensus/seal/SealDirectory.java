@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -104,11 +105,24 @@ public record SealDirectory(Path path) {
     static String whereabouts(Path dataFolder) throws IOException {
         String boot =
                 Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
-        BasicFileAttributes folder = Files.readAttributes(dataFolder, BasicFileAttributes.class);
+        BasicFileAttributes folder = changedSinceItWasMade(dataFolder);
         BasicFileAttributes log = Files.readAttributes(dataFolder.resolve("log"), BasicFileAttributes.class);
         // Inode numbers are used again. A file system that keeps no time of creation gives the last change instead.
         Object created = folder.creationTime().equals(folder.lastModifiedTime()) ? "" : folder.creationTime();
         return "%s %s %s %s".formatted(boot, folder.fileKey(), log.fileKey(), created);
+    }
+
+    /** A folder that was filled as it was made would pass for one with no time of creation, but only until its next change. */
+    private static BasicFileAttributes changedSinceItWasMade(Path folder) throws IOException {
+        BasicFileAttributes found = Files.readAttributes(folder, BasicFileAttributes.class);
+        if (!found.creationTime().equals(found.lastModifiedTime())) return found;
+        try {
+            Files.setLastModifiedTime(
+                    folder, FileTime.from(found.lastModifiedTime().toInstant().plusMillis(1)));
+        } catch (IOException _) {
+            return found; // It belongs to another user.
+        }
+        return Files.readAttributes(folder, BasicFileAttributes.class);
     }
 
     /** Null if it is missing or damaged. */

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -158,6 +160,18 @@ class SealerTest {
                 recalled::add);
 
         assertThat(restart(Vote.NONE)).isNull();
+    }
+
+    /** As a copy that was made within one tick of the file system's clock does. */
+    @Test
+    void aFolderThatWasLastChangedAsItWasMadeIsStillTheSameAfterItsNextChange() throws IOException {
+        Files.setLastModifiedTime(
+                folder, Files.readAttributes(folder, BasicFileAttributes.class).creationTime());
+        String before = SealDirectory.whereabouts(folder);
+
+        Files.setLastModifiedTime(folder, FileTime.fromMillis(0));
+
+        assertThat(SealDirectory.whereabouts(folder)).isEqualTo(before);
     }
 
     @Test

@@ -22,7 +22,8 @@ enum Bug {
             Fault.AMNESIA,
             Promise.DURABLE,
             new Gutted("consensus.rejoin.Standing", "trusted", 1),
-            // Or the forgetful node's seal would still keep it from serving, or voting for, a log without its last commit.
+            // Or the forgetful node's seal would still keep it from serving, or voting for, a log without its last
+            // commit.
             new Gutted("consensus.folder.Witness", "isIn", 1),
             new Gutted("consensus.rejoin.Rejoin", "raiseFloor")),
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
