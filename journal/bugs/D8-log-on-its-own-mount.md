@@ -28,4 +28,4 @@ exist. That left two cases.
 - By reading, a rename also fails between two subvolumes, or two folders with quotas of their own. Linux says so only
   for a file that exists, so the question got the wrong answer.
 
-One place for every case removes both, and the question.
+One place for every case removes both, and the question. The index had [the same trouble](index-on-its-own-mount.md).

@@ -19,8 +19,9 @@ lost nothing, and does not count as if it had.
 After a power cut, a finished segment that had lost its end could have looked the same, and the node would have given up
 entries that it had acknowledged. So the mark is now synced before each new segment is begun.
 
-If `log/synced` is lost as well, the stray file passes for the end as before. So it does if it begins before the mark,
-and the mark lags after a power cut.
+The mark cannot decide if it is lost, or if it lags after a power cut and the stray file begins before it. The end is
+then the segment with no offset index that follows a finished one. That could be wrong, so the node counts as having
+lost data.
 
 ## Test
 

@@ -3,6 +3,8 @@ package io.kestrel.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.disks.DiskHealth;
+import io.kestrel.disks.FaultyDisk;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.ContentDigest;
@@ -19,6 +21,7 @@ import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Event;
 import io.kestrel.model.Rule;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
@@ -195,6 +199,33 @@ class CopiedIndexTest {
         check(copy);
         assertThatThrownBy(() -> ContentCheck.require(copy, OPTIONS, head, digest + 1, () -> {}))
                 .isInstanceOf(DamagedIndexException.class);
+    }
+
+    @Test
+    void anIndexOnAMountOfItsOwnIsSetAsideAndReplaced() throws IOException {
+        Path mounted = copy();
+
+        EventIndex.setAside(asMountPoint(mounted));
+        try (var empty = EventIndex.open(mounted, OPTIONS, () -> ALL)) {
+            assertThat(empty.head()).isEqualTo(ChainHead.EMPTY);
+        }
+        Path again = asMountPoint(mounted);
+        EventIndex.replace(again, again.resolveSibling(String.valueOf(copy().getFileName())));
+
+        check(mounted);
+        check(mounted.resolve("damaged"));
+    }
+
+    /** The first change is the attempt to rename the folder, which Linux refuses. */
+    private Path asMountPoint(Path folder) throws IOException {
+        var refuses = new AtomicBoolean(true);
+        var health = new DiskHealth() {
+            @Override
+            public void beforeWrite(boolean needsSpace) throws IOException {
+                if (refuses.getAndSet(false)) throw new FileSystemException("index", null, "Device or resource busy");
+            }
+        };
+        return new FaultyDisk(dir.resolve("undo" + copies++), health, _ -> true).wrap(folder);
     }
 
     private Iterator<Batch> after(ChainHead earlier) {

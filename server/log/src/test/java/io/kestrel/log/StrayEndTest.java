@@ -16,14 +16,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which files at the end of a log are another's, and which only look so. */
 class StrayEndTest {
     private static final LogOptions OPTIONS = LogOptions.tiny().withSegmentBytes(1500);
     private static final int ENTRIES = 40;
 
-    @Test
-    void anotherLogsFileThatSortsLastIsSetAside() throws IOException {
+    /** Without the mark it cannot be sure, and counts as having lost data. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherLogsFileThatSortsLastIsSetAside(boolean markIsLost) throws IOException {
         for (int seed = 0; seed < 200; seed++) {
             var disk = new MemoryDisk(new SplittableRandom(seed));
             Path folder = disk.path("/log");
@@ -36,6 +40,7 @@ class StrayEndTest {
                     .toList();
             Segment stray = later.get(seed % 2 == 0 ? 0 : later.size() - 1);
             Files.move(stray.file(other), stray.file(folder));
+            if (markIsLost) Files.delete(folder.resolve("synced"));
 
             assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems())
                     .singleElement()
@@ -43,7 +48,7 @@ class StrayEndTest {
                     .contains("no part of this log");
             try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
                 ours.assertHeldBy(log);
-                assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
+                assertThat(log.recovery().mayHaveLostAcknowledgedData()).isEqualTo(markIsLost);
             }
             assertThat(disk.filesIn(folder.resolve("damaged"))).hasSize(1);
         }

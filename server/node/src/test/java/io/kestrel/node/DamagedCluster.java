@@ -32,13 +32,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -55,14 +53,17 @@ final class DamagedCluster implements AutoCloseable {
             .withSegmentBytes(SEGMENT_BYTES)
             .withCompression(LogOptions.Compression.olderThan(Duration.ZERO));
 
-    /** Below the ephemeral range, and never given twice, since a victim leaves its port free while it is down. */
-    private static final AtomicInteger NEXT_PORT = new AtomicInteger(6000 + new Random().nextInt(500));
+    /** Below the ephemeral range, which would steal a port from a node that restarts. */
+    private static final int FIRST_PORT = 6000;
+
+    private static final int PORTS = 5;
 
     final String victim;
     final Path root;
     final BadSectorDisk disk = new BadSectorDisk();
 
     private final FaultyDisk victimsDisk;
+    private final ServerSocket claim;
     private final Map<String, String> voters = new TreeMap<>();
     private final Map<String, String> addresses = new TreeMap<>();
     private final Map<String, KestrelNode> running = new ConcurrentHashMap<>();
@@ -75,9 +76,11 @@ final class DamagedCluster implements AutoCloseable {
         this.victim = victim;
         Files.createDirectories(root.resolve("archive"));
         victimsDisk = new FaultyDisk(root.resolve("undo"), disk, _ -> true);
-        for (String id : List.of("n1", "n2", VOTER)) voters.put(id, freeAddress());
-        addresses.putAll(voters);
-        addresses.put(REPLICA, freeAddress());
+        claim = claimPorts();
+        int port = claim.getLocalPort();
+        for (String id : List.of("n1", "n2", VOTER, REPLICA)) addresses.put(id, "127.0.0.1:" + ++port);
+        voters.putAll(addresses);
+        voters.remove(REPLICA);
     }
 
     void found() throws Exception {
@@ -225,14 +228,23 @@ final class DamagedCluster implements AutoCloseable {
         }));
     }
 
-    private static String freeAddress() throws IOException {
-        while (true) {
-            try (var free = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-                return "127.0.0.1:" + free.getLocalPort();
+    /** A victim leaves its port free while it is down. So a cluster holds the first of a few ports, and uses the rest. */
+    private static ServerSocket claimPorts() throws IOException {
+        for (int first = FIRST_PORT; ; first += PORTS) {
+            ServerSocket claim = null;
+            try {
+                claim = listenOn(first);
+                for (int port = first + 1; port < first + PORTS; port++)
+                    listenOn(port).close();
+                return claim;
             } catch (BindException _) {
-                // Taken: try the next.
+                if (claim != null) claim.close();
             }
         }
+    }
+
+    private static ServerSocket listenOn(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
     }
 
     void requireNoneStopped() {
@@ -240,8 +252,9 @@ final class DamagedCluster implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         running.values().forEach(KestrelNode::close);
         voters.keySet().forEach(id -> SealDirectory.usual().removeSealsOf(root.resolve(id)));
+        claim.close();
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.index.rocks;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.Errno;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -56,12 +57,12 @@ public final class IndexFolder {
     }
 
     public static void setAside(Path folder) {
-        moveOver(folder, sibling(folder, ".damaged"));
+        if (!moveOver(folder, sibling(folder, ".damaged"))) new MountedIndex(folder).setAside();
     }
 
     public static void destroy(Path folder) {
         Path deleted = sibling(folder, ".deleted");
-        moveOver(folder, deleted);
+        if (!moveOver(folder, deleted)) new MountedIndex(folder).destroy();
         try {
             Disk.deleteTree(deleted);
         } catch (IOException e) {
@@ -72,16 +73,20 @@ public final class IndexFolder {
     /** A crash half way leaves no index, or one of the two. */
     public static void replace(Path folder, Path replacement) {
         destroy(folder);
-        moveOver(replacement, folder);
+        if (Files.exists(folder)) new MountedIndex(folder).fillFrom(replacement);
+        else moveOver(replacement, folder);
     }
 
-    private static void moveOver(Path folder, Path target) {
-        if (!Files.exists(folder)) return;
+    /** Returns false if the folder is a mount point. */
+    private static boolean moveOver(Path folder, Path target) {
+        if (!Files.exists(folder)) return true;
         try {
             Disk.deleteTree(target);
             Files.move(folder, target, StandardCopyOption.ATOMIC_MOVE);
             Disk.syncDirectory(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
+            return true;
         } catch (IOException e) {
+            if (Errno.EBUSY.isIn(e)) return false;
             throw new UncheckedIOException(e);
         }
     }

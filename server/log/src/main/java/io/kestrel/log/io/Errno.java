@@ -11,6 +11,7 @@ public enum Errno {
     EIO(5, "Input/output error"),
     ENOMEM(12, "Cannot allocate memory"),
     EACCES(13, "Permission denied"),
+    EBUSY(16, "Device or resource busy"),
     EEXIST(17, "File exists"),
     EMFILE(24, "Too many open files"),
     ENOSPC(28, "No space"),

@@ -53,7 +53,7 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
             }
             chain = scan.chainAtEnd();
         }
-        for (Segment stray : tail.strays) problems.add(stray.file(directory) + " is no part of this log");
+        for (Segment stray : tail.strayEnd.strays()) problems.add(stray.file(directory) + " is no part of this log");
         if (tail.losesSyncedEntries()) {
             problems.add("%s: entries %d to %d at the end had been synced, and are damaged or missing"
                     .formatted(directory, tail.tip.index() + 1, tail.syncedThrough));

@@ -4,6 +4,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentScan;
+import io.kestrel.log.write.DataLossMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,42 +19,60 @@ import org.slf4j.LoggerFactory;
  * <p>The log's own end is the segment that was never finished, and so has no offset index, and in which the sync mark lies. If the
  * next file does not go on from there, it and all later ones are strays. Damage to a finished segment cannot look like that, since
  * the mark is synced before each new segment is begun.
+ *
+ * @param isCertain false if the mark could not decide. The node must then count as having lost what the strays hold.
  */
-final class StrayEnd {
+record StrayEnd(List<Segment> strays, boolean isCertain) {
     private static final Logger LOG = LoggerFactory.getLogger(StrayEnd.class);
+    private static final StrayEnd NONE = new StrayEnd(List.of(), true);
 
     /** Strays may begin before the mark too. A start must not look at every file. */
     private static final int MOST_CANDIDATES = 4;
 
-    private StrayEnd() {}
-
-    /** Only looks, and reads no file unless one that is not the last lacks its offset index. */
-    static List<Segment> among(List<Segment> segments, Path directory, long mark) throws IOException {
-        if (mark == 0) return List.of();
+    /**
+     * Only looks, and reads no file unless one that is not the last lacks its offset index.
+     *
+     * @param mark 0 if it is lost
+     */
+    static StrayEnd among(List<Segment> segments, Path directory, long mark) throws IOException {
         int end = segments.size() - 1;
-        while (end > 0 && segments.get(end - 1).firstIndex() > mark + 1) end--;
+        while (mark > 0 && end > 0 && segments.get(end - 1).firstIndex() > mark + 1) end--;
         for (int i = Math.max(0, end - MOST_CANDIDATES); i < end; i++) {
-            if (endsTheLog(segments.get(i), segments.get(i + 1), directory, mark))
-                return List.copyOf(segments.subList(i + 1, segments.size()));
+            Segment segment = segments.get(i);
+            Segment next = segments.get(i + 1);
+            if (Files.exists(segment.offsetIndex(directory))) continue;
+            SegmentScan scan = SegmentScan.ofTail(directory, segment, mark);
+            long last = scan.table().lastIndex();
+            if (last < mark || leadsTo(scan, next, directory)) continue;
+            // After a power cut the mark may lag. If the next file then begins before it, either may be the stray.
+            boolean isCertain = mark > 0 && (last == mark || next.firstIndex() > mark);
+            if (isCertain || (last >= segment.firstIndex() && followsAFinishedOne(segments, i, directory)))
+                return new StrayEnd(List.copyOf(segments.subList(i + 1, segments.size())), isCertain);
         }
-        return List.of();
+        return NONE;
     }
 
-    private static boolean endsTheLog(Segment segment, Segment next, Path directory, long mark) throws IOException {
-        if (Files.exists(segment.offsetIndex(directory))) return false;
-        SegmentScan scan = SegmentScan.ofTail(directory, segment, mark);
-        long last = scan.table().lastIndex();
-        // After a power cut the mark may lag. If the next file then begins before it, either may be the stray.
-        boolean holdsTheMark = last == mark || (last > mark && next.firstIndex() > mark);
-        if (!holdsTheMark || !(scan.chainAtEnd() instanceof ChainHead chain)) return false;
-        return !next.equals(new Segment(last + 1, chain.position() + 1))
-                || SegmentScan.through(last + 1, directory, next, chain, _ -> {})
-                                .brokenAtIndex()
-                        != 0;
+    private static boolean followsAFinishedOne(List<Segment> segments, int i, Path directory) throws IOException {
+        if (i == 0) return true;
+        Segment before = segments.get(i - 1);
+        return Files.exists(before.offsetIndex(directory))
+                && leadsTo(
+                        SegmentScan.ofTail(directory, before, segments.get(i).firstIndex() - 1),
+                        segments.get(i),
+                        directory);
+    }
+
+    /** By its name and its hash chain. True also if damage hides that. */
+    private static boolean leadsTo(SegmentScan scan, Segment next, Path directory) throws IOException {
+        if (!(scan.chainAtEnd() instanceof ChainHead chain)) return true;
+        long first = scan.table().lastIndex() + 1;
+        return next.equals(new Segment(first, chain.position() + 1))
+                && SegmentScan.through(first, directory, next, chain, _ -> {}).brokenAtIndex() == 0;
     }
 
     /** From the back, so that a crash leaves what the next start judges alike. */
-    static void setAside(List<Segment> strays, Path directory) throws IOException {
+    void setAside(Path directory) throws IOException {
+        if (!isCertain) new DataLossMarker(directory).write(strays.getLast().firstIndex());
         for (Segment stray : strays.reversed()) {
             Path file = stray.file(directory);
             Files.deleteIfExists(stray.offsetIndex(directory));

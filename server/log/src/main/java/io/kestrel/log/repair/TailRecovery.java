@@ -50,7 +50,7 @@ public final class TailRecovery {
     private final SyncMark.@Nullable Reading marked;
     public final List<Segment> segments;
     final List<Segment> dropped = new ArrayList<>();
-    final List<Segment> strays;
+    final StrayEnd strayEnd;
     /** Files that hold no entry that is known to have been synced, and cannot be read well enough to be copied. */
     private final List<Segment> unreadable = new ArrayList<>();
 
@@ -73,8 +73,8 @@ public final class TailRecovery {
         segments = SegmentCatalog.list(directory, origin);
         marked = SyncMark.read(directory);
         long synced = marked == null ? 0 : marked.index();
-        strays = StrayEnd.among(segments, directory, synced);
-        segments.removeAll(strays);
+        strayEnd = StrayEnd.among(segments, directory, synced);
+        segments.removeAll(strayEnd.strays());
         SegmentScan scan;
         long keep;
         while (true) {
@@ -147,7 +147,7 @@ public final class TailRecovery {
     }
 
     public RecoveryResult carryOut(SyncMark mark, DiskReserve reserve) throws IOException {
-        StrayEnd.setAside(strays, directory);
+        strayEnd.setAside(directory);
         var note = new DataLossMarker(directory);
         if (losesSyncedEntries()) {
             LOG.error(
