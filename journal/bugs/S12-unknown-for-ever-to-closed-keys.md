@@ -27,6 +27,9 @@ reasons that it is made from. Shortening the tags would make it fit, but would g
 `ClosedKeysTest`, through a leader and through a follower, and
 `LongAnswersTest.anAnswerForWhichTheNodeHasReservedRoomIsNotChargedAgain`. Each fails without its part of the fix.
 
+A real node with 60 MiB of heap was given 10,000 keys that were closed with tags of 1 KiB. Over HTTP it refused the group
+of all of them with that advice, and answered a group of 5,000 in full.
+
 ## Cost
 
 A small follower or replica looks up every key of a group of thousands before it forwards it.

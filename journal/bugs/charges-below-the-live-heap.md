@@ -49,5 +49,6 @@ what a forwarded append holds on either node, nor TLS from the JDK.
 
 A token gets a fifth fewer connections from its part of the account, and about two fifths fewer over TLS. A request
 counts up to twice as much as before, so overload begins sooner. From 480 MiB of heap on, the overdraft is at least 144
-MiB, so that the append with the most tags and metadata still fits. Through UmaDB's protocol that one append needs about
-700 MiB of heap. A message of UmaDB's ends after 16,000 names, even if its batch size is larger.
+MiB, so that the append with the most tags and metadata still fits: a node with 512 MiB committed it over HTTP and over
+gRPC. Through UmaDB's protocol, by arithmetic, that one append needs about 700 MiB of heap. A message of UmaDB's ends
+after 16,000 names, even if its batch size is larger.
