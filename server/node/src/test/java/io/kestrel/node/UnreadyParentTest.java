@@ -17,10 +17,11 @@ class UnreadyParentTest {
             nodes.sellThrough("n1", "seat:A1");
             nodes.startReplica("r1");
             await(() -> nodes.status("r1").ready());
+            await(() -> WholeNodes.VOTERS.stream()
+                    .anyMatch(id -> id.equals(parentOf(nodes.status("r1"))) && !id.equals(nodes.leader())));
             String leader = nodes.leader();
             var followers =
                     WholeNodes.VOTERS.stream().filter(id -> !id.equals(leader)).toList();
-            await(() -> followers.contains(parentOf(nodes.status("r1"))));
 
             // Both, so that no move of the replica can help it.
             for (String follower : followers) {

@@ -8,14 +8,9 @@ import io.kestrel.cli.local.LocalNode;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.log.SegmentLog;
-import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ControlRecord;
-import io.kestrel.log.batch.EncodedAppend;
-import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Consistency;
-import io.kestrel.model.Data;
-import io.kestrel.model.Event;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
@@ -28,7 +23,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,21 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SmallReplicaTest extends RealProcessTest {
     @Test
     void oneThatHandsTheLargestEntriesOnOutlastsThemWhileItIsVerified() {
-        Map<String, String> metadata = IntStream.range(0, Limits.METADATA_ENTRIES)
-                .boxed()
-                .collect(Collectors.toMap(name -> "m" + name, _ -> ""));
-        startAfter(3, log -> {
-            for (int append = 0; append < 6; append++) {
-                List<Event> events = IntStream.range(0, Limits.EVENTS_PER_APPEND)
-                        .mapToObj(event -> IntStream.range(0, Limits.TAGS_PER_EVENT)
-                                .mapToObj(tag -> event % 1_000 + ":" + tag)
-                                .toList())
-                        .map(tags ->
-                                Event.of("T", tags, Data.wrap(new byte[270])).withMetadata(metadata))
-                        .toList();
-                write(log, List.of(EncodedAppend.of("large-" + append, events)), List.of());
-            }
-        });
+        startAfter(3, log -> LargestEntries.writeAppends(log, 6));
 
         assertAllFollow();
         assertAllAreSound();
@@ -62,9 +42,7 @@ class SmallReplicaTest extends RealProcessTest {
     /** Earlier builds committed such groups. One fits the heap only once, so no replica may hold one for its children. */
     @Test
     void theyFollowGroupsWithMoreKeysThanAreNowAllowed(@TempDir Path backup) {
-        startAfter(3, log -> {
-            for (int group = 0; group < 3; group++) write(log, groupOfLongKeys(group), List.of());
-        });
+        startAfter(3, log -> LargestEntries.writeGroupsOfLongKeys(log, 3));
 
         assertAllFollow();
         assertAllOutlastARestartAndAVerification();
@@ -75,9 +53,7 @@ class SmallReplicaTest extends RealProcessTest {
 
     @Test
     void oneRepairsSuchAGroup() throws IOException {
-        startAfter(1, log -> {
-            for (int group = 0; group < 2; group++) write(log, groupOfLongKeys(group), List.of());
-        });
+        startAfter(1, log -> LargestEntries.writeGroupsOfLongKeys(log, 2));
         assertAllFollow();
         LocalNode replica = cluster.replicas().getFirst();
         replica.awaitReady();
@@ -108,7 +84,7 @@ class SmallReplicaTest extends RealProcessTest {
                                         : Rule.onTag("promo-" + number, "promo:" + number, 100, "SeatHeld", "SeatSold")
                                                 .less("SeatReleased", "SeatRefunded")))
                         .toList();
-                write(log, List.of(), rules);
+                LargestEntries.write(log, List.of(), rules);
             }
         });
 
@@ -118,13 +94,6 @@ class SmallReplicaTest extends RealProcessTest {
         assertThat(replica.http().send("GET", "/v1/rules?limit=1", "").body()).contains("a-wide-0");
         assertThat(replica.http().send("GET", "/v1/rules/promo-99999", "").body())
                 .contains("promo:99999");
-    }
-
-    private static List<EncodedAppend> groupOfLongKeys(int group) {
-        Event event = Event.of("T").withData(Data.wrap(new byte[830]));
-        return IntStream.range(0, Limits.EVENTS_PER_APPEND)
-                .mapToObj(member -> EncodedAppend.of("%d%01023d".formatted(group, member), List.of(event)))
-                .toList();
     }
 
     private static Path largestSegmentOf(LocalNode node) throws IOException {
@@ -164,11 +133,6 @@ class SmallReplicaTest extends RealProcessTest {
         }
         past.assign(voter.dataDir(), voter.id());
         cluster.startAll();
-    }
-
-    private static void write(SegmentLog log, List<EncodedAppend> appends, List<ControlRecord> records) {
-        Batch batch = Batch.seal(log.head(), 1, log.head().timestampMillis(), appends, records);
-        log.append(List.of(new LogEntry(log.lastIndex() + 1, 1, LogEntry.Kind.BATCH, batch.bytes())));
     }
 
     private void assertAllFollow() {

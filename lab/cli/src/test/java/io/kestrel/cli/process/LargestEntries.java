@@ -1,0 +1,55 @@
+package io.kestrel.cli.process;
+
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.Limits;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Writes the most that a log may hold. */
+final class LargestEntries {
+    private LargestEntries() {}
+
+    /** Those of an append whose batch has about 11 MB. */
+    private static List<Event> events() {
+        Map<String, String> metadata = IntStream.range(0, Limits.METADATA_ENTRIES)
+                .boxed()
+                .collect(Collectors.toMap(name -> "m" + name, _ -> ""));
+        return IntStream.range(0, Limits.EVENTS_PER_APPEND)
+                .mapToObj(event -> IntStream.range(0, Limits.TAGS_PER_EVENT)
+                        .mapToObj(tag -> event % 1_000 + ":" + tag)
+                        .toList())
+                .map(tags -> Event.of("T", tags, Data.wrap(new byte[270])).withMetadata(metadata))
+                .toList();
+    }
+
+    static void writeAppends(SegmentLog log, int count) {
+        List<Event> events = events();
+        for (int append = 0; append < count; append++)
+            write(log, List.of(EncodedAppend.of("large-" + append, events)), List.of());
+    }
+
+    /** About 19 MB each. Earlier builds committed such groups. */
+    static void writeGroupsOfLongKeys(SegmentLog log, int count) {
+        Event event = Event.of("T").withData(Data.wrap(new byte[830]));
+        for (int group = 0; group < count; group++) {
+            List<EncodedAppend> members = IntStream.range(
+                            group * Limits.EVENTS_PER_APPEND, (group + 1) * Limits.EVENTS_PER_APPEND)
+                    .mapToObj(member -> EncodedAppend.of("%01024d".formatted(member), List.of(event)))
+                    .toList();
+            write(log, members, List.of());
+        }
+    }
+
+    static void write(SegmentLog log, List<EncodedAppend> appends, List<ControlRecord> records) {
+        Batch batch = Batch.seal(log.head(), 1, log.head().timestampMillis(), appends, records);
+        log.append(List.of(new LogEntry(log.lastIndex() + 1, 1, LogEntry.Kind.BATCH, batch.bytes())));
+    }
+}
