@@ -44,7 +44,8 @@ A voter whose `identity` is damaged still counts as having lost data, since only
 
 `DamageMatrixTest`, and `DamagedRestoreTest` for a folder that has no history yet. The matrix takes the kinds from a real
 folder, and fails on any file there, or written on the way, that has no `FileKind`. By default it runs the typical ways,
-and `-Ddamage=.` runs them all.
+and `-Ddamage=.` runs them all. After the fixes all 7,500 passed, 5,864 on a voter and 1,636 on a read replica, in 15
+minutes on eight shared cores. The 513 typical ones took 112 seconds on two busy cores.
 
 Its bad sector is an imitation beneath Java, so RocksDB's own reads never meet it. It damages one file at a time, while
 the node is stopped.
