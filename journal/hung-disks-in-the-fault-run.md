@@ -20,6 +20,7 @@ threads therefore also holds RocksDB's last Java methods before a read.
 | After | All three | 3, 2 beside a build | 505707266 | Each sale within 1.6 s. **Two restarts took over 30 s.** |
 | After | All three | 5, 3 beside a build | 771822387 | Each sale within 2.2 s, of which other processes took 0.6. **One restart took over 30 s, and one answer was late.** |
 | After | All three | 3, 4 | 620133549 | Passed: 17 episodes, each sale within 1.3 s |
+| After | Every fault of `v5` | 3, 4 | 66718515 | Passed |
 
 The restarts were of processes that [waited for a core](bugs/K1-K3-K4-limits-of-speed.md) for most of that time.
 

@@ -14,7 +14,10 @@ import io.kestrel.model.Event;
 import io.kestrel.model.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** What the cluster must achieve by itself, and how long it may take. The limits tell "never" from "slowly". */
 record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice) {
@@ -44,10 +47,11 @@ record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice
 
     boolean everyNodeHeals(String after) {
         var pending = new ArrayList<>(rig.votersAndReplicas());
+        Map<Machine, BooleanSupplier> reads = new HashMap<>();
         Patience.within(TIME_TO_HEAL, () -> {
             // A crash is recorded as a violation here, and the run goes on to look for more.
             rig.votersAndReplicas().forEach(Machine::start);
-            pending.removeIf(machine -> machine.node().isReady() && serves(machine));
+            pending.removeIf(machine -> machine.node().isReady() && serves(machine, reads));
             if (pending.isEmpty())
                 rig.votersAndReplicas().stream()
                         .filter(machine -> !machine.node().isReady())
@@ -96,8 +100,10 @@ record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice
         observe(Promise.WIPED_MAJORITY_STOPS, !carriedOn, "the cluster carried on after " + wiped + " were wiped");
     }
 
-    private boolean serves(Machine machine) {
-        return workload.probes().answersReads(machine.id()) && workload.commitsThrough(machine.id());
+    private boolean serves(Machine machine, Map<Machine, BooleanSupplier> reads) {
+        BooleanSupplier answered =
+                reads.computeIfAbsent(machine, _ -> workload.probes().readsOf(machine.id()));
+        return answered.getAsBoolean() && workload.commitsThrough(machine.id());
     }
 
     private boolean commits(Machine machine) {

@@ -8,9 +8,13 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Calls that the run makes beside its load, to see whether given nodes serve. They are recorded and judged like any others. */
 public final class Probes {
@@ -28,16 +32,22 @@ public final class Probes {
         this.errands = errands;
     }
 
-    /** Whether it answers a read and a look-up, fresh and not. It draws from none of the round's dice. */
-    public boolean answersReads(String node) {
+    /**
+     * A read and a look-up, fresh and not. Each time it is asked it tries those that the node has yet to answer, and says
+     * whether none is left. It draws from none of the round's dice.
+     */
+    public BooleanSupplier readsOf(String node) {
         var dice = new Dice(0);
-        Door door = doors.to(node, dice);
         Read latest = Read.of(Selection.latest(Query.tagged(words.show(dice))));
+        Queue<Predicate<Door>> owed = new ArrayDeque<>();
         for (Consistency consistency : List.of(Consistency.FRESH, Consistency.ANY)) {
-            if (calls.read(door, latest.with(consistency)).isEmpty()) return false;
-            if (!calls.lookUp(door, words.usedKey(dice), consistency)) return false;
+            owed.add(door -> calls.read(door, latest.with(consistency)).isPresent());
+            owed.add(door -> calls.lookUp(door, words.usedKey(dice), consistency));
         }
-        return true;
+        return () -> {
+            while (!owed.isEmpty() && owed.element().test(doors.to(node, dice))) owed.remove();
+            return owed.isEmpty();
+        };
     }
 
     /**
