@@ -23,7 +23,9 @@ The fault run loads all its classes first instead. That takes 2.5 s, and a small
 ## Test
 
 `StuckCarriersTest` holds every carrier of a node's process in a class's initialiser, which only a queued virtual thread
-can end.
+can end. On two cores it found that the first version stalled: a higher parallelism starts no carrier by itself, and
+neither does work that enters a queue which is not empty. So the watchdog submits from new threads. The same case then
+ended in 144 runs of 144, with 1 to 32 carriers.
 
 ## Cost
 

@@ -19,10 +19,14 @@ public final class CarrierWatchdog {
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** A thread that waits for a lock may wake now and then to try again. */
     private static final long IDLE_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final int LEAST_LENT = 8;
     /** The most that the JDK's scheduler takes. */
     private static final int MOST_CARRIERS = 32_767;
 
-    private static final long NOT_FULL = -1;
+    private static final int NUDGES = 2;
+
+    private static final long NONE_QUEUED = -1;
     private static final AtomicBoolean STARTED = new AtomicBoolean();
 
     private final VirtualThreadSchedulerMXBean scheduler =
@@ -31,7 +35,7 @@ public final class CarrierWatchdog {
     private final int usualCarriers = scheduler.getParallelism();
     private boolean hasLent;
     /** What the carriers had used at the last look, if virtual threads were waiting for one then. */
-    private long cpuNanosBefore = NOT_FULL;
+    private long cpuNanosBefore = NONE_QUEUED;
 
     private CarrierWatchdog() {}
 
@@ -58,23 +62,24 @@ public final class CarrierWatchdog {
 
     private void look() {
         int mounted = scheduler.getMountedVirtualThreadCount();
-        if (scheduler.getQueuedVirtualThreadCount() == 0 || mounted < scheduler.getParallelism()) {
-            cpuNanosBefore = NOT_FULL;
+        if (scheduler.getQueuedVirtualThreadCount() == 0) {
+            cpuNanosBefore = NONE_QUEUED;
             if (hasLent && mounted < usualCarriers) setCarriers(usualCarriers);
             return;
         }
         long cpuNanos = carriersCpuNanos();
-        boolean standStill = cpuNanosBefore != NOT_FULL && Math.abs(cpuNanos - cpuNanosBefore) < IDLE_CPU_NANOS;
+        boolean standStill = cpuNanosBefore != NONE_QUEUED && Math.abs(cpuNanos - cpuNanosBefore) < IDLE_CPU_NANOS;
         cpuNanosBefore = cpuNanos;
         // Each thread that is queued before the lock's heir may get stuck too.
-        if (standStill) setCarriers(Math.min(2 * scheduler.getParallelism(), MOST_CARRIERS));
+        if (standStill) setCarriers(Math.clamp(2L * mounted + LEAST_LENT, usualCarriers, MOST_CARRIERS));
     }
 
     private void setCarriers(int count) {
         scheduler.setParallelism(count);
         hasLent = count != usualCarriers;
-        // The scheduler adds a carrier only when it is given new work.
-        Thread.startVirtualThread(() -> {});
+        // The scheduler adds carriers only when work enters an empty queue, and each thread has its own choice of
+        // queue.
+        for (int i = 0; i < NUDGES; i++) Thread.ofPlatform().daemon().start(() -> Thread.startVirtualThread(() -> {}));
     }
 
     private long carriersCpuNanos() {
