@@ -1,14 +1,16 @@
 package io.kestrel.lab.torture.machine;
 
 import java.lang.instrument.UnmodifiableClassException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.rocksdb.AbstractRocksIterator;
-import org.rocksdb.RocksDB;
 
-/** RocksDB reads natively, past the faulty disk. So its reads are met at the last Java methods before that. */
+/**
+ * RocksDB reads natively, past the faulty disk. So its reads are met at the last Java methods before that. Like every method
+ * that the agent holds they are only named, and never called from here.
+ */
 public final class IndexReads {
-    private static final List<Class<?>> READERS = List.of(RocksDB.class, AbstractRocksIterator.class);
+    private static final List<String> READERS = List.of("org.rocksdb.RocksDB", "org.rocksdb.AbstractRocksIterator");
     private static final Set<String> READS = Set.of(
             "org.rocksdb.RocksDB.get",
             "org.rocksdb.AbstractRocksIterator.seek",
@@ -23,8 +25,10 @@ public final class IndexReads {
     static void precedeBy(Runnable action) {
         beforeRead = action;
         try {
-            new EntryCalls(IndexReads.class).addTo(READERS, StallAgent.instrumentation());
-        } catch (UnmodifiableClassException e) {
+            List<Class<?>> readers = new ArrayList<>();
+            for (String name : READERS) readers.add(Class.forName(name, false, IndexReads.class.getClassLoader()));
+            new EntryCalls(IndexReads.class).addTo(readers, StallAgent.instrumentation());
+        } catch (ClassNotFoundException | UnmodifiableClassException e) {
             throw new IllegalStateException(e);
         }
     }
