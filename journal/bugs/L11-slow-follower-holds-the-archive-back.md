@@ -40,3 +40,16 @@ earlier timing, each of its cases failed. The older cases keep their assertions,
 It costs three times the listings and uploads of small segments. An upload that takes over a third of an interval, as
 that of a full segment may, can be repeated by the other followers. A cluster of two has no other follower, so the
 archive lags by six intervals if that one alone cannot reach it; so does any cluster whose leader alone can.
+
+## Review of the second fix
+
+On real processes, behind a first follower on a slow link, the archive lacked at most 3.7 seconds of acknowledged sales.
+
+**But commits also count on a follower that rebuilds its index, and that one did not upload,** since it was not ready.
+With the other follower down, killing every voter lost all 18 seconds of the run, and only the leader's turn after 30
+would have ended that. An upload needs no index, so a voter now takes part once its log is sound. The same run then
+lacked at most 5.2 seconds, with the upload. `ArchiveBesideARebuildTest` fails without this. While the first follower
+rebuilds, nobody uploads a checkpoint of the index.
+
+`UploadDutyTest` is stricter where a voter must stand in. The lag at which it must not is a third of what it was, which
+the shorter limit requires.

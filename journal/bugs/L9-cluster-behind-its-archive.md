@@ -75,3 +75,7 @@ A second review asked whether the new fork can stop a healthy cluster. By readin
 that is committed and on the disk, and heads never go back along one log, since both builds give a batch without events
 a later time. On real processes, eight freezes, kills, and old or emptied disks, among closed keys and batches of 500
 events, gave no false proof.
+
+That no fix is possible was checked by reading. It rests on the rule that an archive which is down must not keep a
+cluster from starting: voters that waited for it after every power cut would not sell the seat again. A snapshot of the
+disks leaves no trace. Files that were copied back, as in the test, do, but the same as a folder that was merely moved.

@@ -87,8 +87,8 @@ record StatusReport(
         clock.warning().ifPresent(warnings::add);
         clockSkew.warning().ifPresent(warnings::add);
         disk.warning().ifPresent(warnings::add);
-        // A node that is not ready does not look at the archive.
-        if (archive != null && state.readiness().isReady()) {
+        // Until then a node does not look at the archive.
+        if (archive != null && state.readiness().hasSoundLog()) {
             warnings.addAll(archive.warnings());
             details.put("archive", archive.details());
         }

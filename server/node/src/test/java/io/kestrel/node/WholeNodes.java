@@ -31,6 +31,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
 
 /** Three voters and perhaps a read replica, whole and with real consensus, in this process. */
 final class WholeNodes implements AutoCloseable {
@@ -39,6 +40,7 @@ final class WholeNodes implements AutoCloseable {
     final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
 
     private final Path directory;
+    private final UnaryOperator<NodeConfig> customise;
     private final Map<String, String> addresses = new TreeMap<>();
     private final Map<String, Path> folders = new TreeMap<>();
     private final Map<String, KestrelNode> running = new TreeMap<>();
@@ -49,7 +51,12 @@ final class WholeNodes implements AutoCloseable {
     private final List<Path> everyFolder = new ArrayList<>();
 
     WholeNodes(Path directory) {
+        this(directory, UnaryOperator.identity());
+    }
+
+    WholeNodes(Path directory, UnaryOperator<NodeConfig> customise) {
         this.directory = directory;
+        this.customise = customise;
         VOTERS.forEach(this::moveToNewMachine);
     }
 
@@ -149,12 +156,12 @@ final class WholeNodes implements AutoCloseable {
     }
 
     private NodeConfig config(String id, String address, boolean votes, Path folder, Map<String, String> voters) {
-        return NodeConfig.of(
+        return customise.apply(NodeConfig.of(
                         PeerOptions.of("test", new Member(id, address, "", "", votes), address),
                         ConsensusOptions.of(folder, Map.copyOf(voters)))
                 .withSize(NodeSize.tiny())
                 .withClock(() -> Instant.now().plus(clockErrors.getOrDefault(id, Duration.ZERO)))
-                .withOnFatal(fatal::add);
+                .withOnFatal(fatal::add));
     }
 
     private String address(String id) {

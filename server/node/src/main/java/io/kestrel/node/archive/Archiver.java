@@ -100,8 +100,8 @@ public final class Archiver implements AutoCloseable {
         long intervalNanos = options.interval().toNanos();
         long startNanos = System.nanoTime();
         if (guard.awaitsFirstLook()) return takeFirstLook();
-        // A node that is not ready may hold entries that the others have not confirmed as the cluster's.
-        if (!state.readiness().isReady() || !(consensus.history() instanceof UUID history)) {
+        // Its entries must be the cluster's. But commits count on a voter that lacks its index, so uploads must too.
+        if (!state.readiness().hasSoundLog() || !(consensus.history() instanceof UUID history)) {
             health.setUploads(false);
             return intervalNanos / 10;
         }
@@ -112,7 +112,7 @@ public final class Archiver implements AutoCloseable {
         } catch (IOException | RuntimeException failure) {
             if (failure instanceof ForkedArchiveException fork) guard.onListed(new ArchiveEnd(fork.archived(), 0));
             health.setUploads(false);
-            if (state.readiness().isReady()) health.onFailure(ArchiveHealth.Part.LOG, failure);
+            if (state.readiness().hasSoundLog()) health.onFailure(ArchiveHealth.Part.LOG, failure);
             return intervalNanos;
         }
         return Math.max(Loop.AGAIN, duty.nanosBetweenLooks() - (System.nanoTime() - startNanos));
@@ -217,6 +217,6 @@ public final class Archiver implements AutoCloseable {
 
     private void requireWanted() {
         if (closed) throw new CancellationException("this node is stopping");
-        if (!state.readiness().isReady()) throw new CancellationException("this node is not ready");
+        if (!state.readiness().hasSoundLog()) throw new CancellationException("this node is not ready");
     }
 }
