@@ -78,3 +78,14 @@ replaced it, and `H2FileTest.aReaderOfAVersionsOwnTableGetsNoAnswerAfterACrashEi
 version's guard against old snapshots had the same flaw, and is now a bound on `_ROWID_`
 (`ViewVersionBehaviour.readersOfARebuiltViewGetItsValuesUnchanged`). On H2 2.4.240, 15,000 random queries over random
 indexes gave the same rows through it as from the table, and each failed when the guard was meant to.
+
+**A view of another name lifted the guard.** After a crash, one that declared the same table vouched for it, and only
+then failed because it had rows. Readers then saw what the crash had left. Such a view is now refused first, as it is
+without a crash: `H2FileTest.aViewOfAnotherNameCannotVouchForWhatACrashHasLeft` failed until then.
+
+The trigger failed 23 of 27 forms of statement, joins and subqueries among them, on H2 2.3.232, 2.4.240 and 2.5.252. H2
+fires it only for a query, so `SCRIPT`, an `UPDATE` of the table, also within `OLD TABLE`, and a `MERGE` whose source is
+the table itself still read it.
+
+`H2FileTest` is as strict: it drops the trigger only after it has required that readers fail. `LayeringTest` had freed
+`H2Guard` from every rule. It now allows it `org.h2.api` alone, and no other class but `H2File` to depend on it.

@@ -71,6 +71,8 @@ final class H2File extends H2Dialect {
 
     /** Drops what a crash has left of this view, so that it starts anew. Call it in a schema change. */
     static void dropIfInDoubt(Sql sql, View view) throws SQLException {
+        // It would vouch for them as if they were new.
+        Versions.requireOwnTables(sql, IN_DOUBT, view);
         List<Versions.Row> left = Versions.listedIn(sql, IN_DOUBT, view.name());
         if (left.isEmpty()) return;
         if (!view.mayBeRebuilt()) {

@@ -52,7 +52,7 @@ record Versions(View view, Dialect dialect) {
         }
         if (known.stream().anyMatch(row -> row.version() > view.version() && row.stage() != Stage.BUILDING)) return;
 
-        requireOwnTables(sql);
+        requireOwnTables(sql, "kestrel_view_versions", view);
         Tables.create(sql, view, dialect);
         Checkpoints.of(view).create(sql, view.partitioning().count());
         sql.update(
@@ -140,8 +140,9 @@ record Versions(View view, Dialect dialect) {
                     "DELETE FROM " + table + " WHERE view_name = ? AND view_version = ?", view.name(), row.version());
     }
 
-    private void requireOwnTables(Sql sql) throws SQLException {
-        for (Row other : sql.query(SELECT + " WHERE view_name <> ?", Versions::row, view.name())) {
+    /** No other view that this table of versions lists may have a table of the same name. */
+    static void requireOwnTables(Sql sql, String table, View view) throws SQLException {
+        for (Row other : sql.query("SELECT * FROM " + table + " WHERE view_name <> ?", Versions::row, view.name())) {
             if (Collections.disjoint(other.tables(), view.tables().keySet())) continue;
             throw new ViewException("The view " + other.view() + " has the tables " + other.tables() + ", so " + view
                     + " needs other names for its own.");

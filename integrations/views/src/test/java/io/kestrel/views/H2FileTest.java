@@ -51,6 +51,21 @@ class H2FileTest extends ViewFixture {
     }
 
     @Test
+    void aViewOfAnotherNameCannotVouchForWhatACrashHasLeft() throws Exception {
+        View plain = seats().onEvent(this::apply);
+        awaitRows(start(plain), append("A:1"), "A:1");
+        crash();
+        View renamed = View.named("renamed", plain.query())
+                .table("seats", "seat VARCHAR PRIMARY KEY, steps VARCHAR")
+                .onEvent(this::apply);
+
+        Throwable refusal = catchThrowable(() -> start(renamed));
+
+        assertReadersFail();
+        assertThat(refusal).isInstanceOf(ViewException.class).hasMessageContaining("needs other names");
+    }
+
+    @Test
     void aFileThatAnEarlierBuildClosedIsTrusted() throws Exception {
         View plain = seats().onEvent(this::apply);
         RunningView first = start(plain);

@@ -2,16 +2,19 @@ package io.kestrel.views;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
+import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
 
 class LayeringTest {
+    private final JavaClasses views = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.kestrel.views");
+
     @Test
     void viewsNeedOnlyThePublicClientAndJdbc() {
         noClasses()
-                .that()
-                .doNotHaveSimpleName("H2Guard") // a trigger, which is loaded only for an H2 file
                 .should()
                 .dependOnClassesThat()
                 .resideOutsideOfPackages(
@@ -21,9 +24,27 @@ class LayeringTest {
                         "org.slf4j",
                         "org.jspecify..",
                         "java..",
-                        "javax.sql")
-                .check(new ClassFileImporter()
-                        .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                        .importPackages("io.kestrel.views"));
+                        "javax.sql",
+                        "org.h2.api")
+                .check(views);
+    }
+
+    /** It is a trigger. Whatever loads it needs H2, so only the code for an H2 file may. */
+    @Test
+    void onlyTheGuardOfAnH2FileNeedsH2() {
+        noClasses()
+                .that()
+                .doNotHaveSimpleName("H2Guard")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.h2..")
+                .check(views);
+        noClasses()
+                .that()
+                .haveNameNotMatching(".*\\.H2(File|Guard)")
+                .should()
+                .dependOnClassesThat()
+                .haveSimpleName("H2Guard")
+                .check(views);
     }
 }
