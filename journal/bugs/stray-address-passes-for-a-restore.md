@@ -27,3 +27,16 @@ If none of its own voters answers, nothing tells the two cases apart, and the cl
 
 After a restore the error can come up to two seconds later in Java, and a second for each silent machine in Python. A
 client that reaches both a cluster restored at new addresses and a voter of the old one waits until that voter stops.
+
+## Review
+
+By reading, no client can mix two histories through this: a node that is passed over has refused the call, and nothing
+else is taken from it. `FakeNode.subscribe` only gained the two refusals that a real node gives.
+
+**A Python client whose calls last half a second or less never noticed a restore beside a machine that was lost,** since
+no call could wait long enough for that machine. The waits of several calls now add up.
+`test_short_calls_notice_a_restore_beside_a_machine_that_is_lost` failed until then.
+
+By reading, calls that are both short and rare can still end by their deadline instead of with `OTHER_HISTORY`: in Java
+if they last under two seconds, and in Python beside several lost machines. Taking an earlier silence for an answer would
+risk the false alarm that this fix removes.

@@ -1,6 +1,8 @@
 """Sequences of answers that a real cluster gives too rarely. The logic does no I/O, so a test can play the nodes."""
 
+import contextlib
 import pickle
+import time
 from collections.abc import Callable
 from typing import Any
 from unittest.mock import Mock
@@ -14,7 +16,7 @@ import kestrel_client as k
 from kestrel_client import _subscription
 from kestrel_client._proto import admin_pb2
 from kestrel_client._proto import store_pb2 as pb
-from kestrel_client._steps import Receive, Setback, Sleep, Step, Subscribe
+from kestrel_client._steps import Call, Receive, Setback, Sleep, Step, Subscribe
 
 HISTORY = uuid4()
 SALE = k.Event("SeatSold", "seat:A1")
@@ -206,6 +208,29 @@ def test_an_address_of_another_cluster_is_not_believed_while_its_own_has_no_lead
 def test_one_voter_that_a_restore_has_left_behind_does_not_hide_it() -> None:
     with pytest.raises(k.Invalid, match="has history"):
         Leaderless(["n1:1", "n2:1", "n3:1"], ["n2:1", "n3:1"]).append(SALE)
+
+
+def test_short_calls_notice_a_restore_beside_a_machine_that_is_lost(monkeypatch: pytest.MonkeyPatch) -> None:
+    now = 0.0
+    monkeypatch.setattr(time, "monotonic", lambda: now)
+
+    class Restored(k.Client):
+        def _perform(self, step: Step) -> object:
+            nonlocal now
+            if isinstance(step, Sleep):
+                now += step.seconds
+                return None
+            assert isinstance(step, Call)
+            if step.address == "lost:1":
+                now += step.timeout
+                raise Setback("no answer")
+            return admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(uuid4())).SerializeToString()
+
+    client = Restored("n1:1", "lost:1", history=HISTORY, timeout=0.25)
+    with pytest.raises(k.Invalid, match="has history"):
+        for _ in range(20):
+            with contextlib.suppress(k.Refused):
+                client.append(SALE)
 
 
 def test_a_subscription_cannot_begin_beyond_the_head() -> None:

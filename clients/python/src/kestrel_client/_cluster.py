@@ -30,6 +30,7 @@ class Cluster:
         self._lock = threading.Lock()
         self._failed_at = dict.fromkeys(self._seeds, -math.inf)
         self._silent_at: dict[str, float] = {}
+        self._waited_for: dict[str, float] = {}
         self._current: str | None = None
         self._review_at = 0.0
         self.history = history
@@ -115,12 +116,11 @@ class Cluster:
                 reply = yield Call(address, "/kestrel.v1.Admin/Status", request, self.metadata(), timeout)
             except (Setback, Invalid):
                 waited = time.monotonic() - started
-                if waited > _WITNESS_SECONDS / 2:
-                    with self._lock:
-                        self._silent_at[address] = time.monotonic()
-                elif waited >= timeout / 2:
+                if waited >= timeout / 2 and not self._has_had_its_time(address, waited):
                     return True  # the call had too little time left to tell
                 continue
+            with self._lock:
+                self._waited_for.pop(address, None)
             status = admin_pb2.NodeStatus.FromString(reply)
             voters = {member.id: member.grpc_address for member in status.members if member.voter}
             # A read replica proves nothing, since it outlives a restore.
@@ -130,6 +130,16 @@ class Cluster:
                 if foreign not in voters.values() or len(own_voters) > len(voters) / 2:
                     return True
         return False
+
+    def _has_had_its_time(self, silent: str, waited: float) -> bool:
+        """The waits of several calls add up, or short ones would never notice a restore beside a lost machine."""
+        with self._lock:
+            waited += self._waited_for.pop(silent, 0.0)
+            if waited <= _WITNESS_SECONDS / 2:
+                self._waited_for[silent] = waited
+                return False
+            self._silent_at[silent] = time.monotonic()
+            return True
 
     def _status(self, address: str, budget: Budget) -> Steps[admin_pb2.NodeStatus]:
         reply = yield from self.call(address, "Admin/Status", admin_pb2.StatusRequest(), budget)
