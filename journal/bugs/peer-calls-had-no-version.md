@@ -22,3 +22,10 @@ and three voters to this build one at a time and back, has each release refill a
 restores the old build's backup and the archive that both wrote. It fails without the new version. A clone that lacks
 the commit skips it and says so. `EarlierReleasesTest` needs no history: it now also opens data folders, a backup and an
 archive that `a69ddc4f` wrote.
+
+## Review
+
+With an empty cache, on two cores that other tests shared, `PreviousReleaseTest` took 259 of the 360 seconds that a test
+may. It now has as long for its build as `ReleaseTest`, which already needs the same Maven plugins. A partial clone that
+was offline passed the check for the commit, and `git archive` then failed. That is now what skips the test. It passed
+each of three runs, two of them with an empty cache.

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,15 +21,14 @@ record PreviousRelease(Path lib) {
 
     private static final Path ROOT = Path.of("../..");
 
-    /** A shallow clone, or a copy of the sources, lacks the commit. That skips the test, even in CI. */
+    /** As in {@link ReleaseTest}, since the cores are shared with other tests. */
+    private static final Duration FOR_A_BUILD = Duration.ofMinutes(12);
+
     static PreviousRelease findOrBuild() throws IOException {
         Path cache = Path.of(Objects.requireNonNullElse(
                 System.getenv("XDG_CACHE_HOME"), System.getProperty("user.home") + "/.cache"));
         Path lib = cache.resolve("kestrel-release-" + COMMIT);
-        if (!Files.isDirectory(lib)) {
-            skipWithoutTheCommit();
-            build(Files.createDirectories(cache), lib);
-        }
+        if (!Files.isDirectory(lib)) build(Files.createDirectories(cache), lib);
         return new PreviousRelease(lib);
     }
 
@@ -47,9 +47,10 @@ record PreviousRelease(Path lib) {
         return lib.toAbsolutePath().resolve("kestrel.jar").toString();
     }
 
-    private static void skipWithoutTheCommit() {
+    /** A shallow or partial clone, or a copy of the sources, lacks the commit's files. That skips the test, even in CI. */
+    private static void exportOrSkip(Path tar) {
         try {
-            Toolchain.run(ROOT, "git", "cat-file", "-e", COMMIT + "^{tree}");
+            Toolchain.run(ROOT, "git", "archive", "--output", tar.toString(), COMMIT);
         } catch (AssertionError | UncheckedIOException lacking) {
             new Skips(Skips.HERE.folder(), false)
                     .forLackOf(
@@ -61,12 +62,12 @@ record PreviousRelease(Path lib) {
     private static void build(Path cache, Path lib) throws IOException {
         Path sources = Files.createTempDirectory(cache, "kestrel-sources-").toAbsolutePath();
         try {
-            Toolchain.run(ROOT, "git", "archive", "--output", sources + "/sources.tar", COMMIT);
+            exportOrSkip(sources.resolve("sources.tar"));
             Toolchain.run(sources, "tar", "-xf", "sources.tar");
             String maven = "mvn -B -q -Pdist -Dmaven.test.skip -pl server/cli -am package";
             List<String> command = new ArrayList<>(List.of("env", "JAVA_HOME=" + System.getProperty("java.home")));
             command.addAll(List.of(maven.split(" ")));
-            Toolchain.run(sources, command.toArray(String[]::new));
+            Toolchain.run(FOR_A_BUILD, sources, command.toArray(String[]::new));
             Files.move(sources.resolve("server/cli/target/lib"), lib, ATOMIC_MOVE);
         } catch (IOException e) {
             // Another checkout may have been quicker.

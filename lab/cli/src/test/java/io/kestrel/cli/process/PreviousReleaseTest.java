@@ -13,14 +13,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Real processes of the previous release and of this build, side by side and under load. */
 class PreviousReleaseTest extends ArchiveFixture {
     private final Map<String, NodeSpec> ofThisBuild = new HashMap<>();
 
+    /** The limit includes the first build of the previous release. */
     @Test
+    @Timeout(value = 20, unit = TimeUnit.MINUTES)
     void aClusterMovesToThisBuildOneNodeAtATimeAndBackAndItsCopiesRestore() throws IOException {
         PreviousRelease previous = PreviousRelease.findOrBuild();
         String archive = archiveFolder().toString();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** Runs the tools of another language for a test. */
@@ -23,6 +24,10 @@ final class Toolchain {
 
     /** Returns what the command printed, and fails the test unless it succeeds. */
     static String run(Path folder, String... command) {
+        return run(Duration.ofMinutes(5), folder, command);
+    }
+
+    static String run(Duration limit, Path folder, String... command) {
         String shown = "'" + String.join(" ", command) + "'";
         try {
             Path output = Files.createTempFile("kestrel-toolchain-", ".txt");
@@ -33,7 +38,7 @@ final class Toolchain {
                         .redirectOutput(output.toFile())
                         .start();
                 process.getOutputStream().close();
-                process.onExit().completeOnTimeout(process, 5, TimeUnit.MINUTES).join();
+                process.onExit().completeOnTimeout(process, limit.toSeconds(), TimeUnit.SECONDS).join();
                 if (process.isAlive()) {
                     process.destroyForcibly();
                     throw new AssertionError(shown + " did not end:\n" + Files.readString(output));
