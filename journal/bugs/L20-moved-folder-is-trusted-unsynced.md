@@ -48,3 +48,8 @@ A file was still missed if it was replaced while the clock was set back, and the
 Now no time is compared with another. The file `synced` lists a hash of the name, inode and change time of each file that
 a start has synced, and the next start syncs whatever is not listed. It replaces the three `placed` files, and earlier
 builds ignore it. `MovedFolderTest.norDoesOneThatStillHasItsSeal` lost a segment without this.
+
+## Review of the second fix
+
+By reading, a copy, a hard link, a rename and a changed symbolic link each give a new stamp, and a note that is lost or
+torn only costs syncs. Its script still passes. `MovedFolderTest` only gained a case, and keeps every assertion.

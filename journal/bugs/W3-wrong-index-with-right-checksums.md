@@ -68,3 +68,13 @@ bounded, so its passes are longer instead. They also pass through the index's ca
 
 What only memory holds is not audited, such as the filter of all tags and the cache of tails. A bit that flips there is
 like one that flips in the code that reads them: nothing in the process can rule it out. It ends with the process.
+
+## Review of the second fix
+
+No sound index was condemned: not in 33,000 audits beside 29,000 batches with flushes and merges, nor by an audit in each
+round of `FullDiskTest`, which also reopens the index. `SmallReplicaTest` passes. Nothing had tested the second reading
+of an entry that has changed, so `ConcurrentUseTest.anAuditCondemnsNothingThatFlushesAndMergesChangeUnderIt` does, and
+fails without it. A filter that hides only one file's part of a value is found too:
+`WrongIndexTest.itFindsOneThatHidesOnlyWhatOneFileAddsToATag` fails if the check asks only whether the key is there.
+
+The two expected failures in `WrongIndexTest` became assertions that require more.

@@ -40,3 +40,5 @@ event. `itGoesOnIfAVoterReturnsWithTheHistoryThatItsOwnWasRestoredFrom` failed u
 `itStopsServingThoughTheRestoredVoterHasNoLeader` guards the other side. Until the restored cluster's first event the
 order cannot be seen: an old disk can then still stop a replica until a leader is heard, and a restored voter with no
 leader does not.
+
+A further review found no other way round the order of two histories, by reading. The script still passes.

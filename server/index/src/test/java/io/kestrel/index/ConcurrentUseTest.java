@@ -60,6 +60,23 @@ class ConcurrentUseTest {
         }
     }
 
+    /** What an audit has scanned is out of date by the time it looks it up. */
+    @Test
+    void anAuditCondemnsNothingThatFlushesAndMergesChangeUnderIt() {
+        try (var index = EventIndex.open(folder, IndexOptions.TINY.withThreads(3), () -> Long.MAX_VALUE)) {
+            var writer = CompletableFuture.runAsync(() -> history.batches.forEach(index::add), threads);
+            while (!writer.isDone()) {
+                long flushed = index.flushedThrough();
+                try (ContentScan scan = index.scanContents()) {
+                    Waiting.until("a flush", () -> index.flushedThrough() > flushed || writer.isDone());
+                    while (scan != null && !scan.isOver()) scan.step();
+                }
+            }
+            writer.join();
+            assertThat(index.damage()).isNull();
+        }
+    }
+
     @Test
     void closingUnderReadersGivesThemAnExceptionOrTheRightAnswer() {
         try (var index = EventIndex.open(folder, IndexOptions.TINY.withMemoryBytes(1 << 20), () -> Long.MAX_VALUE)) {

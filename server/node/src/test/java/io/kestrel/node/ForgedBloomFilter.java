@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.rocksdb.BlockBasedTableConfig;
@@ -29,17 +30,24 @@ final class ForgedBloomFilter {
 
     /** Moves an entry of a closed index into a file that was written, filter and all, for a neighbouring key. */
     static void hide(byte[] key, Path index, Path scratch) throws IOException, RocksDBException {
+        hideAllBut(0, key, index, scratch);
+    }
+
+    /** The same for the rest of its value, as a flush would have appended it. A look-up still finds the first bytes. */
+    static void hideAllBut(int firstBytes, byte[] key, Path index, Path scratch) throws IOException, RocksDBException {
         byte[] neighbour = key.clone();
         neighbour[key.length - 1]++;
         Path file = scratch.resolve("forged.sst");
         try (var store = new RocksStore(index, IndexOptions.TINY)) {
-            int blockBytes = write(file, neighbour, store.call(rocks -> rocks.get(key)));
+            byte[] value = store.call(rocks -> rocks.get(key));
+            int blockBytes = write(file, neighbour, Arrays.copyOfRange(value, firstBytes, value.length));
             byte[] bytes = Files.readAllBytes(file);
             int at = new String(bytes, ISO_8859_1).indexOf(new String(neighbour, ISO_8859_1));
             System.arraycopy(key, 0, bytes, at, key.length);
             Files.write(file, withChecksum(bytes, blockBytes - Integer.BYTES));
             store.call(rocks -> {
-                rocks.delete(key);
+                if (firstBytes == 0) rocks.delete(key);
+                else rocks.put(key, Arrays.copyOf(value, firstBytes));
                 rocks.compactRange();
                 return true;
             });
@@ -60,7 +68,7 @@ final class ForgedBloomFilter {
             try (var writer = new SstFileWriter(environment, options);
                     var reader = new SstFileReader(options)) {
                 writer.open(file.toString());
-                writer.put(key, value);
+                writer.merge(key, value);
                 writer.finish();
                 reader.open(file.toString());
                 return (int) reader.getTableProperties().getDataSize();

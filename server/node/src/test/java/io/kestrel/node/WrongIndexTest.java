@@ -103,6 +103,14 @@ class WrongIndexTest {
     }
 
     @Test
+    void itFindsOneThatHidesOnlyWhatOneFileAddsToATag(@TempDir Path scratch) throws Exception {
+        sellSeats();
+        ForgedBloomFilter.hideAllBut(1, Name.tag("seat:A1").bytes, folder.resolve("index"), scratch);
+
+        assertThat(FolderCheck.of(folder, _ -> {}).problems().toString()).contains("a look-up misses");
+    }
+
+    @Test
     void aCopyWithSuchAFilterIsRejected(@TempDir Path scratch) throws Exception {
         hideASeat(scratch);
         Path files = folder.resolve("index");

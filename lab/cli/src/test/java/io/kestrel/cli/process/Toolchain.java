@@ -38,7 +38,9 @@ final class Toolchain {
                         .redirectOutput(output.toFile())
                         .start();
                 process.getOutputStream().close();
-                process.onExit().completeOnTimeout(process, limit.toSeconds(), TimeUnit.SECONDS).join();
+                process.onExit()
+                        .completeOnTimeout(process, limit.toSeconds(), TimeUnit.SECONDS)
+                        .join();
                 if (process.isAlive()) {
                     process.destroyForcibly();
                     throw new AssertionError(shown + " did not end:\n" + Files.readString(output));
