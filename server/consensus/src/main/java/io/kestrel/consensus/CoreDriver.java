@@ -68,6 +68,7 @@ final class CoreDriver {
             step(core -> core.onAskedForStatusBy(caller.id()));
             return CompletableFuture.completedFuture(status().toBytes());
         });
+        context.network().serve(ConsensusServices.ECHO, CompletableFuture::completedFuture);
         context.network().onControlLaneClosed(peer -> step(core -> core.onDisconnected(peer)));
     }
 

@@ -50,7 +50,17 @@ record PeerTransport(VoterContext context, StepRunner steps, Supplier<PeerStatus
     /** No entries go from a follower to its leader, so that lane is free. Every release refuses this call, which is an answer. */
     @Override
     public void probe(String leader, Consumer<Boolean> onAnswered) {
-        steps.afterwards(() -> call(context.addressOf(leader), Lane.ENTRIES, ConsensusServices.NOTHING, PROBE)
+        sendProbe(leader, ConsensusServices.NOTHING, onAnswered);
+    }
+
+    /** An earlier release refuses it, which shows at least that it arrived. */
+    @Override
+    public void echo(String peer, Consumer<Boolean> onAnswered) {
+        sendProbe(peer, ConsensusServices.ECHO, onAnswered);
+    }
+
+    private void sendProbe(String peer, int service, Consumer<Boolean> onAnswered) {
+        steps.afterwards(() -> call(context.addressOf(peer), Lane.ENTRIES, service, PROBE)
                 .whenComplete((_, failure) ->
                         steps.run(() -> onAnswered.accept(failure == null || PeerCallException.wasRefused(failure)))));
     }

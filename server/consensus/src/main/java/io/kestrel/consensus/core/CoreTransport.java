@@ -15,4 +15,7 @@ public interface CoreTransport {
 
     /** A call that takes several full packets, as an append may, and that waits behind nothing which a client has sent. */
     void probe(String leader, Consumer<Boolean> onAnswered);
+
+    /** The same, with an answer that is as large. */
+    void echo(String peer, Consumer<Boolean> onAnswered);
 }

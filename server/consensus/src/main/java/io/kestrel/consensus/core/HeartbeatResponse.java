@@ -22,7 +22,7 @@ public record HeartbeatResponse(
     public enum Calls {
         /** Its own calls do, as far as it knows. An earlier release never knows better. */
         REACH_LEADER,
-        /** They do not, but this follower and the voters that call it are a majority. */
+        /** They do not, but it makes a majority with the voters that call it and exchange large packets with it. */
         REACH_ONLY_THIS_NODE,
         REACH_NEITHER
     }

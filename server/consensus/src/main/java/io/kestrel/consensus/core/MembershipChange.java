@@ -256,7 +256,7 @@ public final class MembershipChange {
     private void end(Completion result) {
         if (ending) return;
         ending = true;
-        leader.followers.removeLearner(id);
+        if (feeds) leader.followers.removeLearner(id);
         Runnable finish = () -> {
             ended = true;
             callers.forEach(caller -> caller.accept(result));

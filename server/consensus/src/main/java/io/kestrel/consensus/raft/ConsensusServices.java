@@ -19,5 +19,8 @@ public final class ConsensusServices {
     public static final int FLOOR = 12;
     public static final int COMMITTED_BARRIER = 13;
 
+    /** Answers with the request. */
+    public static final int ECHO = 14;
+
     private ConsensusServices() {}
 }

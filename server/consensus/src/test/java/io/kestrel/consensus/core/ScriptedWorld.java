@@ -250,6 +250,11 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     }
 
     @Override
+    public void echo(String peer, Consumer<Boolean> onAnswered) {
+        onAnswered.accept(true);
+    }
+
+    @Override
     public long oldestPendingRead() {
         return PendingReads.NONE;
     }

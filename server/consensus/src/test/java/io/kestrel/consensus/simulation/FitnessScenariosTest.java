@@ -263,6 +263,37 @@ class FitnessScenariosTest {
     }
 
     @Test
+    void salesUnderAnotherLeaderEndThePenaltyButNotTheSuspicion() {
+        leader.sequencerStuck = true;
+        cluster.await("it to give way", 2000, () -> !leader.leads());
+        leader.sequencerStuck = false;
+
+        cluster.await("the penalty to end", 500, () -> leader.health() != Health.IMPAIRED);
+        assertThat(leader.health()).isEqualTo(Health.SUSPECT);
+    }
+
+    @Test
+    void unlessItStalledOnAHugeSale() {
+        assertThat(penaltyAfterAHugeSale()).isBetween(5900L, 6000L);
+        assertThat(penaltyAfterAHugeSale()).isBetween(11_900L, 12_000L);
+        assertThat(leader.health()).isEqualTo(Health.SUSPECT);
+        cluster.runFor(24_000);
+        assertThat(penaltyAfterAHugeSale()).isBetween(5900L, 6000L);
+    }
+
+    private long penaltyAfterAHugeSale() {
+        cluster.awaitEnd(cluster.ask(cluster.leader(), MembershipChange.Kind.TRANSFER, leader.id));
+        cluster.hugeSaleNanos = 3000 * Scheduler.MILLISECOND;
+        cluster.await("it to give way", 2000, () -> !leader.leads());
+        cluster.hugeSaleNanos = 0;
+        long sales = cluster.checker.sales();
+        long millis = cluster.await("the penalty to end", 60_000, () -> leader.health() != Health.IMPAIRED);
+        assertThat(cluster.checker.sales()).isGreaterThan(sales);
+        cluster.runFor(100);
+        return millis;
+    }
+
+    @Test
     void aSuspectIsTheLastToSucceedThoughItHasRunLongest() {
         for (Machine follower : List.of(one, other)) {
             follower.kill();

@@ -98,6 +98,18 @@ class MembershipScenariosTest {
         assertThat(cluster.checker.voters().all()).hasSize(3);
     }
 
+    @Test
+    void aRefusedTransferToANewcomerDoesNot() {
+        Machine newcomer = cluster.newMachine();
+        List<Completion> added = beginToAddUnfit(newcomer);
+
+        assertThat(ask(TRANSFER, newcomer.id)).isInstanceOf(Completion.Impossible.class);
+        cluster.runFor(20_000);
+        newcomer.cannotServe = false;
+
+        assertThat(cluster.awaitEnd(added)).isEqualTo(Completion.DONE);
+    }
+
     private List<Completion> beginToAddUnfit(Machine newcomer) {
         newcomer.cannotServe = true;
         List<Completion> outcome = cluster.ask(leader, ADD, newcomer.id);

@@ -87,12 +87,12 @@ final class Network {
     }
 
     /** It draws no random number, so that a seed which once showed a bug keeps its schedule. */
-    void probe(NodeProcess caller, Machine target, Consumer<Boolean> onAnswered) {
+    void probe(NodeProcess caller, Machine target, boolean isEchoed, Consumer<Boolean> onAnswered) {
         Machine from = caller.machine;
         long roundTripNanos = Scheduler.MILLISECOND + from.extraDelayNanos + target.extraDelayNanos;
         boolean passes = !isBlocked(from, target)
-                && !from.dropsLargePackets
-                && !target.getsNoLargePackets
+                && passesLargePackets(from, target)
+                && (!isEchoed || passesLargePackets(target, from))
                 && !cuts.contains(List.of(from.id, target.id))
                 && !cuts.contains(List.of(target.id, from.id));
         if (passes && target.process instanceof NodeProcess callee)
@@ -101,6 +101,10 @@ final class Network {
             caller.after(
                     target.refusesCalls ? roundTripNanos : 2 * cluster.electionTimeoutNanos,
                     () -> onAnswered.accept(false));
+    }
+
+    private static boolean passesLargePackets(Machine from, Machine to) {
+        return !from.dropsLargePackets && !to.getsNoLargePackets;
     }
 
     private boolean isBlocked(Machine from, Machine to) {

@@ -297,7 +297,12 @@ final class NodeProcess implements CoreHost, CoreTransport {
 
     @Override
     public void probe(String leader, Consumer<Boolean> onAnswered) {
-        cluster.network.probe(this, cluster.machine(leader), onAnswered);
+        cluster.network.probe(this, cluster.machine(leader), false, onAnswered);
+    }
+
+    @Override
+    public void echo(String peer, Consumer<Boolean> onAnswered) {
+        cluster.network.probe(this, cluster.machine(peer), true, onAnswered);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Voters;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,10 @@ final class RandomFaults {
     private static final int FAULTS = 60;
     private static final int LEAST_VOTERS = 3;
 
+    /** A longer list would give each seed other faults, and some seeds have shown bugs. */
+    private static final List<Ailment> FIRST_AILMENTS =
+            List.copyOf(EnumSet.range(Ailment.KILLED, Ailment.SEQUENCER_STUCK));
+
     final SimulatedCluster cluster;
 
     private final SplittableRandom random;
@@ -31,6 +36,7 @@ final class RandomFaults {
     private final Set<Machine> badDisks = new HashSet<>();
     private final Set<NodeProcess> woken = new HashSet<>();
     private boolean replacesMachines;
+    private List<Ailment> ailments = FIRST_AILMENTS;
 
     RandomFaults(long seed, int voters, int tolerance, int spareMachines, Bug bug) {
         // Short, so that more elections fit between the faults.
@@ -48,6 +54,11 @@ final class RandomFaults {
     /** Also replaces processes that only hang, and wakes them. Empty disks may then join the old ones, up to a minority. */
     RandomFaults replacingMachines() {
         replacesMachines = true;
+        return this;
+    }
+
+    RandomFaults withEveryAilment() {
+        ailments = List.of(Ailment.values());
         return this;
     }
 
@@ -73,7 +84,7 @@ final class RandomFaults {
             case 4, 5 -> copyDisk(machine);
             case 6, 7 -> partition();
             case 8 -> cutOneWay(machine);
-            case 9 -> sicken(machine, pick(List.of(Ailment.values())));
+            case 9 -> sicken(machine, pick(ailments));
             case 10 -> sicken(machine, Ailment.PAUSED);
             // Safety must not depend on the pre-vote.
             case 11 ->

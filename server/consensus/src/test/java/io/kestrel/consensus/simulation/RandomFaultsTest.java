@@ -3,6 +3,7 @@ package io.kestrel.consensus.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -15,8 +16,12 @@ class RandomFaultsTest {
     @ParameterizedTest
     @CsvSource({"3, 1, 0", "5, 2, 0", "3, 1, 2"})
     void nothingCommittedIsLostNoReadIsStaleAndTheClusterHeals(int voters, int tolerance, int spareMachines) {
+        assertRunsAreSafeAndBusy(spareMachines, seed -> new RandomFaults(seed, voters, tolerance, spareMachines, Bug.NONE));
+    }
+
+    private static void assertRunsAreSafeAndBusy(int spareMachines, LongFunction<RandomFaults> faults) {
         List<SafetyChecker> runs = Seeds.of(400)
-                .mapToObj(seed -> run(seed, voters, tolerance, spareMachines, Bug.NONE).checker)
+                .mapToObj(seed -> run(faults.apply(seed)).checker)
                 .toList();
 
         // A run in which nothing happens would pass too.
@@ -30,15 +35,27 @@ class RandomFaultsTest {
     @ParameterizedTest
     @CsvSource({"3, 1", "5, 1"})
     void norWhenReplacedProcessesWakeOrEmptyDisksJoinOldOnes(int voters, int tolerance) {
+        assertRunsAreSafeAndSomeForfeit(seed -> new RandomFaults(seed, voters, tolerance, 0, Bug.NONE).replacingMachines());
+    }
+
+    private static void assertRunsAreSafeAndSomeForfeit(LongFunction<RandomFaults> faults) {
         long forfeits = Seeds.of(150)
-                .map(seed -> {
-                    var faults = new RandomFaults(seed, voters, tolerance, 0, Bug.NONE).replacingMachines();
-                    faults.run();
-                    return faults.cluster.countNotes("starts afresh");
-                })
+                .map(seed -> run(faults.apply(seed)).countNotes("starts afresh"))
                 .sum();
 
         assertThat(forfeits).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 0", "5, 2, 0", "3, 1, 2"})
+    void norWithTheAilmentsThatWereAddedLater(int voters, int tolerance, int spareMachines) {
+        assertRunsAreSafeAndBusy(spareMachines, seed -> new RandomFaults(seed, voters, tolerance, spareMachines, Bug.NONE).withEveryAilment());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "5, 1"})
+    void norWithBoth(int voters, int tolerance) {
+        assertRunsAreSafeAndSomeForfeit(seed -> new RandomFaults(seed, voters, tolerance, 0, Bug.NONE).replacingMachines().withEveryAilment());
     }
 
     @Test
@@ -77,7 +94,10 @@ class RandomFaultsTest {
     }
 
     private static SimulatedCluster run(long seed, int voters, int tolerance, int spareMachines, Bug bug) {
-        var faults = new RandomFaults(seed, voters, tolerance, spareMachines, bug);
+        return run(new RandomFaults(seed, voters, tolerance, spareMachines, bug));
+    }
+
+    private static SimulatedCluster run(RandomFaults faults) {
         faults.run();
         return faults.cluster;
     }

@@ -65,6 +65,27 @@ class SickLeaderScenariosTest {
         assertThat(five.checker.leaders()).as(five::describe).hasSizeLessThanOrEqualTo(2);
     }
 
+    /** As with a wrong MTU on a switch. Each voter is called by the others, though with small packets alone. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void norDoesItWhereNoLargePacketReachesAnyVoter(int voters) {
+        var some = SimulatedCluster.of(1, voters);
+        some.hasClients = false;
+        some.machines.forEach(machine -> machine.getsNoLargePackets = true);
+
+        some.runFor(30_000);
+
+        assertThat(some.checker.leaders()).hasSize(1);
+    }
+
+    @Test
+    void followersThatCanSendNoLargePacketUnseatNoHealthyLeader() {
+        cluster.others(leader).forEach(follower -> follower.dropsLargePackets = true);
+
+        assertThat(cluster.longestGapMillis(30_000)).isLessThan(100);
+        assertThat(cluster.checker.leaders()).containsExactly(leader.id);
+    }
+
     @Test
     void aVoterWhoseReadHangsIsUnfitUntilItReturns() {
         leader.readsHang = true;
