@@ -40,3 +40,12 @@ the bug. `butWhoVotesChangesOneAtATime` now has the refusal.
 
 By reading only: "stalled" from a follower is used to refuse a newcomer and by `StaleRosterDetector`, and not in
 elections or commits. Damage counts only once it has hindered the node for as long as a stall. Nothing was found.
+
+Of the addition that gives up its turn. **Broken, and fixed:** a refused transfer to the newcomer stopped its heartbeats, so
+the addition failed 15 s later (`aRefusedTransferToANewcomerDoesNot`). On real processes under load, an addition behind a
+slow link was withdrawn and begun again, another voter was added and a founder removed meanwhile, and the leader was killed
+afterwards. All 2,013 acknowledged appends kept their positions. By reading, who votes still changes one step at a time,
+and each step is checked against the voters of that moment.
+
+The refusal that `aNewcomerVotesOnlyOnce…` lost was the bug itself. Its other limits are as they were, and
+`butWhoVotesChangesOneAtATime` holds both a refusal and the newcomer's wait for its turn.

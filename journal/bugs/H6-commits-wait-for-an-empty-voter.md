@@ -20,3 +20,9 @@ there. That is kept nowhere and ranks last, so it changes neither who votes nor 
 ## Test
 
 `LaggardTest.alsoIfVotersThatWereAddedLaterLead`, with one founder replaced and with both of the others.
+
+## Review
+
+By reading only. Such an address is used to ask and to pass requests on, never to count a voter. A barrier is asked for by
+the boot id of this process, so only a node that has seen it commit can answer. A floor is now taken from any voter of this
+history that is calling, where it had to be one in the address book. A wrong one could cost votes, but no entry.

@@ -35,3 +35,14 @@ Stalls of over 1.1 s that strike every voter again and again, with commits in be
 cannot tell them from faults of its own, each of which must be over in two seconds.
 
 A leader that falls sick just as it sends an outsize batch still serves its whole penalty.
+
+## Review
+
+`penaltyAfterAStall` had to change, since with sales it asserted the bug. But nothing then held the penalty's length
+while sales commit. `unlessItStalledOnAHugeSale` does, with the same limits, and the test before it has the old workload.
+
+Three voters shared one core with busy loops, and took appends of 300,000 tags for 70 s. Three such runs had 3, 5 and 1
+further terms, and three of `a69ddc4f` had 0, 1 and 0, though on a busy machine, and with only `a69ddc4f` started from its
+ahead-of-time cache. Each run committed such appends. A slower machine showed [a bug of both builds](huge-append-unseats-every-slow-leader.md).
+
+Both costs above stand. By reading, a leader cannot tell either from a case in which it must do just the same.

@@ -38,3 +38,7 @@ node joins up to a second later if a peer falls silent just then.
 By reading only: a crash between the steps of joining, a restore that is copied to every voter, a further import after a
 pledge, and a founder that once voted alone. Each ends as a node that has lost data, or one that waits. Nothing was
 found.
+
+The inherited ids held on real processes under load. Every voter was emptied in turn, one leaving only `founding-restores`,
+as a crash while joining would. A new restore of the same backup then waited, and a founder's restored state rejoined. Two
+such disks beside one whole voter stopped the cluster, which said that they had lost data.

@@ -37,6 +37,11 @@ record RunningNode(
     }
 
     @Override
+    public boolean isSequencingHugeAppend() {
+        return listener.isSequencingHugeAppend();
+    }
+
+    @Override
     public long appliedPosition() {
         return listener.appliedPosition();
     }

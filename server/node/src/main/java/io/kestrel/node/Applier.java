@@ -66,6 +66,11 @@ record Applier(
     }
 
     @Override
+    public boolean isSequencingHugeAppend() {
+        return appends.isSequencingHugeOne();
+    }
+
+    @Override
     public long appliedPosition() {
         return state.applied().head().position();
     }

@@ -19,6 +19,7 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Keys;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
@@ -34,6 +35,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +125,21 @@ class CommitPathTest {
 
         assertThat(later.join()).isEqualTo(committedAt(1));
         assertThat(first.join()).isInstanceOf(AppendResult.Refused.class);
+    }
+
+    @Test
+    void consensusIsToldOfAHugeAppendOnlyWhileItIsSequenced() {
+        consensus.commitsAtOnce = true;
+        var told = new AtomicBoolean();
+        consensus.inMidRound = () -> told.set(consensus.isSequencingHugeAppend());
+        Limit roomy = Limit.atMost(10, Query.tagged("fan:ada"));
+        Event large = Event.of("Sold", "fan:ada").withData("x".repeat(600_000));
+
+        assertThat(node.send(Append.of(large, large).within(roomy)).join()).isInstanceOf(Committed.class);
+        assertThat(told).isTrue();
+
+        assertThat(node.send(Append.of(large).within(roomy)).join()).isInstanceOf(Committed.class);
+        assertThat(told).isFalse();
     }
 
     @Test

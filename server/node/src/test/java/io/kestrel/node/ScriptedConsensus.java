@@ -84,6 +84,10 @@ final class ScriptedConsensus implements Consensus {
         return listener().hasAppendsWaiting();
     }
 
+    boolean isSequencingHugeAppend() {
+        return listener().isSequencingHugeAppend();
+    }
+
     void stepDown() {
         leading = false;
         listener().onLeaderStop();

@@ -80,7 +80,8 @@ final class CallWatch {
     private void tryVotersOtherThan(String leader) {
         for (String voter : env.raft().voters().all()) {
             if (voter.equals(leader) || voter.equals(env.id())) continue;
-            echoes.computeIfAbsent(voter, _ -> new Probing(voter, env.transport()::echo)).tick();
+            echoes.computeIfAbsent(voter, _ -> new Probing(voter, env.transport()::echo))
+                    .tick();
         }
     }
 

@@ -24,6 +24,9 @@ public interface CoreHost {
     /** Changes whenever some have been. */
     long sequencingProgress();
 
+    /** Whether its sequencer is at work on an append so large that a slow machine needs seconds for it. */
+    boolean isSequencingHugeAppend();
+
     /** Changes whenever events are applied. */
     long appliedPosition();
 

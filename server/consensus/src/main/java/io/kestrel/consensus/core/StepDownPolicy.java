@@ -17,6 +17,8 @@ final class StepDownPolicy {
     /** A leader that was serving is given this long to get over a hiccup. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final int HUGE_APPEND_TIMEOUTS = 10;
+
     /**
      * @param successor null to resign at once, and leave it to an election
      * @param limitNanos after this, a handover that has not ended becomes a resignation
@@ -74,12 +76,22 @@ final class StepDownPolicy {
         if (env.raft().hasOutsizeBatchInFlight()) outsizeNanos = env.now();
         if (isTooLong(fitness.pendingReadNanos()))
             return new Stall(false, "a read from its disk has not returned. Check the device");
-        if (!isTooLong(Math.max(inLog, beforeLog))) return null;
+        if (!isTooLong(inLog) && (!isTooLong(beforeLog) || shouldFinishHugeAppend(beforeLog))) return null;
         // A batch that has committed can still hold up the sequencer, which waits for the index.
         long loadSinceNanos = env.now() - (beforeLog > inLog ? beforeLog + env.electionTimeoutNanos() : 0);
         return new Stall(
                 outsizeNanos >= loadSinceNanos,
                 "appends wait and none commits, though a majority is healthy. Check its disk, and its network for large packets");
+    }
+
+    /**
+     * A successor would have to begin it anew, and others have stalled already. Their penalties do not make a leader stay
+     * here, for they can run out before the append has been sent and resolved again.
+     */
+    private boolean shouldFinishHugeAppend(long stalledNanos) {
+        return env.node().isSequencingHugeAppend()
+                && stalledNanos < HUGE_APPEND_TIMEOUTS * env.electionTimeoutNanos()
+                && followers.majorityNeedsASuspect();
     }
 
     /** Where leaders have stalled before, all may be short of cores. So it waits longer before it counts on those. */

@@ -60,6 +60,11 @@ public interface CommitListener {
         return 0;
     }
 
+    /** Whether the sequencer is at work on an append so large that a slow machine needs seconds for it. */
+    default boolean isSequencingHugeAppend() {
+        return false;
+    }
+
     /** Of the last event that has been applied. */
     default long appliedPosition() {
         return 0;

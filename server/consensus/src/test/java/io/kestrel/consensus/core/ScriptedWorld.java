@@ -260,6 +260,11 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     }
 
     @Override
+    public boolean isSequencingHugeAppend() {
+        return false;
+    }
+
+    @Override
     public long appliedPosition() {
         return 0;
     }

@@ -52,6 +52,9 @@ final class Machine {
     /** It is ready, but the appends that it takes go nowhere. */
     boolean sequencerStuck;
 
+    /** That is because one sale is huge, and the machine is slow. */
+    boolean sequencesHugeSale;
+
     /** As with a wrong MTU: all that it sends arrives, except sales. */
     boolean dropsLargePackets;
 
@@ -131,6 +134,7 @@ final class Machine {
         uncallable = false;
         cannotServe = false;
         sequencerStuck = false;
+        sequencesHugeSale = false;
         dropsLargePackets = false;
         getsNoLargePackets = false;
         slowDiskNanos = 0;

@@ -217,6 +217,11 @@ final class NodeProcess implements CoreHost, CoreTransport {
     }
 
     @Override
+    public boolean isSequencingHugeAppend() {
+        return machine.sequencesHugeSale;
+    }
+
+    @Override
     public long appliedPosition() {
         return raft.appliedSales;
     }

@@ -16,13 +16,13 @@ class RandomFaultsTest {
     @ParameterizedTest
     @CsvSource({"3, 1, 0", "5, 2, 0", "3, 1, 2"})
     void nothingCommittedIsLostNoReadIsStaleAndTheClusterHeals(int voters, int tolerance, int spareMachines) {
-        assertRunsAreSafeAndBusy(spareMachines, seed -> new RandomFaults(seed, voters, tolerance, spareMachines, Bug.NONE));
+        assertRunsAreSafeAndBusy(
+                spareMachines, seed -> new RandomFaults(seed, voters, tolerance, spareMachines, Bug.NONE));
     }
 
     private static void assertRunsAreSafeAndBusy(int spareMachines, LongFunction<RandomFaults> faults) {
-        List<SafetyChecker> runs = Seeds.of(400)
-                .mapToObj(seed -> run(faults.apply(seed)).checker)
-                .toList();
+        List<SafetyChecker> runs =
+                Seeds.of(400).mapToObj(seed -> run(faults.apply(seed)).checker).toList();
 
         // A run in which nothing happens would pass too.
         assertThat(sum(runs, SafetyChecker::sales)).isGreaterThan(20L * runs.size());
@@ -35,7 +35,8 @@ class RandomFaultsTest {
     @ParameterizedTest
     @CsvSource({"3, 1", "5, 1"})
     void norWhenReplacedProcessesWakeOrEmptyDisksJoinOldOnes(int voters, int tolerance) {
-        assertRunsAreSafeAndSomeForfeit(seed -> new RandomFaults(seed, voters, tolerance, 0, Bug.NONE).replacingMachines());
+        assertRunsAreSafeAndSomeForfeit(
+                seed -> new RandomFaults(seed, voters, tolerance, 0, Bug.NONE).replacingMachines());
     }
 
     private static void assertRunsAreSafeAndSomeForfeit(LongFunction<RandomFaults> faults) {
@@ -49,13 +50,17 @@ class RandomFaultsTest {
     @ParameterizedTest
     @CsvSource({"3, 1, 0", "5, 2, 0", "3, 1, 2"})
     void norWithTheAilmentsThatWereAddedLater(int voters, int tolerance, int spareMachines) {
-        assertRunsAreSafeAndBusy(spareMachines, seed -> new RandomFaults(seed, voters, tolerance, spareMachines, Bug.NONE).withEveryAilment());
+        assertRunsAreSafeAndBusy(
+                spareMachines,
+                seed -> new RandomFaults(seed, voters, tolerance, spareMachines, Bug.NONE).withEveryAilment());
     }
 
     @ParameterizedTest
     @CsvSource({"3, 1", "5, 1"})
     void norWithBoth(int voters, int tolerance) {
-        assertRunsAreSafeAndSomeForfeit(seed -> new RandomFaults(seed, voters, tolerance, 0, Bug.NONE).replacingMachines().withEveryAilment());
+        assertRunsAreSafeAndSomeForfeit(seed -> new RandomFaults(seed, voters, tolerance, 0, Bug.NONE)
+                .replacingMachines()
+                .withEveryAilment());
     }
 
     @Test

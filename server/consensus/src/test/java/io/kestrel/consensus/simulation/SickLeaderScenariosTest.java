@@ -6,6 +6,7 @@ import io.kestrel.consensus.core.Health;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -162,6 +163,32 @@ class SickLeaderScenariosTest {
         cluster.await("it to commit", 15_000, () -> cluster.hugeSaleNanos == 0);
 
         assertThat(cluster.checker.leaders()).hasSizeLessThanOrEqualTo(4);
+    }
+
+    /** Its client needs so long to send it again that every penalty has run out by then. */
+    @ParameterizedTest
+    @CsvSource({"3, 2", "5, 3"})
+    void soDoesOneThatTakesEverySequencerLong(int voters, int tries) {
+        var some = SimulatedCluster.of(1, voters);
+        for (int i = 1; i < tries; i++) {
+            Machine slow = giveTheLeaderAHugeSale(some);
+            some.await("it to give way", 1000, () -> !slow.leads());
+            slow.cure();
+            some.runFor(15_000);
+        }
+
+        Machine last = giveTheLeaderAHugeSale(some);
+        some.runFor(5000);
+
+        assertThat(some.checker.leaders()).as(some::describe).hasSize(tries);
+        some.await("it to give way after all, if it never ends", 1200, () -> !last.leads());
+    }
+
+    private static Machine giveTheLeaderAHugeSale(SimulatedCluster cluster) {
+        Machine slow = cluster.leader();
+        slow.sequencerStuck = true;
+        slow.sequencesHugeSale = true;
+        return slow;
     }
 
     /** As when all are short of cores. */

@@ -139,6 +139,10 @@ public final class Appends implements AutoCloseable {
         return commitLoop.hasWaiting();
     }
 
+    public boolean isSequencingHugeOne() {
+        return commitLoop.isSequencingHugeAppend();
+    }
+
     public long sequencingRounds() {
         return commitLoop.rounds();
     }

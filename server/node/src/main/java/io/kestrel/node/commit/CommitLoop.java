@@ -46,6 +46,9 @@ final class CommitLoop implements AutoCloseable {
      */
     private static final int SMALL_BATCH_BYTES = 64 << 10;
 
+    /** An append is judged and sealed in one step. From this size on, a starved machine can take an election timeout for it. */
+    private static final int HUGE_APPEND_BYTES = 1 << 20;
+
     private static final Verdict TOO_MANY_RULES = new Verdict(
             List.of(new Invalid(
                     Invalid.Kind.TOO_LARGE,
@@ -73,6 +76,7 @@ final class CommitLoop implements AutoCloseable {
     private final AtomicLong rounds = new AtomicLong();
     private final RuleActivity ruleActivity = new RuleActivity();
     private volatile boolean pipelineFull;
+    private volatile boolean sequencingHugeAppend;
     private volatile @Nullable RuleSet sequencerRules;
 
     CommitLoop(
@@ -116,6 +120,10 @@ final class CommitLoop implements AutoCloseable {
 
     boolean hasWaiting() {
         return inboxBytes.get() > 0;
+    }
+
+    boolean isSequencingHugeAppend() {
+        return sequencingHugeAppend;
     }
 
     /** How often appends have been sequenced. */
@@ -165,6 +173,7 @@ final class CommitLoop implements AutoCloseable {
         boolean filled = sequence(epoch, sequencer);
         long intervalNanos = tuning.batchInterval().toNanos() * (sequencer.tip() - tipBefore >= BUSY_EVENTS ? 2 : 1);
         rounds.incrementAndGet();
+        sequencingHugeAppend = false;
         // A batch costs the same hand-offs and syncs whatever its size, so under load it pays to let the next one
         // gather.
         return filled ? Loop.AGAIN : Math.max(Loop.AGAIN, intervalNanos - (System.nanoTime() - beganNanos));
@@ -181,6 +190,7 @@ final class CommitLoop implements AutoCloseable {
                 && (bytes < SMALL_BATCH_BYTES || sequencer.hasRoom())
                 && take() instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
+            if (pending.weightBytes >= HUGE_APPEND_BYTES) sequencingHugeAppend = true;
             if (!sequencer.canAdmit(pending.findings)
                     && (catchUps++ >= MOST_CATCH_UPS || !tryToCatchUp.test(pending))) {
                 sequencerRules = sequencer.rules();
