@@ -37,10 +37,11 @@ A secret in each header's checksum would have changed the format, and segments c
 
 The part of a segment beyond a damaged header is read twice.
 
-After a power cut, damage of more than a bit to a header from the last 250 ms now passes for a torn write, unless the
-digests of later entries reached the disk. Later records used to give it away. That is within the
-[limit](../../docs/healing.md#limits) that such damage already had, and does not touch a log that syncs its mark with
-every write.
+After a power cut, a record from the last 250 ms may have lost both its header and the start of its batch. Later records
+that neither the mark nor a digest vouches for are then set aside, and the node counts as having lost data. Before, the
+damage was a hole. So does a node whose torn write holds a forged header, and on a majority that needs an operator. The
+two can be the same bytes, so no rule can tell them apart, and a stop is better than a silent loss. A log that syncs its
+mark with every write, as a sole voter's does, has neither case.
 
 ## Review
 
@@ -50,3 +51,9 @@ reach the search. By reading, the search also looked into intact records beyond 
 
 That change had dropped the case that first showed the bug, one flipped bit. The two cases now try both kinds of damage,
 and both fail if the search believes the first header that it finds, or reports an unknown format.
+
+The demand for the mark or a digest had a new bug. After a power cut, a wiped header made acknowledged entries pass for
+a torn write although later records said that it had been synced. Now a batch that is whole says where its record ends,
+and the damage is a hole. Otherwise the word of those records counts as a loss. `LaggingMarkTest` has both, and both
+failed before. The script for a sole voter's torn write still passes. By reading, `ForgedHeaderTest` has only become
+stricter: its forged header now also claims that the entry before it was synced.

@@ -41,5 +41,23 @@ killed and given a bad sector under its last write, on a real ext4. It started, 
 A slot grows from 12 to 72 bytes. Earlier releases read and write the first 12, and the rest then counts for nothing.
 A stop takes one more sync, and the first append after it two.
 
-If a passing fault hides the end of the log on a majority just after a power cut, the cluster now stops as having lost
-data. Before, those nodes refused to start, and a restart was enough.
+## Review
+
+Three bugs came of this fix. Each has a test in `LaggingMarkTest` that failed before.
+
+- A passing read fault on a majority, just after a power cut, stopped the cluster as having lost data, where a restart
+  used to be enough. `HiddenEnd` now keeps that verdict in memory until the log is about to be appended to, cut or
+  repaired there, and so does the identity. `PassingReadFaultTest` has whole voters, and three real processes came back
+  with a restart. The loss is still for good if no record of the last file can be read and the mark lies before it, or
+  if a checkpoint lies beyond the mark.
+- The file that is left as it is may hold more entries than its segment. Once it could be read again, and if its offset
+  index was gone, the next segment was taken for [a stray](stray-segment-that-sorts-last.md), and acknowledged entries
+  were set aside with no loss reported. A file that goes on from any entry of the one before, and reaches the mark, now
+  stays.
+- If a full disk refused the mark's first slot, the append went on, and the old slot still passed for exact. It now waits.
+
+By reading, one case is left. If that file is read again and all later ones are destroyed, its extra entries stand in for
+those that took their places, and no loss is reported if they reach the mark. That is a rollback of one disk.
+
+`aStartNeverCutsOffWhatItCannotRead` is as strict as it was: every entry must still be there once the disk recovers, and
+its old refusal is now `anEndThatNoMarkDescribes…`.

@@ -59,3 +59,10 @@ membership's bytes are sorted, and no call crosses histories.
 Before there were digests, both late cases were shown on real processes. A changed term reached a second voter of three,
 and a voter whose changed membership left it out took itself for removed. Both scripts now pass, the first without its
 demand that the wrong term still be there once the node is ready.
+
+The digests themselves could [condemn sound entries](stale-digests-condemn-sound-entries.md). By reading, a truncation,
+a power cut, compression and a copy of segments leave none that is stale.
+
+By reading, the changed tests are as strict. `ChangedEntryTest` and `CopiedSegmentsTest` delete the digests so that they
+still reach the comparison with the voters, and two voters may still set no segment aside. The demand that the first
+script lost was only a precondition, and `disk-changed-term-without-a-digest-spreads` keeps it.

@@ -23,6 +23,7 @@ import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.write.DataLossMarker;
 import io.kestrel.log.write.DiskReserve;
+import io.kestrel.log.write.HiddenEnd;
 import io.kestrel.log.write.LogWriter;
 import io.kestrel.log.write.SyncMark;
 import io.kestrel.model.StoredEvent;
@@ -63,6 +64,7 @@ public final class SegmentLog implements AutoCloseable {
     private final SegmentCompressor compressor;
     private final DiskReserve reserve;
     private final SyncMark mark;
+    private final HiddenEnd hiddenEnd;
     private final CountDownLatch closed = new CountDownLatch(1);
     private final CompletableFuture<Throwable> backgroundFailure = new CompletableFuture<>();
     private final Thread upkeep;
@@ -75,6 +77,7 @@ public final class SegmentLog implements AutoCloseable {
         var tail = new TailRecovery(directory, options.origin());
         reserve = new DiskReserve(directory, options);
         recovery = tail.carryOut(mark, reserve);
+        hiddenEnd = new HiddenEnd(directory, mark, reserve, tail.lossMayPass() ? tail.tip : null);
         reserve.check();
 
         if (tail.hasHoles) damage.add(tail.table.segment());
@@ -85,7 +88,7 @@ public final class SegmentLog implements AutoCloseable {
         sequentialReads = new SequentialReadDetector(catalog, readersInOrder);
         reader = new LogReader(catalog, sequentialReads, damage, options.origin());
         reader.digestResolver.confirmTheFile();
-        writer = new LogWriter(catalog, reader, options, mark, reserve, tail.endOffset, tail.leavesItsEnd);
+        writer = new LogWriter(catalog, reader, options, mark, reserve, hiddenEnd, tail.endOffset, tail.leavesItsEnd);
         repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
         compressor = new SegmentCompressor(catalog, reader, damage, repair);
         upkeep = Thread.ofPlatform().daemon().name("log-upkeep").unstarted(this::keepUpUntilClosed);
@@ -114,14 +117,20 @@ public final class SegmentLog implements AutoCloseable {
         }
     }
 
-    /** A loss is reported after every restart, until {@link #forgetLoss}. */
+    /** A loss is reported after every restart, until {@link #forgetLoss}, unless {@link #lossMayPass}. */
     public RecoveryResult recovery() {
         return recovery;
+    }
+
+    /** Whether the only loss is an end that cannot be read. If it can at the next start, and nothing was written, there is none. */
+    public boolean lossMayPass() {
+        return hiddenEnd.mayComeBack();
     }
 
     /** Call once the loss has been made good, or has been recorded elsewhere. */
     public void forgetLoss() {
         try {
+            hiddenEnd.forget();
             new DataLossMarker(catalog.directory).clear();
             recovery = new RecoveryResult(0, recovery.tornBytes());
         } catch (IOException e) {

@@ -152,7 +152,8 @@ public final class DataFolder {
     public void recover(SegmentLog log) {
         List<StoredFile<?>> unusable =
                 new ArrayList<>(files().filter(StoredFile::damaged).toList());
-        boolean entriesLost = log.recovery().mayHaveLostAcknowledgedData();
+        boolean lossMayPass = log.lossMayPass();
+        boolean entriesLost = log.recovery().mayHaveLostAcknowledgedData() && !lossMayPass;
         for (int slot = 0; slot < checkpointFiles.size(); slot++) {
             Checkpoint checkpoint = checkpointFiles.get(slot).content();
             if (checkpoint == null) continue;
@@ -176,12 +177,15 @@ public final class DataFolder {
                 && (voteFiles.stream().anyMatch(StoredFile::damaged) || log.lastIndex() > 0);
         boolean identityLost = identityFile.owner() == null;
         if (known != null && (entriesLost || voteLost || identityLost)) {
-            boolean lost = known.lostData() || entriesLost || !isOnlyVoter(known, log);
+            boolean lost = known.lostData() || entriesLost || lossMayPass || !isOnlyVoter(known, log);
             // The mark goes to disk before the evidence is moved, so that a crash cannot lose both.
             if (identityFile.damaged()) setAside(identityFile);
             else if (identityLost) reportMissing(identityFile);
             unusable.remove(identityFile);
             saveIdentity(known.withLostData(lost));
+        } else if (known != null && lossMayPass) {
+            // Not on disk, or a restart could not undo it. The log keeps a mark of its own once the loss is for good.
+            identity = known.withLostData(true);
         }
         unusable.forEach(this::setAside);
         for (StoredFile<Vote> stored : voteFiles) {
@@ -357,7 +361,7 @@ public final class DataFolder {
 
     public synchronized void setLostData(boolean lost) {
         Identity known = identity;
-        if (known != null && known.lostData() != lost) saveIdentity(known.withLostData(lost));
+        if (known != null && (lost || known.lostData())) saveIdentity(known.withLostData(lost));
     }
 
     /** For one thread at a time. It takes no lock here, so that an election never waits for a checkpoint. */

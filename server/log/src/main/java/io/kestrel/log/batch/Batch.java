@@ -153,6 +153,11 @@ public final class Batch {
         return Bytes.getLong(header, FIRST_POSITION);
     }
 
+    /** Whether a batch's header says that so many events are all that follows it, unchecked. */
+    public static boolean endsAfter(long events, byte[] header) {
+        return Bytes.getInt(header, VERSION) == EntryFormat.EVENTS_ONLY && Bytes.getInt(header, EVENT_COUNT) == events;
+    }
+
     public long lastPosition() {
         return firstPosition() + eventOffsets.length - 1;
     }

@@ -36,7 +36,7 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
             Segment segment = tail.segments.get(i);
             boolean finished = i + 1 < tail.segments.size();
             long lastIndex = finished ? tail.segments.get(i + 1).firstIndex() - 1 : tail.tip.index();
-            var scan = SegmentScan.through(lastIndex, directory, segment, chain, onBytesRead, record -> {
+            var scan = SegmentScan.through(lastIndex, directory, segment, chain, tail.digests, onBytesRead, record -> {
                 if (record.batch() instanceof Batch batch) onBatch.accept(batch);
             });
             Path file = segment.file(directory);

@@ -394,7 +394,9 @@ public final class LogRepair {
     private boolean write(HolePatch patch, List<LogEntry> entries, Inspection inspection) throws IOException {
         catalog.rewriting.lock();
         try {
-            if (catalog.truncations() != inspection.truncations() || !patch.write(entries)) return false;
+            if (catalog.truncations() != inspection.truncations() || entries.isEmpty()) return false;
+            writer.beforeRepairOf(inspection.segment());
+            if (!patch.write(entries)) return false;
             writer.reopenTail();
             return true;
         } finally {

@@ -41,9 +41,10 @@ record StrayEnd(List<Segment> strays, boolean isCertain) {
             Segment segment = segments.get(i);
             Segment next = segments.get(i + 1);
             if (Files.exists(segment.offsetIndex(directory))) continue;
-            SegmentScan scan = SegmentScan.ofTail(directory, segment, mark);
+            SegmentScan scan = SegmentScan.ofTail(directory, segment, mark, null);
             long last = scan.table().lastIndex();
-            if (last < mark || leadsTo(scan, next, directory)) continue;
+            if (last < mark || leadsTo(scan, next, directory) || goesOnFromWithin(segment, next, directory, mark))
+                continue;
             // After a power cut the mark may lag. If the next file then begins before it, either may be the stray.
             boolean isCertain = mark > 0 && (last == mark || next.firstIndex() > mark);
             if (isCertain || (last >= segment.firstIndex() && followsAFinishedOne(segments, i, directory)))
@@ -57,7 +58,7 @@ record StrayEnd(List<Segment> strays, boolean isCertain) {
         Segment before = segments.get(i - 1);
         return Files.exists(before.offsetIndex(directory))
                 && leadsTo(
-                        SegmentScan.ofTail(directory, before, segments.get(i).firstIndex() - 1),
+                        SegmentScan.ofTail(directory, before, segments.get(i).firstIndex() - 1, null),
                         segments.get(i),
                         directory);
     }
@@ -67,7 +68,17 @@ record StrayEnd(List<Segment> strays, boolean isCertain) {
         if (!(scan.chainAtEnd() instanceof ChainHead chain)) return true;
         long first = scan.table().lastIndex() + 1;
         return next.equals(new Segment(first, chain.position() + 1))
-                && SegmentScan.through(first, directory, next, chain, _ -> {}).brokenAtIndex() == 0;
+                && SegmentScan.ofCopy(directory, next, chain, first, _ -> {}).brokenAtIndex() == 0;
+    }
+
+    /** A file whose end could not be read is left as it is, and so may hold more entries than its segment. */
+    private static boolean goesOnFromWithin(Segment segment, Segment next, Path directory, long mark)
+            throws IOException {
+        SegmentScan before = SegmentScan.ofCopy(directory, segment, null, next.firstIndex() - 1, _ -> {});
+        if (!(before.chainAtEnd() instanceof ChainHead chain)
+                || !next.equals(new Segment(before.table().lastIndex() + 1, chain.position() + 1))) return false;
+        SegmentScan after = SegmentScan.ofCopy(directory, next, chain, Long.MAX_VALUE, _ -> {});
+        return after.brokenAtIndex() == 0 && after.table().lastIndex() >= mark;
     }
 
     /** From the back, so that a crash leaves what the next start judges alike. */

@@ -9,6 +9,7 @@ import io.kestrel.log.io.DyingDiskException;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.segment.EntryDigestWriter;
+import io.kestrel.log.segment.EntryDigests;
 import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.Offsets;
 import io.kestrel.log.segment.RecordHeader;
@@ -51,6 +52,8 @@ public final class TailRecovery {
     public final List<Segment> segments;
     final List<Segment> dropped = new ArrayList<>();
     final StrayEnd strayEnd;
+    /** Null if they are stale. */
+    final @Nullable EntryDigests digests;
     /** Files that hold no entry that is known to have been synced, and cannot be read well enough to be copied. */
     private final List<Segment> unreadable = new ArrayList<>();
 
@@ -58,6 +61,7 @@ public final class TailRecovery {
     public final Fingerprint tip;
     public final long endOffset;
     final long syncedThrough;
+    private final long claimedThrough;
     public final boolean hasHoles;
     public final long brokenAtIndex;
 
@@ -67,21 +71,26 @@ public final class TailRecovery {
     /** Whether what cannot be read may hold acknowledged entries that the mark does not know of. */
     private boolean mayHideEntries;
 
+    private boolean lossMayPass;
+
     /** Only looks; {@link #carryOut} changes the files. */
     public TailRecovery(Path directory, ChainHead origin) throws IOException {
         this.directory = directory;
         segments = SegmentCatalog.list(directory, origin);
         marked = SyncMark.read(directory);
         long synced = marked == null ? 0 : marked.index();
+        digests = StaleDigests.areIn(directory, segments, marked) ? null : EntryDigests.in(directory);
         strayEnd = StrayEnd.among(segments, directory, synced);
         segments.removeAll(strayEnd.strays());
         SegmentScan scan;
         long keep;
+        long claimed = 0;
         while (true) {
             Segment last = segments.getLast();
             // A segment is begun only once the one before it has been synced.
             synced = Math.max(synced, last.firstIndex() - 1);
-            scan = SegmentScan.ofTail(directory, last, marked == null ? Long.MAX_VALUE : synced);
+            scan = SegmentScan.ofTail(directory, last, marked == null ? Long.MAX_VALUE : synced, digests);
+            claimed = Math.max(claimed, scan.claimedThrough());
             synced = Math.max(synced, scan.syncedThrough());
             keep = lastIndexToKeep(scan, synced);
             if (keep >= last.firstIndex()) break;
@@ -104,6 +113,9 @@ public final class TailRecovery {
         if (hidesTheTip) tip = markedTip();
         else tip = header == null ? new Fingerprint(0, 0, origin) : header.fingerprint();
         table.extendTo(tip);
+        // Real records beyond damage and forged ones in a torn write can be the same bytes. Only a binding mark rules
+        // out the first.
+        claimedThrough = marked == null || marked.binding() || mayHideEntries ? 0 : claimed;
         hasHoles = hidesTheTip
                 || (!scan.holes().isEmpty() && scan.holes().getFirst().firstIndex() <= keep);
         // Nothing that was acknowledged lies beyond an exact mark.
@@ -146,24 +158,42 @@ public final class TailRecovery {
         return tip.index() < syncedThrough;
     }
 
+    private boolean mayLoseSyncedEntries() {
+        return tip.index() < Math.max(syncedThrough, claimedThrough);
+    }
+
+    /** After {@link #carryOut}: whether it has left the disk as the next start would need it to find that nothing is lost. */
+    public boolean lossMayPass() {
+        return lossMayPass;
+    }
+
     public RecoveryResult carryOut(SyncMark mark, DiskReserve reserve) throws IOException {
+        // Before the mark is written, which may be all that shows it.
+        if (digests == null) {
+            LOG.warn("The digests in {} may be of other entries, and will be worked out again", directory);
+            EntryDigestWriter.dropAfter(directory, 0);
+        }
         strayEnd.setAside(directory);
         var note = new DataLossMarker(directory);
-        if (losesSyncedEntries()) {
+        if (mayLoseSyncedEntries()) {
+            long lostThrough = Math.max(syncedThrough, claimedThrough);
             LOG.error(
                     "Entries {} to {} of the log in {} had been synced, and are damaged or missing. They will be fetched again; until then this node counts as having lost data.",
                     tip.index() + 1,
-                    syncedThrough,
+                    lostThrough,
                     directory);
             reserve.releaseReserve();
-            note.write(syncedThrough);
+            note.write(lostThrough);
             mark.lowerTo(tip);
         } else if (mayHideEntries) {
             LOG.error(
-                    "The end of the log in {} cannot be read, and the power may have failed before its last writes were noted. Until it has caught up, this node counts as having lost data.",
+                    "The end of the log in {} cannot be read, and the power may have failed before its last writes were noted. Until it has caught up, this node counts as having lost data. If the disk reads again, restart the node.",
                     directory);
-            reserve.releaseReserve();
-            note.write(tip.index() + 1);
+            lossMayPass = unreadable.isEmpty() && dropped.isEmpty() && note.read() == 0;
+            if (!lossMayPass) {
+                reserve.releaseReserve();
+                note.write(tip.index() + 1);
+            }
         }
 
         var quarantine = new Quarantine(directory);
@@ -190,9 +220,10 @@ public final class TailRecovery {
         }
         Disk.syncDirectory(directory);
         EntryDigestWriter.dropAfter(directory, tip.index());
+        if (lossMayPass) return new RecoveryResult(tip.index() + 1, 0);
         mark.raiseTo(tip);
         mark.settle();
-        return new RecoveryResult(note.read(), losesSyncedEntries() ? 0 : cutBytes);
+        return new RecoveryResult(note.read(), mayLoseSyncedEntries() ? 0 : cutBytes);
     }
 
     /** After a failed sync, Linux keeps the unwritten pages in its cache but marks them clean: a sync would skip them. */
@@ -228,7 +259,7 @@ public final class TailRecovery {
         long to = Files.exists(file) ? endOfData(file, from) : from;
         if (to == from) return 0;
         var quarantine = new Quarantine(directory);
-        if (losesSyncedEntries()) {
+        if (mayLoseSyncedEntries()) {
             quarantine.copy(file, from, to);
         } else {
             LOG.warn("{} ends with {} bytes of an unfinished write, which are set aside", file, to - from);

@@ -4,6 +4,7 @@ import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -38,6 +39,8 @@ public final class EntryDigestWriter {
     /** Must be durable before other entries take those places, or the old rows would condemn them. */
     public static void dropAfter(Path directory, long index) throws IOException {
         Path path = EntryDigests.fileIn(directory);
+        // A full disk may have no room even for an empty file.
+        if (!Files.exists(path)) return;
         try (var file = Disk.openForWriting(path)) {
             long end = Math.min(file.size(), EntryDigests.offsetOf(index + 1));
             // The next row goes into the same sector.

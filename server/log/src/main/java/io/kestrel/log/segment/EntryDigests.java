@@ -1,5 +1,6 @@
 package io.kestrel.log.segment;
 
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.io.Bytes;
 import java.io.IOException;
@@ -41,7 +42,7 @@ public final class EntryDigests {
         window = new byte[rowsPerRead * ROW_BYTES];
     }
 
-    static EntryDigests in(Path directory) {
+    public static EntryDigests in(Path directory) {
         return new EntryDigests(directory, ROWS_PER_READ);
     }
 
@@ -49,18 +50,35 @@ public final class EntryDigests {
         return new EntryDigests(directory, 1).on(header) == Finding.CHANGED;
     }
 
+    /** Whether the row of that entry is intact, and names another chain than its own. */
+    public static boolean areOfAnotherChain(Path directory, long index, ChainHead own) throws IOException {
+        return new EntryDigests(directory, 1).on(index, own, 0) == Finding.OF_ANOTHER_CHAIN;
+    }
+
+    /** The last entry for which the file has room, or 0. */
+    public static long lastIndexIn(Path directory) throws IOException {
+        try (var file = FileChannel.open(fileIn(directory))) {
+            return file.size() / ROW_BYTES;
+        } catch (NoSuchFileException _) {
+            return 0;
+        }
+    }
+
     Finding on(RecordHeader header) throws IOException {
-        long index = header.index();
+        return on(header.index(), header.chain(), digestOf(header));
+    }
+
+    private Finding on(long index, ChainHead chain, int digest) throws IOException {
         if (index < firstInWindow || index - firstInWindow >= window.length / ROW_BYTES) load(index);
         int at = (int) (index - firstInWindow) * ROW_BYTES;
         if (Bytes.getInt(window, at + CHECKSUM_AT) != checksum(window, at, index)) return Finding.UNKNOWN;
-        if (Bytes.getInt(window, at) != chainOf(header)) return Finding.OF_ANOTHER_CHAIN;
-        return Bytes.getInt(window, at + DIGEST_AT) == digestOf(header) ? Finding.SAME : Finding.CHANGED;
+        if (Bytes.getInt(window, at) != digestOf(chain)) return Finding.OF_ANOTHER_CHAIN;
+        return Bytes.getInt(window, at + DIGEST_AT) == digest ? Finding.SAME : Finding.CHANGED;
     }
 
     static byte[] rowOf(RecordHeader header) {
         byte[] row = ByteBuffer.allocate(ROW_BYTES)
-                .putInt(chainOf(header))
+                .putInt(digestOf(header.chain()))
                 .putInt(digestOf(header))
                 .array();
         Bytes.putInt(row, CHECKSUM_AT, checksum(row, 0, header.index()));
@@ -91,8 +109,8 @@ public final class EntryDigests {
         firstInWindow = index;
     }
 
-    private static int chainOf(RecordHeader header) {
-        return Long.hashCode(SegmentDigests.of(header.chain()));
+    private static int digestOf(ChainHead chain) {
+        return Long.hashCode(SegmentDigests.of(chain));
     }
 
     private static int digestOf(RecordHeader header) {

@@ -23,6 +23,9 @@ final class HeaderSearch {
         boolean passes(RecordHeader header, long offset) throws IOException;
     }
 
+    /** @param endsTheRecord whether nothing is left of it, so that a header there is no client's data */
+    record PastEvents(long offset, boolean endsTheRecord) {}
+
     private HeaderSearch() {}
 
     /** What the header at {@code offset} was, if a single bit of it has flipped. Its record's end then needs no search. */
@@ -41,17 +44,19 @@ final class HeaderSearch {
      * Where the intact events end of the record that begins at {@code offset}, or its header if there are none. Events have
      * checksums of their own, so this steps over all that clients wrote when only the header is damaged.
      */
-    static long pastEvents(long offset, SegmentReader in) throws IOException {
+    static PastEvents pastEvents(long offset, SegmentReader in) throws IOException {
         long end = offset + RecordHeader.BYTES;
-        if (!(in.bytesAt(end, Batch.HEADER_BYTES) instanceof byte[] batch)) return end;
-        long position = Batch.firstPositionIn(batch);
+        if (!(in.bytesAt(end, Batch.HEADER_BYTES) instanceof byte[] batch)) return new PastEvents(end, false);
+        long first = Batch.firstPositionIn(batch);
+        long events = 0;
         for (long at = end + Batch.HEADER_BYTES; in.bytesAt(at, Integer.BYTES) instanceof byte[] start; at = end) {
             int length = EventRecord.length(start, 0);
             byte[] event = length < 0 || length > MOST_EVENT_BYTES ? null : in.bytesAt(at, length);
-            if (event == null || !EventRecord.isIntact(event, 0, position++)) break;
+            if (event == null || !EventRecord.isIntact(event, 0, first + events)) break;
             end = at + length;
+            events++;
         }
-        return end;
+        return new PastEvents(end, events > 0 && Batch.endsAfter(events, batch));
     }
 
     /** The offsets of the plausible headers that no later one contradicts. None can contradict one that is known. */

@@ -59,6 +59,7 @@ public final class SegmentScan {
     private long position;
     private long offset;
     private long syncedThrough;
+    private long claimedThrough;
     private long brokenAtIndex;
 
     private SegmentScan(Segment segment, @Nullable ChainHead before) {
@@ -72,11 +73,13 @@ public final class SegmentScan {
      * Scans the last segment, whose end only the file itself knows.
      *
      * @param writtenThrough the last entry that is known to have been written, or the highest number if nothing is known
+     * @param digests null if they are stale
      */
-    public static SegmentScan ofTail(Path directory, Segment segment, long writtenThrough) throws IOException {
+    public static SegmentScan ofTail(
+            Path directory, Segment segment, long writtenThrough, @Nullable EntryDigests digests) throws IOException {
         var scan = new SegmentScan(segment, null);
         scan.writtenThrough = writtenThrough;
-        scan.digests = EntryDigests.in(directory);
+        scan.digests = digests;
         scan.read(() -> SegmentReader.of(segment.file(directory), _ -> {}), Long.MAX_VALUE);
         return scan;
     }
@@ -84,7 +87,7 @@ public final class SegmentScan {
     public static SegmentScan through(
             long lastIndex, Path directory, Segment segment, @Nullable ChainHead before, LongConsumer onBytesRead)
             throws IOException {
-        return through(lastIndex, directory, segment, before, onBytesRead, _ -> {});
+        return through(lastIndex, directory, segment, before, EntryDigests.in(directory), onBytesRead, _ -> {});
     }
 
     /** @param onRecord hears of the intact records */
@@ -93,18 +96,19 @@ public final class SegmentScan {
             Path directory,
             Segment segment,
             @Nullable ChainHead before,
+            @Nullable EntryDigests digests,
             LongConsumer onBytesRead,
             Consumer<LogRecord> onRecord)
             throws IOException {
         var scan = new SegmentScan(segment, before);
         scan.onRecord = onRecord;
-        scan.digests = EntryDigests.in(directory);
+        scan.digests = digests;
         return scan.readThrough(lastIndex, segment.file(directory), onBytesRead);
     }
 
     /** Scans a file that has just been written, and so through the page cache. {@code onRecord} hears of the intact records. */
     public static SegmentScan ofCopy(
-            Path directory, Segment segment, ChainHead before, long lastIndex, Consumer<LogRecord> onRecord)
+            Path directory, Segment segment, @Nullable ChainHead before, long lastIndex, Consumer<LogRecord> onRecord)
             throws IOException {
         var scan = new SegmentScan(segment, before);
         scan.onRecord = onRecord;
@@ -231,6 +235,11 @@ public final class SegmentScan {
         return syncedThrough;
     }
 
+    /** The same, by the word of headers that were not believed because they may be a client's data. */
+    public long claimedThrough() {
+        return claimedThrough;
+    }
+
     /** The first intact entry that does not follow from the intact one before it, or 0. */
     public long brokenAtIndex() {
         return brokenAtIndex;
@@ -304,9 +313,11 @@ public final class SegmentScan {
             long following = Math.min(table.lastIndex() + 2, lastIndex);
             if (HeaderSearch.beforeAFlip(offset, in) instanceof RecordHeader flipped
                     && resumeAt(offset + flipped.recordBytes(), in, following, this::isPlausible)) return true;
-            long end = HeaderSearch.pastEvents(offset, in);
-            if (resumeAt(end, in, following, this::isNoForgery)) return true;
-            believed = HeaderSearch.from(end, in, this::mayLieBeyondTheDamage, (header, _) -> isKnown(header));
+            HeaderSearch.PastEvents end = HeaderSearch.pastEvents(offset, in);
+            if (resumeAt(
+                    end.offset(), in, following, end.endsTheRecord() ? this::mayLieBeyondTheDamage : this::isNoForgery))
+                return true;
+            believed = HeaderSearch.from(end.offset(), in, this::mayLieBeyondTheDamage, (header, _) -> isKnown(header));
         }
         for (long at : believed.tailSet(offset + RecordHeader.BYTES, true)) {
             if (resumeAt(at, in, lastIndex, this::isNoForgery)) return true;
@@ -325,7 +336,10 @@ public final class SegmentScan {
      * contradict it. So something outside the segment must say that there is such an entry.
      */
     private boolean isNoForgery(RecordHeader header, long at) throws IOException {
-        return mayLieBeyondTheDamage(header, at) && (header.index() <= writtenThrough || isKnown(header));
+        if (!mayLieBeyondTheDamage(header, at)) return false;
+        if (header.index() <= writtenThrough || isKnown(header)) return true;
+        claimedThrough = Math.max(claimedThrough, header.syncedThrough());
+        return false;
     }
 
     private boolean isKnown(RecordHeader header) throws IOException {

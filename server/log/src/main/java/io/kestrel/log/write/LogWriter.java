@@ -40,6 +40,7 @@ public final class LogWriter implements Closeable {
     private final LogOptions options;
     private final SyncMark mark;
     private final DiskReserve reserve;
+    private final HiddenEnd hiddenEnd;
     private final ActiveSegmentFile tail;
 
     /** The end of the last segment could not be read, and is not written over. */
@@ -57,6 +58,7 @@ public final class LogWriter implements Closeable {
             LogOptions options,
             SyncMark mark,
             DiskReserve reserve,
+            HiddenEnd hiddenEnd,
             long endOffset,
             boolean tailIsClosed)
             throws IOException {
@@ -65,6 +67,7 @@ public final class LogWriter implements Closeable {
         this.options = options;
         this.mark = mark;
         this.reserve = reserve;
+        this.hiddenEnd = hiddenEnd;
         this.tailIsClosed = tailIsClosed;
 
         this.tail = new ActiveSegmentFile(tailPath(), endOffset, options);
@@ -101,6 +104,11 @@ public final class LogWriter implements Closeable {
 
     public void witnessEveryWriteWhile(BooleanSupplier needed) {
         witnessesEveryWrite = needed;
+    }
+
+    /** A repair writes whole sectors, and so over anything else that a bad one hides. */
+    public void beforeRepairOf(Segment segment) throws IOException {
+        if (segment.equals(catalog.tail().segment())) hiddenEnd.giveUp();
     }
 
     /** The repair may have made a new file, if the old one had been deleted. */
@@ -155,7 +163,7 @@ public final class LogWriter implements Closeable {
         }
         Fingerprint last = records.getLast().header().fingerprint();
         EntryDigestWriter.append(catalog.directory, records);
-        mark.raiseTo(last);
+        for (boolean again = false; !mark.raiseTo(last); again = true) awaitRoom(again);
         // Only after the records' own sync: a mark that reached the disk first would make a tear look like damage.
         boolean witnesses = witnessesEveryWrite.getAsBoolean();
         if (witnesses || mark.isBinding()) {
@@ -235,6 +243,7 @@ public final class LogWriter implements Closeable {
         if (failure != null) throw new UncheckedIOException("an earlier write to the log failed", failure);
         busySinceNanos = System.nanoTime();
         try {
+            hiddenEnd.giveUp();
             action.run();
         } catch (IOException e) {
             failure = e;

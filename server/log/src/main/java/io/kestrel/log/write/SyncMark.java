@@ -33,8 +33,9 @@ public final class SyncMark implements Closeable {
     /**
      * @param entry null if an earlier release wrote the mark
      * @param exact whether it is certain that no later entry was acknowledged
+     * @param binding whether that is so even if the disk has lost what was not synced
      */
-    public record Reading(long index, @Nullable Fingerprint entry, boolean exact) {}
+    public record Reading(long index, @Nullable Fingerprint entry, boolean exact, boolean binding) {}
 
     private final FileChannel file;
     private final long boot;
@@ -65,8 +66,9 @@ public final class SyncMark implements Closeable {
             if (file.size() <= MarkSlot.REST_AT) return null;
             return Stream.of(readSlot(file, LAZY_SLOT), readSlot(file, 1), readSlot(file, 2))
                     .filter(Objects::nonNull)
-                    .map(slot -> new Reading(slot.index(), slot.entry(), slot.isExactIn(boot)))
+                    .map(slot -> new Reading(slot.index(), slot.entry(), slot.isExactIn(boot), slot.isBinding()))
                     .max(Comparator.comparingLong(Reading::index)
+                            .thenComparing(Reading::binding)
                             .thenComparing(Reading::exact)
                             .thenComparing(reading -> reading.entry() != null))
                     .orElse(null);
@@ -90,9 +92,10 @@ public final class SyncMark implements Closeable {
         }
     }
 
-    public void raiseTo(Fingerprint entry) throws IOException {
+    /** Returns false if the disk is too full. The mark may then pass for exact where it was. */
+    public boolean raiseTo(Fingerprint entry) throws IOException {
         raised = entry;
-        writeSlot(LAZY_SLOT, new MarkSlot(entry.index(), entry, boot));
+        return writeSlot(LAZY_SLOT, new MarkSlot(entry.index(), entry, boot));
     }
 
     /** Whether the disk may hold a promise that the mark is settled before any later entry is acknowledged. */

@@ -26,10 +26,10 @@ class SyncMarkTest {
             mark.raiseTo(SEVENTH);
             mark.settle();
         }
-        assertThat(SyncMark.read(folder)).isEqualTo(new Reading(7, SEVENTH, true));
+        assertThat(SyncMark.read(folder)).isEqualTo(new Reading(7, SEVENTH, true, false));
 
         reboot();
-        assertThat(SyncMark.read(folder)).isEqualTo(new Reading(7, SEVENTH, false));
+        assertThat(SyncMark.read(folder)).isEqualTo(new Reading(7, SEVENTH, false, false));
     }
 
     @Test
@@ -39,7 +39,7 @@ class SyncMarkTest {
             mark.settle(true);
         }
         reboot();
-        assertThat(SyncMark.read(folder)).isEqualTo(new Reading(7, SEVENTH, true));
+        assertThat(SyncMark.read(folder)).isEqualTo(new Reading(7, SEVENTH, true, true));
 
         try (var mark = new SyncMark(folder)) {
             assertThat(mark.isBinding()).isTrue();
@@ -47,7 +47,7 @@ class SyncMarkTest {
             mark.settle(false);
         }
         reboot();
-        assertThat(SyncMark.read(folder)).isEqualTo(new Reading(7, SEVENTH, false));
+        assertThat(SyncMark.read(folder)).isEqualTo(new Reading(7, SEVENTH, false, false));
     }
 
     @Test
@@ -63,7 +63,7 @@ class SyncMarkTest {
         Bytes.putLong(bytes, 4, 8);
         Bytes.putInt(bytes, 0, Bytes.checksum(bytes, 4, 12));
         Files.write(folder.resolve("synced"), bytes);
-        assertThat(SyncMark.read(folder)).isEqualTo(new Reading(8, null, false));
+        assertThat(SyncMark.read(folder)).isEqualTo(new Reading(8, null, false, false));
     }
 
     private void reboot() throws IOException {
