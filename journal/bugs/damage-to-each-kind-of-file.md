@@ -54,3 +54,9 @@ the node is stopped.
 
 `restored-copy` is a new file, and `log/owner` is longer. `a69ddc4f` ignores both. A later release that changes the
 layout of a small file must give it a version above 2.
+
+## Review
+
+The matrix failed once, by a real bug that depends on random bytes. Those of `log/seals`, in the place of `lineage`,
+happened to read as the file of another node, and the voter refused to start. They always begin like a cluster with no
+name, which now counts as damage. `MisplacedFileTest.theSegmentsDigestsAreNoOtherNodesFile` forces it, and failed before.

@@ -30,3 +30,8 @@ lost data.
 ## Cost
 
 One more sync for each segment.
+
+## Review
+
+A file whose end could not be read may hold more entries than its segment, and the log's own next file then passed for a
+stray. See [the last write on a bad sector](K2-last-write-on-a-bad-sector.md#review).

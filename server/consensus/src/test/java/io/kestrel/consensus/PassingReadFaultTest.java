@@ -40,7 +40,7 @@ class PassingReadFaultTest {
             for (TestNode node : cluster.nodes) node.disk = UnaryOperator.identity();
             cluster.nodes.forEach(TestNode::start);
             cluster.awaitAllConfirmed();
-            assertThat(cluster.leader().stored()).containsExactly("sold");
+            cluster.assertAllHold("sold");
         }
     }
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.segment.LogOptions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,6 +47,17 @@ class MisplacedFileTest {
         fill(EntryFormat.NEWEST);
         misplace("checkpoint-a", "founding-restores");
         assertThat(new FoundingRestores(directory).of(HISTORY)).isEmpty();
+    }
+
+    /** Entries' indexes and random digests can happen to read as an identity, whose cluster then has no name. */
+    @Test
+    void theSegmentsDigestsAreNoOtherNodesFile() {
+        fill(EntryFormat.NEWEST);
+        byte[] seals =
+                ByteBuffer.allocate(128).putLong(8).putLong(0x6e326e326e326e32L).array();
+        new CheckedFile(directory.resolve("lineage"), 1).write(seals);
+
+        assertThat(inspect().history()).isEqualTo(HISTORY);
     }
 
     /** Its copy of the identity is from before the loss. */
