@@ -88,6 +88,6 @@ That elected a voter which lacked an acknowledged entry, in the model and on JRa
   and the fault ended, with commits flowing, 1.7 and 2.1 s after the kill. A seed fixes the faults but not their timing.
 - By reading only: a start that is repeated for a full disk offers the same promise again. That is safe because no step that writes comes after the voter has been started.
 
-**Left.** A voter whose seal has expired still needs a new barrier.
+**Since then** a laggard [keeps a seal](bugs/K2-laggard-restarts-beside-a-dead-voter.md), and this is left for machines that can keep none.
 
 What still waits is in [the guarantees](../docs/guarantees.md#where-the-cluster-waits).

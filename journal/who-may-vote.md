@@ -19,7 +19,7 @@ No message is new, and a status has one more field at its end. Each kind of proo
 - **Who votes.** Replies are discounted by the empty disks plus the tolerated old ones. A process is trusted *since* an entry, and a later start of its node ends that.
   Trust does not cross into a new history, except for the processes that agreed to it. A log that names another owner is never opened.
   A node that may have gone on alone since the candidate's log ended counts only if it is trusted.
-- **Who stands.** Not a node below any floor that it hears of, unless a majority of confirmed or sealed processes backs it. Nor one whose log is disputed or names no owner and is not yet backed, nor one that votes alone and has not yet asked.
+- **Who stands.** Not a node below any floor that it hears of, unless a majority of confirmed processes backs it, or of sealed ones if that floor is not from a disk that its seal proved old. Nor one whose log is disputed or names no owner and is not yet backed, nor one that votes alone and has not yet asked.
 - **Who condemns a log.** Only a majority. A node whose own log knows too few voters takes the others' word for who they are, and so does `--accept-loss`.
 
 A process that finds its standing false **forfeits** it: it drops its seal and starts again in the same process, with a new boot id. It does not exit, since the barrier that superseded
@@ -76,11 +76,13 @@ In each case, the nodes that decide hold and hear exactly what they would after 
 | A sole voter's old disk, with no seal that shows it, no other node on its command line, and no caller | A cluster of one that has restarted |
 | Old disks are vouched for while the voter whose seal would prove the loss is away. It can only say so afterwards. | The same word, given for current disks, while that voter is dead |
 | The same, and that voter's disk is emptied before it returns | It was a fork, which an operator has given up by emptying it. It must heal. |
-| A foreign log with no owner and the right terms, beside a checkpoint of an earlier release that covers no event, or a sole voter's index that has none in its files | The node's own log, with events that came after those were written |
+| A sole voter's foreign log with no owner and the right terms, beside a checkpoint of an earlier release and an index that has no event in its files | The node's own log, with events that came after those were written |
 | An operator vouches for an old disk that no seal has proved old | The same word, given for a current disk beside a dead voter |
 | An operator vouches for a copy, and the original then meets a voter that was away | The third voter died, and the copy was never made. Neither of the two has the barrier that would say otherwise. |
 | A machine is restored with its memory | A process that was paused |
 | An operator accepts a loss | None is needed: that is the order, and the history id changes. |
+
+Among several voters, such a log passes too if the checkpoint covers no event. There a rule is possible, since their barriers differ, and it is not built.
 
 One wait has no cure either. An emptied fork's seal gives it a floor that no log reaches. If the others need its vote, since one of them has rebooted or is away, they hold and hear
 what they would if that entry had been committed on the emptied disk and on the other one, which then went back. They must not go on. Emptying the node once more, and restarting

@@ -15,12 +15,32 @@ damaged end. An earlier round takes the log past the floor.
 The promise also names the last entry, and is kept if the reopened log ends no earlier. The model loses an entry without
 that condition, and none with it. A voter that stops again before Raft has started hands on the promise that it was given.
 
-A process that dies while it catches up still needs a new barrier, as [the guarantees](../../docs/guarantees.md#where-the-cluster-waits)
-say. It could keep a seal from the moment that it hears of its barrier: with `laggardSeals=1` the model lost nothing in
-1,000,000 walks for each of six clusters. That is not built, since such a seal must outweigh the mark of lost data, on
-which the rules for accepting a loss rely.
+That left a process that *dies* while it catches up: it kept no seal, and needed a new barrier. Now it keeps one from the
+moment that it hears of its barrier, with that barrier as its point. This seal alone outweighs the mark of lost data. The
+mark stays until the voter is confirmed, and the three rules that rely on it now look at it: such a voter cannot be vouched
+for, needs a majority of its `--voters` to accept a loss, and does not claim to hold every commit. If the seal is gone, does
+not match or has expired, the voter has lost data again. The promise is left for machines that can keep no seal.
+
+With `laggardSeals=1` the model lost nothing in 1,000,000 walks for each of six clusters. The simulation keeps such seals too.
 
 ## Test
 
 `LaggardTest.theLeaderDiesWhileTheLaggardRestartsAfterALaterRoundOfCopying`, which appends entries to the closed log in
 place of copying segments, `itAlsoCountsIfItRestartsAgainBeforeItHasReadItsLog`, and `CatchUpPromiseTest`.
+
+`LaggardTest.itsProcessRestartsBesideADeadVoter` failed before in its four cases, and the two tests after it hold the limits.
+`aLaggardDoesNotClaimToHoldEveryCommit` and `OutgrownDiskTest.alsoIfItCountsByTheSeal…` each failed with their rule taken out.
+
+## Cost
+
+The seal's format 3 has one more flag. A sealed process must be on its leader's roster, so a laggard that restarts beside a
+dead follower costs an election, also after a round of copying. By reading, a second leader can name the laggard as an unsealed
+start before it has heard of the first one's barrier. That expires its seal, and a restart beside a dead voter then still waits.
+
+## Review
+
+The first fix held, by reading. `CatchUpPromiseTest` asks the same of each log as before, and more. The former expected failure
+shows the same case, and now waits for every node.
+
+Changed with the seal: the tests of the promise in `LaggardTest` give their laggard no place for one, and assert the same.
+`CopiedSegmentsTest` reboots its receiver where it restarted it, so that the copied files alone must still count for nothing.

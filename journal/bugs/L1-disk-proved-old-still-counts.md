@@ -69,8 +69,8 @@ either: not every floor was committed, and the old disks use the same terms agai
 **Fix.** The seal also names the last commit by its contents (`Witness`), and that goes into the vote file with the rest
 of the proof. A process is confirmed only if its log then holds that entry. If not, it counts as having lost data, serves
 nothing, does not lead, and its status names the ways on. Each later start finds the same. A node whose log is empty takes
-no witness from its seal, since emptying is how an operator gives up a fork. Its floor no longer stops a majority whose
-seals match. The positions are used again all the same, and one wait remains:
+no witness from its seal, since emptying is how an operator gives up a fork. The floor of such a node no longer stops a
+majority whose seals match. The positions are used again all the same, and one wait remains:
 [no rule can fix those](../who-may-vote.md#what-no-rule-can-fix). The model already holds without any floor that is
 merely heard of, and a witness only withholds steps, so neither needed a change to it.
 
@@ -80,3 +80,17 @@ merely heard of, and a witness only withholds steps, so neither needed a change 
 **Cost.** The seal has format 3, and formats 1 and 2 are still read, with no witness. The vote file may have one more
 field at its end, which `a69ddc4f` ignores. Such a node stays out until an operator empties it, also if the lost entry
 held no event.
+
+## Review of the witness
+
+**The fix brought the loss back in one case.** A sealed majority overrode every floor that it heard of. But a seal knows nothing
+of a run on another machine. Two replaced machines returned with their seals, and elected a leader beside a running voter whose
+seal proved the lost commit. Now only an emptied node's floor is overridden so (`PreVote.provedFloor`).
+`ProvenOldDiskTest.itsProofAlsoStopsAMajority…` failed before. The cost, by reading: an emptied fork that has healed and then
+reboots stops sealed voters again, while the cluster's log still ends before its floor.
+
+No false alarm was found. On real processes a sound witness healed, and started again with its witnessed entry damaged.
+
+Changed tests. `SealerTest` compares the same values. The former expected failure plays the same case, and asserts more. The
+positions that are used again had been left with no expected failure, and have one: `noSaleIsLostIfOldDisks…`. Two planted bugs
+also switch off the witness, which is one more defence against them. They must be caught by the same promise, so they are as strict.

@@ -74,3 +74,8 @@ sale in the simulation too.
 
 **Cost.** If that node reboots within the change, which takes two commits, the cluster may wait for `member vouch --all`,
 and says so. A process that restarts with its seal does not wait. A candidate of `a69ddc4f` does not know the rule.
+
+**Review.** Rule 11 held, by reading only: against either node as the candidate, a path through two voters in place of one, a
+seal on a machine that was left, an emptied voter that had been removed, and a leader that froze within the change. The former
+expected failure plays the same steps, on every seed, and must then heal. What stays open had no expected failure, and has one:
+`OutgrownDiskTest.norDoesItSell…`.

@@ -51,3 +51,9 @@ an index nor peers, and keeps its log of empty entries as one case.
 
 **Cost.** After the upgrade, a node stands one round of questions later, once. A sole voter with a foreign index beside
 its own ownerless log is refused too, and the message says to move the index.
+
+**Review.** No false alarm was found in six upgrades from the real `a69ddc4f`, and each served: a sole voter that was stopped, and
+one that was killed and rebooted; two of three, one far behind; three with no checkpoint; three rebooted, one emptied; and one of
+two. `OwnerlessLogTest` was not as strict as the test that it replaced, whose folder had no index. That case is still open, and is an
+expected failure again: `alsoIfItsIndexHasNoFiles`. By reading, several voters could do better than they do where a checkpoint
+covers no event, by comparing their barriers, which the chain does not cover. That is not built.

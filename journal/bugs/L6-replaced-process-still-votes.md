@@ -59,3 +59,5 @@ that a second vouch ends the wait. The operations guide said to vouch "once", an
 The status then called that disk old, and named only `--accept-loss`. It now names `member vouch NODE`, if that would end
 the wait. A replaced process that wakes, and an old disk, look the same to it, so it says that too.
 `EarlyVouchTest` failed before.
+
+A third review, by reading, found nothing in that advice. `EarlyVouchTest` plays the same case, and now requires the command.

@@ -22,3 +22,8 @@ begins with ours.
 ## Cost
 
 One more private field of JRaft is relied on. Its version is pinned, and a change fails every test.
+
+## Review
+
+Nothing was found, by reading. The field is final but not static, and is set before the node starts, so no compiled code has seen
+its first value. Sole voters were elected on real processes, after a stop and after a reboot.

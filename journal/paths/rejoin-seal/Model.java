@@ -420,7 +420,7 @@ final class Model {
                 if (flaw != Flaw.HEARS_WITHOUT_FLOOR) takeFloor(s, n, point(c.log, k));
                 x.standing = Standing.CATCHING_UP;
                 x.bad = false;
-                if (laggardSeals && x.sealedAt == NO_SEAL) x.sealedAt = point(c.log, k);
+                if (laggardSeals) x.sealedAt = Math.max(x.sealedAt, point(c.log, k));
             }
             case COMMIT -> c.commit = committable(c);
             case READ, ECHO -> {

@@ -37,8 +37,8 @@ holds resumes=1 movers=3
 holds voters=ABCDE m=2 movers=5 resumes=1
 holds voters=ABC,ABCD,BCD movers=2 resumes=1
 
-# A rule that is not built: a laggard keeps a seal once it has heard of its barrier.
-for cluster in "movers=3" "movers=3 resumes=1 flaw=RESUMES_WITH_SEAL" "movers=3 proofs=1 freezes=1" "voters=ABCDE m=2 movers=5" \
+# A laggard keeps a seal once it has heard of its barrier.
+for cluster in "movers=3" "movers=3 resumes=1 hides=1" "movers=3 proofs=1 freezes=1" "voters=ABCDE m=2 movers=5" \
   "voters=ABCDE m=1 mixes=1 movers=5" "voters=ABC,ABCD,BCD movers=2"; do
   check walks=1000000 laggardSeals=1 $cluster
 done

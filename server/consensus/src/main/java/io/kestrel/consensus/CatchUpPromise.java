@@ -7,7 +7,7 @@ import io.kestrel.consensus.rejoin.Standing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a voter had promised when it stopped while it was catching up. Its process keeps this in memory while it puts
+ * All that a voter had promised when it stopped while it was catching up, if it can keep no seal. Its process keeps this in memory while it puts
  * copied segments in place, so that it counts again at once. It could not get a new barrier if the leader died meanwhile.
  */
 public final class CatchUpPromise {

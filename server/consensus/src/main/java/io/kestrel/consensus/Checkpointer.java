@@ -68,6 +68,7 @@ final class Checkpointer {
         try {
             if (witness.isIn(log)) return true;
             context.self().onLossProved(witness);
+            context.sealer().discard();
         } catch (DamagedLogException _) {
             LockSupport.parkNanos(AWAIT_REPAIR_NANOS);
         }

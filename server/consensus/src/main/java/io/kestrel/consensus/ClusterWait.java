@@ -163,9 +163,7 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
     }
 
     private boolean runsOnOldDisk(PeerStatus status) {
-        return hasExpiredSeal(status)
-                || (status.standing() == Standing.UNCONFIRMED
-                        && status.profile().seals().ownDiskIsOld());
+        return hasExpiredSeal(status) || status.isProvedOld();
     }
 
     private boolean answersForMoreThanAnyHolds(String voter) {

@@ -329,7 +329,14 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                 && !voters.isChanging()
                 && voters.current().size() == 2
                 && standing != Standing.LOST_DATA
-                && standing != Standing.CATCHING_UP;
+                && standing != Standing.CATCHING_UP
+                && !isSealedLaggard();
+    }
+
+    /** Its seal lets it vote as if it held the log, which says nothing of what it does hold. */
+    private boolean isSealedLaggard() {
+        Incarnation own = context.self().incarnation();
+        return own.standing() == Standing.SEALED && (folder.isMarked() || own.floor().index() > log.lastIndex());
     }
 
     @Override
@@ -407,7 +414,8 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                     "node", context.id() + " is empty and has met no cluster, so there is nothing to vouch for"));
         }
         if (acceptLoss) return acceptLoss();
-        if (context.self().standing() == Standing.LOST_DATA) {
+        Standing standing = context.self().standing();
+        if (standing == Standing.LOST_DATA || (standing == Standing.SEALED && folder.isMarked())) {
             String risk = NotReadyMessages.riskOfVouching(
                     ticker.driver().status(),
                     log.head().position(),

@@ -1,10 +1,12 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.Member;
 import java.nio.file.Path;
@@ -18,6 +20,8 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voter that would need hours to catch up. Here the backlog simply never reaches it, while small messages do. */
@@ -125,7 +129,7 @@ class LaggardTest {
             cluster.commit(BACKLOG);
             TestNode leader = cluster.leader();
             TestNode laggard = cluster.others(leader).getFirst();
-            wipeAndStarve(cluster, laggard);
+            wipeAndStarve(cluster, withoutSeals(laggard));
             SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
 
             laggard.reopen(() -> {
@@ -142,14 +146,108 @@ class LaggardTest {
         }
     }
 
-    /** The first round of copying takes its log past its floor, and leaves it far behind all the same. */
-    @Test
-    void theLeaderDiesWhileTheLaggardRestartsAfterALaterRoundOfCopying() {
-        try (var cluster = TestCluster.founded(directory, 3)) {
+    @ParameterizedTest(name = "emptied: {0}, and the dead voter led: {1}")
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    @EnabledOnOs(OS.LINUX)
+    void itsProcessRestartsBesideADeadVoter(boolean emptied, boolean deadVoterLed) {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode leader = cluster.leader();
+            TestNode laggard = cluster.others(leader).getFirst();
+            laggard.kill();
+            laggard.loseSeal();
+            if (emptied) laggard.wipe();
+            cluster.commit(BACKLOG);
+            cluster.wires.dropLargePacketsTo(laggard.address);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+            (deadVoterLed ? leader : cluster.others(leader).getLast()).kill();
+
+            for (int start = 0; start < 2; start++) {
+                laggard.kill();
+                SealTest.awaitStanding(cluster, laggard.start(), "sealed");
+            }
+
+            assertThat(laggard.consensus().confirmed()).isFalse();
+            cluster.wires.mend();
+            cluster.commit("sold");
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold(backlogAnd("sold"));
+        }
+    }
+
+    enum Mishap {
+        REBOOTS,
+        IS_EMPTIED_AGAIN,
+        LOSES_ITS_VOTE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    @EnabledOnOs(OS.LINUX)
+    void butItHasLostDataAgainIfIt(Mishap mishap) {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
             cluster.commit(BACKLOG);
             TestNode leader = cluster.leader();
             TestNode laggard = cluster.others(leader).getFirst();
             wipeAndStarve(cluster, laggard);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+            leader.kill();
+            laggard.kill();
+
+            switch (mishap) {
+                case REBOOTS -> laggard.loseSeal();
+                case IS_EMPTIED_AGAIN -> laggard.wipe();
+                case LOSES_ITS_VOTE ->
+                    List.of("vote", "vote-copy")
+                            .forEach(file -> TestCluster.flipByte(laggard.directory.resolve(file), 20));
+            }
+            laggard.start();
+
+            cluster.await(
+                    "its log to be read", () -> laggard.consensus().details().containsKey("lastIndex"));
+            assertThat(laggard.consensus().details()).containsEntry("standing", "lost_data");
+        }
+    }
+
+    /** Its floor and its seal are from before the run on the other machine, which acknowledged the sale. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void andItsSealExpiresIfItsNodeHasRunElsewhereSince() {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            cluster.commit(BACKLOG);
+            TestNode leader = cluster.leader();
+            TestNode laggard = cluster.others(leader).getFirst();
+            TestNode stale = cluster.others(leader).getLast();
+            wipeAndStarve(cluster, laggard);
+            SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
+            laggard.kill();
+            cluster.wires.mend();
+            SealTest.onAnotherMachine(cluster, laggard, directory, _ -> {
+                stale.stop();
+                cluster.commit("sold");
+                leader.kill();
+            });
+
+            SealTest.awaitStanding(cluster, laggard.start(), "sealed");
+            stale.start();
+
+            SealTest.assertNoneIsElected(cluster, List.of(laggard, stale));
+            assertThatThrownBy(() -> Eventually.result(laggard.consensus().vouch(false)))
+                    .hasMessageContaining("--accept-loss");
+            leader.start();
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold(backlogAnd("sold"));
+        }
+    }
+
+    /** The first round of copying takes its log past its floor, and leaves it far behind all the same. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLeaderDiesWhileTheLaggardRestartsAfterALaterRoundOfCopying(boolean keepsSeal) {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            cluster.commit(BACKLOG);
+            TestNode leader = cluster.leader();
+            TestNode laggard = cluster.others(leader).getFirst();
+            wipeAndStarve(cluster, keepsSeal ? laggard : withoutSeals(laggard));
             SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
             cluster.commit("past the floor");
             long copied = leader.log().lastIndex();
@@ -171,7 +269,7 @@ class LaggardTest {
         try (var cluster = TestCluster.founded(directory, 3)) {
             cluster.commit(BACKLOG);
             TestNode laggard = cluster.others(cluster.leader()).getFirst();
-            wipeAndStarve(cluster, laggard);
+            wipeAndStarve(cluster, withoutSeals(laggard));
             SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
             Consensus first = laggard.consensus();
             cluster.nodes.forEach(TestNode::kill);
@@ -194,7 +292,7 @@ class LaggardTest {
         try (var cluster = TestCluster.founded(directory, 3)) {
             cluster.commit(BACKLOG);
             TestNode laggard = cluster.others(cluster.leader()).getFirst();
-            wipeAndStarve(cluster, laggard);
+            wipeAndStarve(cluster, withoutSeals(laggard));
             SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
 
             laggard.reopen(() -> {
@@ -284,6 +382,7 @@ class LaggardTest {
 
     /** Its log says that it is one of two voters, as it once was. A peer would give up a damaged tail on its word. */
     @Test
+    @EnabledOnOs(OS.LINUX)
     void aLaggardDoesNotClaimToHoldEveryCommit() {
         try (var cluster = TestCluster.founded(directory, 2)) {
             TestNode laggard = cluster.others(cluster.leader()).getFirst();
@@ -300,7 +399,20 @@ class LaggardTest {
             SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
 
             assertThat(laggard.consensus().holdsEveryCommit()).isFalse();
+
+            cluster.nodes.forEach(TestNode::kill);
+            cluster.keepsSeals = true;
+            SealTest.awaitStanding(cluster, laggard.start(), "sealed");
+            cluster.await(
+                    "its log to be read", () -> laggard.consensus().details().containsKey("lastIndex"));
+            assertThat(laggard.consensus().holdsEveryCommit()).isFalse();
         }
+    }
+
+    /** Then only a {@link CatchUpPromise} carries its standing over a restart. */
+    private static TestNode withoutSeals(TestNode node) {
+        node.tuning = options -> options.withSeals(new SealDirectory(Path.of("/dev/null/seals")));
+        return node;
     }
 
     private static void wipeAndStarve(TestCluster cluster, TestNode node) {

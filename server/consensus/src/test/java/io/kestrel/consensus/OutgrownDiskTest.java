@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.consensus.folder.DataFolder;
 import java.nio.file.Path;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The founder has a disk from when it voted alone, or has been refilled only that far. The cluster has three voters. */
@@ -56,6 +59,18 @@ class OutgrownDiskTest {
         cluster.wires.mend();
         cluster.awaitAllConfirmed();
         cluster.assertAllHold("a", "sold");
+    }
+
+    /** Expected to fail: it holds and hears just what a cluster of one does after a reboot. */
+    @Test
+    void norDoesItSellIfItsCommandLineNamesNoOtherAndItIsCutOff() {
+        cluster.isolate(founder);
+
+        founder.start();
+
+        assumeFalse(
+                Eventually.within(TestCluster.A_WHILE.multipliedBy(4), founder::leads),
+                "expected failure: a disk from when its node voted alone leads without a sale");
     }
 
     @Test
@@ -122,6 +137,25 @@ class OutgrownDiskTest {
         List.of(second, third).forEach(TestNode::kill);
 
         Eventually.result(founder.start().consensus().vouch(true));
+
+        Eventually.throughout(
+                TestCluster.A_WHILE.multipliedBy(2),
+                () -> assertThat(founder.applied().historyChange).isNotDone());
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void alsoIfItCountsByTheSealThatItKeptWhileItCaughtUp() {
+        cluster.commit(LaggardTest.BACKLOG);
+        markAsRefilling();
+        founder.nameVoters(cluster.nodes);
+        cluster.wires.dropLargePacketsTo(founder.address);
+        SealTest.awaitStanding(cluster, founder.start(), "catching_up");
+        cluster.nodes.forEach(TestNode::kill);
+        cluster.keepsSeals = true;
+        SealTest.awaitStanding(cluster, founder.start(), "sealed");
+
+        Eventually.result(founder.consensus().vouch(true));
 
         Eventually.throughout(
                 TestCluster.A_WHILE.multipliedBy(2),

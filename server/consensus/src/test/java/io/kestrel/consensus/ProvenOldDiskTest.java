@@ -2,8 +2,10 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.consensus.seal.EarlierSeals;
+import io.kestrel.consensus.seal.SealDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,6 +79,20 @@ class ProvenOldDiskTest {
         }
     }
 
+    /** Expected to fail: the same word, given for current disks beside a dead voter, must end the wait. */
+    @Test
+    void noSaleIsLostIfOldDisksAreVouchedForWhileTheWitnessIsAway() throws IOException {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            List<TestNode> others = cluster.others(cluster.nodes.getLast());
+            snapshotAndSell(cluster, cluster.nodes);
+            for (TestNode node : cluster.nodes) rollBack(node);
+
+            rebootAndVouchFor(cluster, others);
+
+            assumeFalse(others.getFirst().stored().isEmpty(), "expected failure: they go on without the sale");
+        }
+    }
+
     /** With enough new sales, the others have an entry of the very index and term that its seal names. */
     @ParameterizedTest
     @ValueSource(ints = {0, 10})
@@ -120,6 +136,47 @@ class ProvenOldDiskTest {
 
             cluster.awaitAllConfirmed();
         }
+    }
+
+    /** Their seals match, but know nothing of the machines that replaced them. Unlike an emptied fork, this proof must hold. */
+    @Test
+    void itsProofAlsoStopsAMajorityWhoseReplacedMachinesReturnWithTheirSeals() throws IOException {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode witness = cluster.nodes.getLast();
+            List<TestNode> replaced = cluster.others(witness);
+            cluster.nodes.forEach(node -> node.network().close());
+            cluster.nodes.forEach(TestNode::stop);
+            snapshot(witness);
+            for (TestNode node : replaced) TestCluster.copy(node.directory, elsewhere(node));
+            for (TestNode node : replaced) {
+                node.disk = _ -> elsewhere(node);
+                node.tuning = options -> options.withSeals(new SealDirectory(Path.of("/dev/null/seals")));
+            }
+            cluster.nodes.forEach(TestNode::start);
+            cluster.awaitAllConfirmed();
+            cluster.commit("sold");
+            cluster.assertAllHold("sold");
+            cluster.nodes.forEach(TestNode::kill);
+            rollBack(witness);
+            for (TestNode node : replaced) {
+                node.disk = path -> path;
+                node.tuning = options -> options;
+                node.disputed = true; // Until it has heard the witness.
+            }
+
+            cluster.nodes.forEach(TestNode::start);
+            cluster.await(
+                    "them to hear it",
+                    () -> replaced.stream().allMatch(node -> node.waitingFor().contains("knows of an entry")));
+            replaced.forEach(node -> SealTest.awaitStanding(cluster, node, "sealed"));
+            replaced.forEach(node -> node.disputed = false);
+
+            cluster.assertNobodyIsConfirmed(replaced);
+        }
+    }
+
+    private Path elsewhere(TestNode node) {
+        return directory.resolve(node.id + "-elsewhere");
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
@@ -12,6 +14,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
 import io.kestrel.node.state.LocalState;
@@ -42,6 +45,22 @@ class OwnerlessLogTest {
             mountForeignLog(voters.folder("n1"), withEvents);
 
             assertThatThrownBy(() -> voters.start("n1")).hasMessageContainingAll("names no owner", "another log");
+        }
+    }
+
+    /** Expected to fail: the checkpoint says nothing of its log but an index and a term. */
+    @Test
+    void alsoIfItsIndexHasNoFiles() throws IOException {
+        try (var voters = new InProcessVoters(root, 1)) {
+            voters.sell(2);
+            stopAsEarlierRelease(voters, "n1");
+            mountForeignLog(voters.folder("n1"), true);
+            Disk.deleteTree(voters.folder("n1").resolve("index"));
+
+            Throwable refusal = catchThrowable(() -> voters.start("n1"));
+
+            assumeTrue(refusal != null, "expected failure: the foreign log was taken for the folder's own");
+            assertThat(refusal).hasMessageContaining("names no owner");
         }
     }
 

@@ -126,7 +126,10 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
         cluster.allBut(receiver).forEach(LocalNode::kill);
         slow.mend();
 
-        receiver.restart();
+        // A reboot, since it may have heard of its barrier, and would then count by its seal.
+        receiver.kill();
+        receiver.loseSeal();
+        receiver.start();
         NodeStatus status =
                 receiver.await("started", started -> started.details().containsKey("lastIndex"));
         assertThat(status.details().get("standing")).isEqualTo("lost_data");

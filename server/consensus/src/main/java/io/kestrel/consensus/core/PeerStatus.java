@@ -53,6 +53,11 @@ public record PeerStatus(
         return LogPoint.later(lastEntry, incarnation.floor());
     }
 
+    /** Whether a seal has shown that its disk went back, and it is neither marked as having lost data nor trusted again. */
+    public boolean isProvedOld() {
+        return standing() == Standing.UNCONFIRMED && profile.seals.ownDiskIsOld();
+    }
+
     /** Whether its disk is known to be bad, and may have held entries that a log which ends there lacks. */
     public boolean mayHaveHeldMoreThan(LogPoint last) {
         return !standing().trusted()

@@ -53,6 +53,9 @@ final class PreVote {
      */
     private LogPoint highestFloor = LogPoint.START;
 
+    /** The same, of those whose disks went back and were not emptied. Nobody has given up what they knew to be committed. */
+    private LogPoint provedFloor = LogPoint.START;
+
     private boolean wouldWin;
     private long wouldWinSinceNanos;
 
@@ -70,8 +73,10 @@ final class PreVote {
         Map<String, PeerStatus> all = new TreeMap<>(peers);
         all.put(own.id(), own);
         for (PeerStatus node : all.values()) {
-            if (own.voters().contains(node.id()))
-                highestFloor = LogPoint.later(highestFloor, node.incarnation().floor());
+            if (!own.voters().contains(node.id())) continue;
+            LogPoint floor = node.incarnation().floor();
+            highestFloor = LogPoint.later(highestFloor, floor);
+            if (node.isProvedOld()) provedFloor = LogPoint.later(provedFloor, floor);
         }
         if (!wouldWin(own, all)) {
             wouldWin = false;
@@ -107,9 +112,8 @@ final class PreVote {
                 id -> all.get(id) instanceof PeerStatus voter && supports(voter, candidate)
                         ? rejoin.judge(id, voter.incarnation())
                         : null;
-        // Those that ran all along, or have their seals, have forgotten nothing. So a floor that they lack is from a
-        // fork.
-        if (quorum.reached(candidate.voters(), id -> isProvedWhole(votes.apply(id)) ? Standing.CONFIRMED : null))
+        // Processes that have run all along have forgotten nothing, so a floor that they lack is from a fork.
+        if (quorum.reached(candidate.voters(), id -> isProvedWhole(votes.apply(id), last) ? Standing.CONFIRMED : null))
             return true;
         // A voter may store an entry and never hear that it has committed. Then its seal gives it no floor.
         Predicate<String> neverHeldMore = id ->
@@ -119,8 +123,9 @@ final class PreVote {
                 && candidate.voters().everyMajorityHasOneOf(neverHeldMore);
     }
 
-    private static boolean isProvedWhole(@Nullable Standing standing) {
-        return standing == Standing.CONFIRMED || standing == Standing.SEALED;
+    /** A seal knows nothing of a run on another machine, so it does not outweigh another seal's proof. */
+    private boolean isProvedWhole(@Nullable Standing standing, LogPoint last) {
+        return standing == Standing.CONFIRMED || (standing == Standing.SEALED && !provedFloor.isAfter(last));
     }
 
     private static boolean supports(PeerStatus voter, PeerStatus candidate) {

@@ -359,6 +359,11 @@ public final class DataFolder {
         identity = next;
     }
 
+    /** Whether it has lost data and has not caught up since, though it may count again. */
+    public boolean isMarked() {
+        return identity instanceof Identity known && known.lostData();
+    }
+
     public synchronized void setLostData(boolean lost) {
         Identity known = identity;
         if (known != null && (lost || known.lostData())) saveIdentity(known.withLostData(lost));

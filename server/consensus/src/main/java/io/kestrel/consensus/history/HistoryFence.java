@@ -129,7 +129,7 @@ public final class HistoryFence {
     Voters votersToAgree(HistoryStatus own, Voters logged) {
         boolean namesMore = configured.keySet().containsAll(logged.all())
                 && configured.size() > logged.all().size();
-        return own.incarnation().standing() == Standing.LOST_DATA && namesMore
+        return (own.incarnation().standing() == Standing.LOST_DATA || folder.isMarked()) && namesMore
                 ? new Voters(logged.current(), List.copyOf(configured.keySet()))
                 : logged;
     }

@@ -6,7 +6,6 @@ import io.kestrel.consensus.rejoin.Campaign.FloorRequest;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Rejoin;
-import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
@@ -101,7 +100,7 @@ final class FloorExchange {
                 reply -> {
                     if (!reply.hasMore() || !rejoin.awaitsOwnBarrier()) return;
                     LogPoint barrier = LogPoint.readFrom(reply);
-                    take(barrier, true).thenRun(() -> rejoin.raiseTo(Standing.CATCHING_UP, barrier));
+                    take(barrier, true).thenRun(() -> raft.onHeardOfOwnBarrier(barrier));
                 });
     }
 

@@ -22,6 +22,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Rejoin;
+import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.UnavailableException;
@@ -103,9 +104,10 @@ public final class Raft {
                 log, raftHost.sealer(), this::onBarrierStored, durability, damage, this::onFlushed, this::onFatal);
         checkpoint.unsealedStarts().forEach(rejoin::onUnsealedStart);
         storage.readAfter(checkpoint);
-        if (raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall) instanceof LogPoint sealedAt)
-            rejoin.onSealMatched(sealedAt);
+        LogPoint sealedAt = raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall);
         rejoin.raiseFloor(folder.bootVote().floor());
+        if (sealedAt != null && identity.lostData()) rejoin.onLaggardsSealMatched(sealedAt);
+        else if (sealedAt != null) rejoin.onSealMatched(sealedAt);
         rejoin.recall(folder.bootVote().forgotten());
         if (raftHost.sealer().forgotten() != null) rejoin.onDiskProvedOld();
         votes = new VoteAdapter(
@@ -398,6 +400,12 @@ public final class Raft {
                     rejoin.raiseFloor(floor);
                 })
                 && votes.storeFloor(floor);
+    }
+
+    /** Rule 9: that barrier has committed, and is this node's floor on disk. The seal comes first, as at a confirmation. */
+    void onHeardOfOwnBarrier(LogPoint barrier) {
+        if (rejoin.mayCount()) raftHost.sealer().onHeardOfBarrier(barrier);
+        rejoin.raiseTo(Standing.CATCHING_UP, barrier);
     }
 
     private void onBarrierStored(Barrier barrier, LogPoint at) {

@@ -44,6 +44,7 @@ public final class Rejoin<R> {
     private volatile LogPoint forgotten = LogPoint.START;
     private LogPoint ownStartAsTold = LogPoint.START;
     private boolean vouchedByOperator;
+    private Standing withoutSeal = Standing.UNCONFIRMED;
 
     private volatile boolean withdrawn;
 
@@ -112,6 +113,11 @@ public final class Rejoin<R> {
         return forfeited;
     }
 
+    /** Whether its standing can still rise. */
+    public boolean mayCount() {
+        return !withdrawn && !forfeited;
+    }
+
     private void forfeitIfSuperseded() {
         boolean lateBarrier = ownBarrier instanceof LogPoint at
                 && starts.supersede(id, incarnation.boot(), LogPoint.later(at, incarnation.trustedSince()));
@@ -121,9 +127,23 @@ public final class Rejoin<R> {
 
     /** Rule 6: the disk is no older than the seal that this machine kept. */
     public synchronized void onSealMatched(LogPoint sealedAt) {
-        if (forfeited || standing() != Standing.UNCONFIRMED) return;
-        var sealed = new Incarnation(incarnation.boot(), Standing.SEALED, sealedAt, incarnation.floor());
-        incarnation = sealed.withStanding(starts.judge(id, sealed));
+        if (standing() == Standing.UNCONFIRMED) countBySeal(sealedAt);
+    }
+
+    /** Rule 9: the same for a disk that is marked as having lost data, and was sealed after it had heard of its barrier. */
+    public synchronized void onLaggardsSealMatched(LogPoint barrier) {
+        if (standing() == Standing.LOST_DATA) countBySeal(barrier);
+    }
+
+    private void countBySeal(LogPoint sealedAt) {
+        if (!mayCount()) return;
+        withoutSeal = standing();
+        incarnation = judged(new Incarnation(incarnation.boot(), Standing.SEALED, sealedAt, incarnation.floor()));
+    }
+
+    private Incarnation judged(Incarnation own) {
+        Standing worth = starts.judge(id, own);
+        return own.withStanding(own.standing() == Standing.SEALED && !worth.trusted() ? withoutSeal : worth);
     }
 
     /** Rule 6: a seal has proved that this node once stored that entry, and that its disk then lacked it. */
@@ -146,7 +166,7 @@ public final class Rejoin<R> {
     public synchronized void onUnsealedStart(String node, UnsealedStart start) {
         starts.learn(node, start);
         forfeitIfSuperseded();
-        incarnation = incarnation.withStanding(starts.judge(id, incarnation));
+        incarnation = judged(incarnation);
     }
 
     /** For a checkpoint. */

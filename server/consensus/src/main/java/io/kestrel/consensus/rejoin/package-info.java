@@ -29,8 +29,8 @@
  *       for no shorter log, its own included.
  *   <li><b>Hearing.</b> A process that hears from any voter that its barrier has committed takes that as its floor, and is
  *       no longer discounted. It is then as safe as one that holds the barrier, though it serves nothing until it does.
- *       It keeps that standing while it restarts within its process to put copied segments in place, if its floor or its
- *       log still covers what it had stored, its vote is still on disk, and it has kept no seal.
+ *       From then on it keeps a seal, which outweighs the mark of lost data. Where no seal can be kept, it keeps its standing
+ *       while it restarts within its process, if its floor or its log covers what it had stored, and its vote is still on disk.
  * </ol>
  *
  * <p>All of those count replies, and a disk from when its node voted alone would ask for none:

@@ -55,7 +55,8 @@ public record Consent(SealDirectory directory, Path dataFolder, String node) {
                     LogPoint.START,
                     next.base(),
                     LogPoint.START,
-                    Witness.NONE);
+                    Witness.NONE,
+                    false);
             replace(directory.fileOf(next.history(), node), seal.toBytes());
             return true;
         } catch (IOException _) {

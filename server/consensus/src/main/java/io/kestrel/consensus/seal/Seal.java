@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param folder its path
  * @param whereabouts names the machine's boot and the folder's own files, which a copy does not share
- * @param sealedAt where the log ended when a process here was last confirmed
+ * @param sealedAt where the log ended when a process here was last confirmed, or the barrier that one had heard of
  * @param committed the last entry that was applied here, which the disk need not hold yet
  * @param witness the last of those that can be known by its contents
+ * @param outweighsMark its folder was marked as having lost data, and its floor stands in for all that was lost
  */
 record Seal(
         String folder,
@@ -27,8 +28,9 @@ record Seal(
         LogPoint lastEntry,
         LogPoint sealedAt,
         LogPoint committed,
-        Witness witness) {
-    /** 2 added the committed entry, and 3 the witness. */
+        Witness witness,
+        boolean outweighsMark) {
+    /** 2 added the committed entry, and 3 what follows it. */
     private static final long FORMAT_VERSION = 3;
 
     /**
@@ -51,7 +53,7 @@ record Seal(
         Encoder out = new Encoder(256).number(version).text(folder).text(whereabouts);
         sealedAt.writeTo(lastEntry.writeTo(floor.writeTo(out.number(votedTerm))));
         if (version > 1) committed.writeTo(out);
-        if (version > 2) witness.writeTo(out);
+        if (version > 2) witness.writeTo(out).flag(outweighsMark);
         return out.number(checksum(out.toBytes())).toBytes();
     }
 
@@ -69,7 +71,8 @@ record Seal(
                     LogPoint.readFrom(in),
                     LogPoint.readFrom(in),
                     version > 1 ? LogPoint.readFrom(in) : LogPoint.START,
-                    version > 2 ? Witness.readFrom(in) : Witness.NONE);
+                    version > 2 ? Witness.readFrom(in) : Witness.NONE,
+                    version > 2 && in.flag());
             return Arrays.equals(seal.toBytes(version), bytes) ? seal : null;
         } catch (MalformedException _) {
             return null;

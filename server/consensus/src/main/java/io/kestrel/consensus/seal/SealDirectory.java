@@ -97,6 +97,11 @@ public record SealDirectory(Path path) {
         }
     }
 
+    /** Whether its files can be found and removed, even if they cannot be relied on. */
+    boolean isWithinReach() {
+        return Files.isDirectory(path) && Files.isReadable(path) && Files.isWritable(path);
+    }
+
     static String nameOf(Path dataFolder) {
         return Path.of(dataFolder.toString()).toAbsolutePath().normalize().toString();
     }

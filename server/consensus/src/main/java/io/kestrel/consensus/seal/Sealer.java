@@ -38,6 +38,7 @@ public final class Sealer implements AutoCloseable {
     private LogPoint inherited = LogPoint.START;
     private LogPoint committed = LogPoint.START;
     private Witness witness = Witness.NONE;
+    private boolean marked;
     private boolean confirmed;
     private boolean closed;
     private boolean hasSealed;
@@ -63,10 +64,12 @@ public final class Sealer implements AutoCloseable {
             Identity identity, Vote storedVote, SegmentLog log, Consumer<Vote> recall) {
         requireOpen();
         vote = storedVote;
+        marked = identity.lostData();
         lastEntry = new LogPoint(log.lastIndex(), log.termAt(log.lastIndex()));
         Path own = directory.fileOf(identity.history(), identity.node());
         if (storedVote.forgotten().isAfter(lastEntry)) forgotten = lacking(storedVote.forgotten());
         String unusable = prepare();
+        if (directory.isWithinReach()) new Consent(directory, dataFolder, identity.node()).endOutside(identity.history());
         if (unusable != null) {
             if (Files.isWritable(own)) SealDirectory.remove(own);
             giveUp(unusable);
@@ -74,7 +77,6 @@ public final class Sealer implements AutoCloseable {
         }
         file = own;
         directory.removeSealsOfOtherHistories(dataFolder, own, identity.node());
-        new Consent(directory, dataFolder, identity.node()).endOutside(identity.history());
         Seal found = SealDirectory.read(own);
         String doubt = found == null ? null : forgottenSince(found, log);
         // Emptying a node is how an operator gives up what it had committed, so then the seal does not keep it from
@@ -86,7 +88,7 @@ public final class Sealer implements AutoCloseable {
             vote = found.bind(storedVote, identity.node()).havingWitnessed(witnessed);
             recall.accept(vote);
         } else if (found != null) {
-            doubt = doubtAbout(found, identity);
+            doubt = doubtAbout(found);
             // A leader confirms an entry that the others hold, even if its own disk never gets it.
             if (found.committed().isAfter(LogPoint.later(lastEntry, vote.floor()))) {
                 vote = storedVote.withFloor(found.committed()).havingWitnessed(witnessed);
@@ -131,8 +133,19 @@ public final class Sealer implements AutoCloseable {
         write();
     }
 
+    /** Rule 9. That barrier has committed and is its floor on disk, so from here on the disk answers for all of its promises. */
+    public synchronized void onHeardOfBarrier(LogPoint barrier) {
+        inherited = LogPoint.later(inherited, barrier);
+        keep();
+    }
+
     public synchronized void onConfirmed() {
         confirmed = true;
+        marked = false;
+        keep();
+    }
+
+    private void keep() {
         if (channel == null && file != null) open(file);
         else write();
     }
@@ -198,8 +211,8 @@ public final class Sealer implements AutoCloseable {
         }
     }
 
-    private @Nullable String doubtAbout(Seal seal, Identity identity) {
-        if (identity.lostData()) return "it has lost data";
+    private @Nullable String doubtAbout(Seal seal) {
+        if (marked && !seal.outweighsMark()) return "it has lost data";
         boolean same = seal.folder().equals(folderName) && seal.whereabouts().equals(whereabouts);
         return same ? null : "its folder is not the one that it last ran on";
     }
@@ -244,9 +257,9 @@ public final class Sealer implements AutoCloseable {
     private void writeTo(FileChannel target) throws IOException {
         // Only a confirmed process knows that the node has not run elsewhere since.
         LogPoint sealedAt = confirmed ? lastEntry : inherited;
-        ByteBuffer bytes = ByteBuffer.wrap(
-                new Seal(folderName, whereabouts, vote.term(), vote.floor(), lastEntry, sealedAt, committed, witness)
-                        .toBytes());
+        var seal = new Seal(
+                folderName, whereabouts, vote.term(), vote.floor(), lastEntry, sealedAt, committed, witness, marked);
+        ByteBuffer bytes = ByteBuffer.wrap(seal.toBytes());
         while (bytes.hasRemaining()) target.write(bytes, bytes.position());
     }
 

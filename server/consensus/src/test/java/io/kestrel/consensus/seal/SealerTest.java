@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.SegmentLog;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -199,6 +201,26 @@ class SealerTest {
         assertThat(sealer.state()).contains("another user can write");
         assertThat(open).isEmptyDirectory();
         Files.delete(open);
+    }
+
+    /** Once that folder was sound again, the note would bless a disk from before this process made its promises. */
+    @Test
+    void aConsentEndsEvenIfNoSealCanBeKeptInTheNewHistory() throws IOException {
+        var memory = new SealDirectory(
+                Files.createTempDirectory(SealDirectory.usual().path(), "open"));
+        var consent = new Consent(memory, folder, identity.node());
+        var next = new Lineage(identity.history(), UUID.randomUUID(), new LogPoint(1, 1), Set.of(7L));
+        consent.give(next.parent(), 7);
+        assertThat(consent.wasGivenTo(next)).isTrue();
+        Files.setPosixFilePermissions(memory.path(), PosixFilePermissions.fromString("rwxrwx---"));
+        sealer.close();
+        sealer = new Sealer(memory, folder);
+
+        assertThat(sealer.start(identity, Vote.NONE, log, recalled::add)).isNull();
+
+        Files.setPosixFilePermissions(memory.path(), PosixFilePermissions.fromString("rwx------"));
+        assertThat(consent.wasGivenTo(next)).isFalse();
+        Files.delete(memory.path());
     }
 
     private @Nullable LogPoint restart(Vote onDisk) {

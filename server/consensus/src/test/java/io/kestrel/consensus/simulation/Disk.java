@@ -58,7 +58,7 @@ record Disk(
     /** Whether this holds all that {@code earlier} did. */
     boolean isNoOlderThan(Disk earlier) {
         LogPoint promised = Entry.endOf(earlier.log);
-        return !lostData
+        return (!lostData || earlier.lostData)
                 && votedTerm >= earlier.votedTerm
                 && !earlier.floor.isAfter(floor)
                 && Entry.termAt(log, promised.index()) == promised.term();

@@ -318,8 +318,9 @@ class LostSaleScenariosTest {
         });
     }
 
-    @Test
-    void afterAnAcceptedLossNoVoterLeadsWhileItIsStillBeingRefilled() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void afterAnAcceptedLossNoVoterLeadsWhileItIsStillBeingRefilled(boolean canSeal) {
         playWithAndWithout(Bug.KEPT_LOG_IS_NO_FLOOR, 1, cluster -> {
             Machine refilling = cluster.leader();
             Disk halfFilled = refilling.disk.marked();
@@ -333,7 +334,7 @@ class LostSaleScenariosTest {
             LogPoint base = Entry.endOf(kept.disk.log());
             cluster.network.isolate(refilling);
 
-            List.of(kept, refilling).forEach(machine -> machine.enterHistory(base));
+            List.of(kept, refilling).forEach(machine -> machine.enterHistory(base, canSeal));
 
             cluster.runFor(5000);
             cluster.network.mend();

@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's machine: its disk, its memory, whatever ails it, and the process that runs there, if one does. */
 final class Machine {
-    record Seal(Disk disk, LogPoint sealedAt, LogPoint committed) {}
+    record Seal(Disk disk, LogPoint sealedAt, LogPoint committed) {
+        boolean outweighsMark() {
+            return disk.lostData();
+        }
+    }
 
     final String id;
     Disk disk;
@@ -97,11 +101,12 @@ final class Machine {
     }
 
     /** As a willing voter does once a loss has been accepted. Its log is no later than {@code base}. */
-    void enterHistory(LogPoint base) {
+    void enterHistory(LogPoint base, boolean canSeal) {
         kill();
         disk = disk.whole().withFloor(cluster.has(Bug.KEPT_LOG_IS_NO_FLOOR) ? LogPoint.START : base);
-        seal = new Seal(disk, base, LogPoint.START);
+        seal = canSeal ? new Seal(disk, base, LogPoint.START) : null;
         start();
+        if (!canSeal) running().rejoin.raiseTo(Standing.VOUCHED, base);
     }
 
     /** The machine hangs, and the node is started on another, with an empty disk. */

@@ -66,6 +66,7 @@ final class NodeProcess implements CoreHost, CoreTransport {
         rejoin.recall(machine.disk.forgotten());
         raft = new StandInRaft(this, cluster);
         committed = machine.seal == null ? LogPoint.START : machine.seal.committed();
+        if (machine.seal != null && machine.seal.outweighsMark()) rejoin.onLaggardsSealMatched(machine.seal.sealedAt());
         if (machine.seal != null) rejoin.onSealMatched(machine.seal.sealedAt());
         var env = new Environment(machine.id, cluster.electionTimeoutNanos, cluster.quorum, rejoin, raft, this, this);
         core = new VoterCore(env, new PeerPoller(this, rejoin, this::nanos));
@@ -141,7 +142,13 @@ final class NodeProcess implements CoreHost, CoreTransport {
         writes.forEach(Runnable::run);
     }
 
-    /** Only a confirmed process makes a seal, and a sealed one keeps it up. */
+    void onHeardOfOwnBarrier(LogPoint barrier) {
+        LogPoint point = machine.seal == null ? barrier : LogPoint.later(machine.seal.sealedAt(), barrier);
+        if (rejoin.mayCount()) machine.seal = new Machine.Seal(machine.disk, point, committed);
+        rejoin.raiseTo(Standing.CATCHING_UP, barrier);
+    }
+
+    /** A confirmed process renews its seal, and any other keeps up the one that it has. */
     void store(Disk next) {
         machine.disk = next;
         if (rejoin.hasForfeited()) machine.seal = null;

@@ -3,7 +3,6 @@ package io.kestrel.consensus.simulation;
 import io.kestrel.consensus.rejoin.Campaign;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
-import io.kestrel.consensus.rejoin.Standing;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -49,7 +48,7 @@ final class StandInFloors {
                 process, peer, (asked, reply) -> reply.accept(asked.rejoin.committedBarrierOf(boot)), barrier -> {
                     askedAboutBarrier.remove(peer);
                     if (barrier != null && process.rejoin.awaitsOwnBarrier())
-                        take(process, barrier, () -> process.rejoin.raiseTo(Standing.CATCHING_UP, barrier));
+                        take(process, barrier, () -> process.onHeardOfOwnBarrier(barrier));
                 });
     }
 
