@@ -21,6 +21,9 @@ mark stays until the voter is confirmed, and the three rules that rely on it now
 for, needs a majority of its `--voters` to accept a loss, and does not claim to hold every commit. If the seal is gone, does
 not match or has expired, the voter has lost data again. The promise is left for machines that can keep no seal.
 
+A second leader can name the same start again before the laggard has heard of the first barrier, which expired such a seal. So
+a voter now answers with the later barrier, unless the node has run elsewhere in between, and a laggard that is told of one asks again.
+
 With `laggardSeals=1` the model lost nothing in 1,000,000 walks for each of six clusters. The simulation keeps such seals too.
 
 ## Test
@@ -28,14 +31,14 @@ With `laggardSeals=1` the model lost nothing in 1,000,000 walks for each of six 
 `LaggardTest.theLeaderDiesWhileTheLaggardRestartsAfterALaterRoundOfCopying`, which appends entries to the closed log in
 place of copying segments, `itAlsoCountsIfItRestartsAgainBeforeItHasReadItsLog`, and `CatchUpPromiseTest`.
 
-`LaggardTest.itsProcessRestartsBesideADeadVoter` failed before in its four cases, and the two tests after it hold the limits.
+`LaggardTest.itsProcessRestartsBesideADeadVoter` failed before in its four cases, `alsoIfTheLeaderChanged…` did not commit
+with the first barrier alone, and the two tests after it hold the limits.
 `aLaggardDoesNotClaimToHoldEveryCommit` and `OutgrownDiskTest.alsoIfItCountsByTheSeal…` each failed with their rule taken out.
 
 ## Cost
 
 The seal's format 3 has one more flag. A sealed process must be on its leader's roster, so a laggard that restarts beside a
-dead follower costs an election, also after a round of copying. By reading, a second leader can name the laggard as an unsealed
-start before it has heard of the first one's barrier. That expires its seal, and a restart beside a dead voter then still waits.
+dead follower costs an election, also after a round of copying.
 
 ## Review
 

@@ -336,7 +336,8 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     /** Its seal lets it vote as if it held the log, which says nothing of what it does hold. */
     private boolean isSealedLaggard() {
         Incarnation own = context.self().incarnation();
-        return own.standing() == Standing.SEALED && (folder.isMarked() || own.floor().index() > log.lastIndex());
+        return own.standing() == Standing.SEALED
+                && (folder.isMarked() || own.floor().index() > log.lastIndex());
     }
 
     @Override

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.UnsealedStart;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.Member;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -171,6 +174,44 @@ class LaggardTest {
             cluster.commit("sold");
             cluster.awaitAllConfirmed();
             cluster.assertAllHold(backlogAnd("sold"));
+        }
+    }
+
+    /** Both leaders name it as an unsealed start, so a seal from the first barrier would have expired. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void alsoIfTheLeaderChangedBeforeItHeardOfItsBarrier() {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode first = cluster.leader();
+            TestNode laggard = cluster.others(first).getFirst();
+            TestNode second = cluster.others(first).getLast();
+            laggard.kill();
+            laggard.loseSeal();
+            cluster.commit(BACKLOG);
+            cluster.wires.dropLargePacketsTo(laggard.address);
+            Runnable letItHear = cluster.wires.holdAnswersTo(laggard.address);
+            Supplier<LogPoint> lastStart =
+                    () -> second.raft().checkpoint().unsealedStarts().get(laggard.id) instanceof UnsealedStart start
+                            ? start.at()
+                            : LogPoint.START;
+            long before = first.log().lastIndex();
+            laggard.start();
+            cluster.await("its barrier", () -> lastStart.get().index() > before);
+            cluster.commit("between");
+            LogPoint heard = lastStart.get();
+            Eventually.result(first.consensus().transferLeadership(second.id));
+            cluster.await("another barrier", () -> lastStart.get().isAfter(heard));
+            cluster.commit("after");
+            cluster.await("both to apply it", () -> first.applied().keys.contains("after"));
+            letItHear.run();
+            SealTest.awaitStanding(cluster, laggard, "catching_up");
+
+            List.of(first, laggard).forEach(TestNode::kill);
+            laggard.start();
+            cluster.wires.mend();
+
+            cluster.commit("sold");
+            cluster.awaitAllConfirmed();
         }
     }
 

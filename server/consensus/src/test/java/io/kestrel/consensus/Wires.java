@@ -25,6 +25,7 @@ public final class Wires {
     private final Set<String> blackHoles = ConcurrentHashMap.newKeySet();
     private final Set<String> starved = ConcurrentHashMap.newKeySet();
     private final Set<String> shut = ConcurrentHashMap.newKeySet();
+    private final Set<String> deaf = ConcurrentHashMap.newKeySet();
     private final Map<String, Duration> delays = new ConcurrentHashMap<>();
 
     /** As with a broken MTU: a write by this address of more than a packet's worth hangs, and all behind it. */
@@ -51,7 +52,14 @@ public final class Wires {
         delays.put(address, delay);
     }
 
+    /** The same, until the result is run. */
+    public Runnable holdAnswersTo(String address) {
+        deaf.add(address);
+        return () -> deaf.remove(address);
+    }
+
     public void mend() {
+        deaf.clear();
         delays.clear();
         cuts.clear();
         blackHoles.clear();
@@ -96,6 +104,7 @@ public final class Wires {
                 public int read(byte[] bytes, int offset, int length) throws IOException {
                     int read = in.read(bytes, offset, length);
                     waitWhileCut(remote, local);
+                    waitWhile(() -> deaf.contains(local));
                     LockSupport.parkNanos(
                             delays.getOrDefault(local, Duration.ZERO).toNanos());
                     return read;

@@ -42,7 +42,7 @@ public final class Rejoin<R> {
     private volatile boolean forfeited;
     private volatile boolean mayStandAlone;
     private volatile LogPoint forgotten = LogPoint.START;
-    private LogPoint ownStartAsTold = LogPoint.START;
+    private volatile LogPoint ownStartAsTold = LogPoint.START;
     private boolean vouchedByOperator;
     private Standing withoutSeal = Standing.UNCONFIRMED;
 
@@ -308,8 +308,18 @@ public final class Rejoin<R> {
         onStored(barrier, at);
         if (ownBarrier == null && barrier.boots().contains(incarnation.boot())) ownBarrier = at;
         forfeitIfSuperseded();
-        barrier.boots().forEach(boot -> committedBarriers.putIfAbsent(boot, at));
+        for (long boot : barrier.boots()) {
+            // A new leader may name a start again, which expires a seal from the first time. A superseded process gains
+            // nothing.
+            if (!(committedBarriers.get(boot) instanceof LogPoint first) || namesAgain(barrier, boot, first))
+                committedBarriers.put(boot, at);
+        }
         while (committedBarriers.size() > BARRIERS_REMEMBERED) committedBarriers.pollFirstEntry();
+    }
+
+    private boolean namesAgain(Barrier barrier, long boot, LogPoint first) {
+        return !barrier.unsealed().isEmpty()
+                && barrier.unsealed().stream().noneMatch(node -> starts.supersede(node, boot, first));
     }
 
     /** Rule 9, for a peer that asks: the committed entry that names its boot id, if this node has applied one lately. */
@@ -319,7 +329,9 @@ public final class Rejoin<R> {
 
     /** Rule 9: whether this process would gain by hearing that its barrier has committed. */
     public boolean awaitsOwnBarrier() {
-        return !forfeited && !standing().isAtLeast(Standing.CATCHING_UP) && ownBarrier == null;
+        Incarnation own = incarnation;
+        boolean namedAgain = own.standing() == Standing.CATCHING_UP && ownStartAsTold.isAfter(own.trustedSince());
+        return !forfeited && (!own.standing().isAtLeast(Standing.CATCHING_UP) || namedAgain) && ownBarrier == null;
     }
 
     /** Rule 5. The barrier must be on disk too, or a restart now would leave an old disk that passed for a whole one. */

@@ -69,7 +69,8 @@ public final class Sealer implements AutoCloseable {
         Path own = directory.fileOf(identity.history(), identity.node());
         if (storedVote.forgotten().isAfter(lastEntry)) forgotten = lacking(storedVote.forgotten());
         String unusable = prepare();
-        if (directory.isWithinReach()) new Consent(directory, dataFolder, identity.node()).endOutside(identity.history());
+        if (directory.isWithinReach())
+            new Consent(directory, dataFolder, identity.node()).endOutside(identity.history());
         if (unusable != null) {
             if (Files.isWritable(own)) SealDirectory.remove(own);
             giveUp(unusable);

@@ -96,6 +96,35 @@ class RejoinRulesTest {
     }
 
     @Test
+    void aLaggardAsksAgainIfALaterBarrierNamesItsStart() {
+        var later = new LogPoint(11, 8);
+        Rejoin<String> laggard = process(LOST_DATA);
+        laggard.raiseTo(Standing.CATCHING_UP, TENTH);
+        laggard.onToldOfOwnStart(TENTH);
+        assertThat(laggard.awaitsOwnBarrier()).isFalse();
+
+        laggard.onToldOfOwnStart(later);
+        assertThat(laggard.awaitsOwnBarrier()).isTrue();
+
+        laggard.raiseTo(Standing.CATCHING_UP, later);
+        assertThat(laggard.awaitsOwnBarrier()).isFalse();
+    }
+
+    @Test
+    void itIsToldOfThatOneUnlessItsNodeHasRunElsewhereInBetween() {
+        Rejoin<String> peer = process(CONFIRMED);
+        var start = new Barrier(Set.of(9L), List.of("b"), Map.of(), 0);
+        peer.onApplied(start, TENTH);
+        peer.onApplied(start, new LogPoint(11, 8));
+        assertThat(peer.committedBarrierOf(9)).isEqualTo(new LogPoint(11, 8));
+
+        peer.onApplied(new Barrier(Set.of(10L), List.of("b"), Map.of(), 0), new LogPoint(12, 8));
+        peer.onApplied(start, new LogPoint(13, 9));
+
+        assertThat(peer.committedBarrierOf(9)).isEqualTo(new LogPoint(11, 8));
+    }
+
+    @Test
     void aLaterUnsealedStartExpiresASealWhetherItIsStoredOrApplied() {
         var barrier = new Barrier(Set.of(9L), List.of("a"), Map.of(), 0);
         var later = new LogPoint(11, 7);
