@@ -19,3 +19,8 @@ voters.
 
 `CopiedIndexTest.butItPassesByItsContentsAlone`, and on that build's real files,
 `EarlierReleasesTest.itsIndexHasNoDigestAndIsRestoredFromAnArchiveAllTheSame`.
+
+## Review
+
+It held, by reading. The stored digest was only ever compared with the one from the log, and said nothing of the
+contents. Those are summed and compared whether or not it is there.

@@ -60,3 +60,29 @@ layout of a small file must give it a version above 2.
 The matrix failed once, by a real bug that depends on random bytes. Those of `log/seals`, in the place of `lineage`,
 happened to read as the file of another node, and the voter refused to start. They always begin like a cluster with no
 name, which now counts as damage. `MisplacedFileTest.theSegmentsDigestsAreNoOtherNodesFile` forces it, and failed before.
+
+Three more holes were found, and closed. Each test was seen to fail without its fix.
+
+- **A damaged `behind-archive` hid a real loss from the others.** If only its voter reached the archive, that voter stayed
+  out, and the others went on selling. Now it shows them the archive's end, which each judges by its own log.
+  `BehindTheArchiveTest.alsoIfItsNoteIsDamaged`.
+- **It never healed if the archive was away at its first look.** Now it looks once in each interval.
+  `BehindTheArchiveTest.aDamagedNoteHealsOnceAnArchiveThatWasAwayIsBack`.
+- **The bytes of `log/seals` could pass for `replica`,** depending on where the first segment ends. The replica then refused
+  to start on "another node's" folder, and the matrix failed now and then. A cluster with no name is now damage there too.
+  `ReplicaFileTest.theSegmentsDigestsNameNoOwner`.
+
+By reading, healing erases no proof that still stands in the archive: the note goes only when the log holds the archive's
+end, and the next runtime takes a first look of its own. `restored-copy` cannot vouch for a wrong log, since it is
+compared with the log like the mark.
+
+A variant of the matrix, which is not kept, damaged two files at once in about 440 trials, and found the third hole. It
+also damaged one file of a running node in 310 trials, and then wrote and restarted. All of those passed.
+
+On starved cores a founding outlasted its call, and the tests' second call was refused. They now accept that. The ports
+from 6000 are used by no other test, and two runs share them by their claims. By reading, the excuses hide no wrong
+answer, since every trial ends with a verification and a count. But the trial of an unreadable index table tries nothing,
+and a damaged `archive-seen` no longer notices an archive that has vanished at the same time.
+
+`FailedWriteTest` and `CopiedSegmentsTest` only follow the new name of a folder, and `EarlierReleasesTest` only gained a
+test. `StagingTest` tested a choice that is no longer made, and `LinkedLogTest` asserts more of what is left.

@@ -21,3 +21,7 @@ from `index.incoming`. `CURRENT` leaves first and arrives last, so what a crash 
 ## Cost
 
 On such a node, a copied index still arrives on the data folder's disk, and is written a second time.
+
+## Review
+
+By reading, no step leaves a `CURRENT` beside only some of its tables. No crash between the steps was tried.

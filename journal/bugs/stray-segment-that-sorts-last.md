@@ -12,9 +12,9 @@ gap before it, which no other node could give.
 
 ## Fix
 
-`StrayEnd` finds the log's own end first: the segment that has no offset index, and in which the sync mark lies. If the
-next file does not go on from there, by its name and its hash chain, it is set aside with all later ones. The node has
-lost nothing, and does not count as if it had.
+`StrayEnd` finds the log's own end first: the segment that has no offset index, and that holds the marked entry. If the
+next file does not go on from there, by its name and its hash chain, it is set aside with all later ones. If the mark is
+exact, the node has lost nothing, and does not count as if it had.
 
 After a power cut, a finished segment that had lost its end could have looked the same, and the node would have given up
 entries that it had acknowledged. So the mark is now synced before each new segment is begun.
@@ -32,6 +32,16 @@ lost data.
 One more sync for each segment.
 
 ## Review
+
+The first fix could set aside acknowledged entries, and the node did not count as having lost them. Both tests were seen
+to fail.
+
+- **One stray file was enough.** If it sorted before the log's last file and reached the mark's index, it passed for the
+  log's end, and the real end was set aside. Now the segment must hold the very entry that the mark names.
+  `StrayEndTest.norIsTheLogsOwnEndAfterAnotherLogsFile`.
+- **A mark that lagged was believed,** such as `a69ddc4f` leaves after a power cut. A segment that had lost its end and
+  its offset index then took every later one with it. Now only an exact mark is certain, and with any other the node
+  counts as having lost data. `StrayEndTest.aMarkThatLagsDoesNotProveThatNothingWasLost`.
 
 A file whose end could not be read may hold more entries than its segment, and the log's own next file then passed for a
 stray. See [the last write on a bad sector](K2-last-write-on-a-bad-sector.md#review).

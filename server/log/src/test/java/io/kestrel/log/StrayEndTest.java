@@ -77,6 +77,59 @@ class StrayEndTest {
         }
     }
 
+    /** It has no offset index either, and reaches the mark, which after a power cut may lie just before the log's last file. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsTheLogsOwnEndAfterAnotherLogsFile(boolean powerCut) throws IOException {
+        for (int seed = 0; seed < 200; seed++) {
+            var disk = new MemoryDisk(new SplittableRandom(seed));
+            Path folder = disk.path("/log");
+            Path other = disk.path("/other");
+            var ours = new ExpectedLog(ChainHead.EMPTY, new SplittableRandom(seed));
+            var before = SegmentLog.openUnwatched(folder, OPTIONS);
+            before.append(ours.grow(ENTRIES));
+            if (powerCut) disk.losePower();
+            else before.close();
+            write(other, -1 - seed);
+            Segment stray = segmentsIn(other).getLast();
+            Segment own = segmentsIn(folder).getLast();
+            if (stray.firstIndex() >= own.firstIndex() || segmentsIn(folder).contains(stray)) continue;
+            Files.move(stray.file(other), stray.file(folder));
+
+            try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+                assertThat(own.file(folder)).as("seed %d", seed).exists();
+                assertThat(log.head()).isEqualTo(ours.head());
+            }
+        }
+    }
+
+    /** As an earlier release leaves it, which did not sync the mark before each new segment. */
+    @Test
+    void aMarkThatLagsDoesNotProveThatNothingWasLost() throws IOException {
+        for (int seed = 0; seed < 50; seed++) {
+            var disk = new MemoryDisk(new SplittableRandom(seed));
+            Path folder = disk.path("/log");
+            var expected = new ExpectedLog(ChainHead.EMPTY, new SplittableRandom(seed));
+            var before = SegmentLog.openUnwatched(folder, OPTIONS.withSegmentBytes(50_000));
+            before.append(expected.grow(1));
+            byte[] earlyMark = Files.readAllBytes(folder.resolve("synced"));
+            while (segmentsIn(folder).size() == 1) before.append(expected.grow(1));
+            disk.losePower();
+            disk.tamper(folder.resolve("synced"), _ -> earlyMark);
+            Segment first = segmentsIn(folder).getFirst();
+            Files.deleteIfExists(first.offsetIndex(folder));
+            int firstRecord = RecordHeader.BYTES + expected.entry(1).payload().length;
+            disk.tamper(first.file(folder), bytes -> Arrays.copyOf(bytes, firstRecord));
+
+            try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+                assertThat(log.lastIndex() == expected.lastIndex()
+                                || log.recovery().mayHaveLostAcknowledgedData())
+                        .as("seed %d has every entry, or knows that it has not", seed)
+                        .isTrue();
+            }
+        }
+    }
+
     private static ExpectedLog write(Path folder, long seed) {
         return write(folder, seed, ENTRIES);
     }

@@ -10,6 +10,7 @@ import io.kestrel.model.Rule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -54,21 +55,7 @@ class BehindTheArchiveTest extends ArchiveFixture {
 
     @Test
     void theOnlyVoterThatReachesTheArchiveStopsAClusterThatHasGoneOn() {
-        start(3);
-        LocalNode witness = cluster.node("n3");
-        witness.reconfigure(
-                spec -> spec.plusArguments("--archive", archiveFolder().toString(), "--archive-interval-ms", "200"));
-        takeSnapshots();
-        committed(client().append(sale("A1", "ada")));
-        await("the sale to be archived", () -> archiveAt(witness, "position").equals("1"));
-        rollBack();
-
-        for (LocalNode node : cluster.allBut(witness)) node.start();
-        for (LocalNode node : cluster.allBut(witness)) {
-            node.await("its history", status -> status.history() != null);
-            CommandRun.of("member", "vouch", "--connect", node.spec().grpc()).succeeded();
-        }
-        fill(2_000);
+        LocalNode witness = goOnWithoutTheOnlyVoterThatReachesTheArchive();
         witness.start();
 
         for (LocalNode node : cluster.nodes()) {
@@ -79,6 +66,37 @@ class BehindTheArchiveTest extends ArchiveFixture {
                         .get("head")
                         .asInt())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void alsoIfItsNoteIsDamaged() throws IOException {
+        LocalNode witness = goOnWithoutTheOnlyVoterThatReachesTheArchive();
+        Files.writeString(noteOf(witness), "rotten");
+        witness.start();
+
+        for (LocalNode node : cluster.allBut(witness)) node.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
+        assertThat(noteOf(witness)).exists();
+    }
+
+    @Test
+    void aDamagedNoteHealsOnceAnArchiveThatWasAwayIsBack() throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(3)));
+        committed(client().append(sale("A1", "ada")));
+        awaitArchived();
+        cluster.stopAll();
+        LocalNode node = cluster.node("n3");
+        Files.writeString(noteOf(node), "rotten");
+        Path away = Files.move(archiveFolder(), dir.resolve("away"));
+        Path mountPoint = Files.createDirectory(dir.resolve("archive"));
+        node.start();
+        node.await("its refusal", status -> String.valueOf(status.waitingFor()).contains("behind-archive is damaged"));
+        // Nothing shows when it has looked.
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+
+        Files.move(away, mountPoint, StandardCopyOption.ATOMIC_MOVE);
+        cluster.allBut(node).forEach(LocalNode::start);
+
+        node.awaitReady();
     }
 
     /** Expected to fail: its disk and all that it hears are those of a healthy voter whose archive is down. */
@@ -120,6 +138,26 @@ class BehindTheArchiveTest extends ArchiveFixture {
         Files.delete(noteOf(node));
         node.start();
         node.awaitReady();
+    }
+
+    /** Returns that voter, which is down. */
+    private LocalNode goOnWithoutTheOnlyVoterThatReachesTheArchive() {
+        start(3);
+        LocalNode witness = cluster.node("n3");
+        witness.reconfigure(
+                spec -> spec.plusArguments("--archive", archiveFolder().toString(), "--archive-interval-ms", "200"));
+        takeSnapshots();
+        committed(client().append(sale("A1", "ada")));
+        await("the sale to be archived", () -> archiveAt(witness, "position").equals("1"));
+        rollBack();
+
+        for (LocalNode node : cluster.allBut(witness)) node.start();
+        for (LocalNode node : cluster.allBut(witness)) {
+            node.await("its history", status -> status.history() != null);
+            CommandRun.of("member", "vouch", "--connect", node.spec().grpc()).succeeded();
+        }
+        fill(2_000);
+        return witness;
     }
 
     private static Path noteOf(LocalNode node) {

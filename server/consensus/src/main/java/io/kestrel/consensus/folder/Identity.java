@@ -2,7 +2,6 @@ package io.kestrel.consensus.folder;
 
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
-import io.kestrel.consensus.wire.MalformedException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,9 +52,6 @@ public record Identity(
     }
 
     static Identity readFrom(Decoder in) {
-        String cluster = in.text();
-        // A file that begins with an entry's index begins with zeros.
-        if (cluster.isEmpty()) throw new MalformedException("these are another file's bytes");
-        return new Identity(cluster, in.text(), in.choice(Stage.values()), in.uuid(), in.textMap(), in.flag());
+        return new Identity(in.name(), in.name(), in.choice(Stage.values()), in.uuid(), in.textMap(), in.flag());
     }
 }

@@ -41,6 +41,13 @@ public final class Decoder {
         return new String(bytes(), StandardCharsets.UTF_8);
     }
 
+    /** A text that cannot be empty, as the high bytes of any small number would make it. */
+    public String name() {
+        String name = text();
+        if (name.isEmpty()) throw new MalformedException("a name is empty");
+        return name;
+    }
+
     public byte[] bytes() {
         byte[] bytes = new byte[count()];
         buffer.get(bytes);

@@ -1,14 +1,21 @@
 package io.kestrel.log.repair;
 
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Quarantine;
+import io.kestrel.log.read.LogReader;
+import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.log.segment.SegmentScan;
+import io.kestrel.log.segment.SegmentTable;
 import io.kestrel.log.write.DataLossMarker;
+import io.kestrel.log.write.SyncMark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,11 +23,11 @@ import org.slf4j.LoggerFactory;
  * Another log's files whose names sort after this log's last. Taken for its end, they would give the node terms and entries that it
  * never had, behind a hole that nobody can fill.
  *
- * <p>The log's own end is the segment that was never finished, and so has no offset index, and in which the sync mark lies. If the
+ * <p>The log's own end is the segment that was never finished, and so has no offset index, and that holds the marked entry. If the
  * next file does not go on from there, it and all later ones are strays. Damage to a finished segment cannot look like that, since
  * the mark is synced before each new segment is begun.
  *
- * @param isCertain false if the mark could not decide. The node must then count as having lost what the strays hold.
+ * @param isCertain false if the mark is lost or may lag. The node must then count as having lost what the strays hold.
  */
 record StrayEnd(List<Segment> strays, boolean isCertain) {
     private static final Logger LOG = LoggerFactory.getLogger(StrayEnd.class);
@@ -32,9 +39,11 @@ record StrayEnd(List<Segment> strays, boolean isCertain) {
     /**
      * Only looks, and reads no file unless one that is not the last lacks its offset index.
      *
-     * @param mark 0 if it is lost
+     * @param marked null if the mark is lost
      */
-    static StrayEnd among(List<Segment> segments, Path directory, long mark) throws IOException {
+    static StrayEnd among(List<Segment> segments, Path directory, SyncMark.@Nullable Reading marked)
+            throws IOException {
+        long mark = marked == null ? 0 : marked.index();
         int end = segments.size() - 1;
         while (mark > 0 && end > 0 && segments.get(end - 1).firstIndex() > mark + 1) end--;
         for (int i = Math.max(0, end - MOST_CANDIDATES); i < end; i++) {
@@ -45,12 +54,26 @@ record StrayEnd(List<Segment> strays, boolean isCertain) {
             long last = scan.table().lastIndex();
             if (last < mark || leadsTo(scan, next, directory) || goesOnFromWithin(segment, next, directory, mark))
                 continue;
-            // After a power cut the mark may lag. If the next file then begins before it, either may be the stray.
-            boolean isCertain = mark > 0 && (last == mark || next.firstIndex() > mark);
-            if (isCertain || (last >= segment.firstIndex() && followsAFinishedOne(segments, i, directory)))
-                return new StrayEnd(List.copyOf(segments.subList(i + 1, segments.size())), isCertain);
+            List<Segment> later = List.copyOf(segments.subList(i + 1, segments.size()));
+            // A stray reaches the mark's index as well as any. If the next file begins before it, either may be the
+            // stray.
+            if (marked != null && holds(marked.entry(), scan, directory) && (last == mark || next.firstIndex() > mark))
+                return new StrayEnd(later, marked.exact());
+            if (last >= segment.firstIndex() && followsAFinishedOne(segments, i, directory))
+                return new StrayEnd(later, false);
         }
         return NONE;
+    }
+
+    /** The entry is at most the scan's last. */
+    private static boolean holds(@Nullable Fingerprint entry, SegmentScan scan, Path directory) throws IOException {
+        if (entry == null) return false;
+        SegmentTable table = scan.table();
+        if (entry.index() < table.segment().firstIndex()) return false;
+        try (var file = SegmentFile.open(table.segment().file(directory))) {
+            return LogReader.headerAt(file, table.entry(entry.index()), entry.index()) instanceof RecordHeader header
+                    && header.fingerprint().equals(entry);
+        }
     }
 
     private static boolean followsAFinishedOne(List<Segment> segments, int i, Path directory) throws IOException {

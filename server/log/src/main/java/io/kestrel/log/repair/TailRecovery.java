@@ -80,7 +80,7 @@ public final class TailRecovery {
         marked = SyncMark.read(directory);
         long synced = marked == null ? 0 : marked.index();
         digests = StaleDigests.areIn(directory, segments, marked) ? null : EntryDigests.in(directory);
-        strayEnd = StrayEnd.among(segments, directory, synced);
+        strayEnd = StrayEnd.among(segments, directory, marked);
         segments.removeAll(strayEnd.strays());
         SegmentScan scan;
         long keep;

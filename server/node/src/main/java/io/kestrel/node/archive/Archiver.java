@@ -99,7 +99,8 @@ public final class Archiver implements AutoCloseable {
     private long turn() {
         long intervalNanos = options.interval().toNanos();
         long startNanos = System.nanoTime();
-        if (guard.awaitsFirstLook()) return takeFirstLook();
+        if (guard.awaitsFirstLook()) return lookAtTheEnd();
+        if (guard.hasLostItsProof()) return Math.max(lookAtTheEnd(), intervalNanos);
         // Its entries must be the cluster's. But commits count on a voter that lacks its index, so uploads must too.
         if (!state.readiness().hasSoundLog() || !(consensus.history() instanceof UUID history)) {
             health.setUploads(false);
@@ -119,7 +120,7 @@ public final class Archiver implements AutoCloseable {
     }
 
     /** The node serves nothing until this is done, so it only looks at the end, and does not wait for the node to catch up. */
-    private long takeFirstLook() {
+    private long lookAtTheEnd() {
         if (!(consensus.history() instanceof UUID history)) return BETWEEN_FIRST_LOOKS.toNanos();
         try {
             guard.onListed(Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ZERO)

@@ -81,9 +81,12 @@ public final class LossGuard implements AutoCloseable {
     }
 
     boolean awaitsFirstLook() {
-        return verdict.awaitsFirstLook()
-                && listed.get() == null
-                && (!verdict.provesALoss() || verdict.hasLostItsProof());
+        return verdict.awaitsFirstLook() && listed.get() == null && !verdict.provesALoss();
+    }
+
+    /** If so, only the archive can say what the note did, and it may be away at any one look. */
+    boolean hasLostItsProof() {
+        return verdict.hasLostItsProof();
     }
 
     /** This voter has listed the archive. */
@@ -140,7 +143,9 @@ public final class LossGuard implements AutoCloseable {
     }
 
     private void actOn(UUID history, ArchiveEnd proof) {
-        if (!verdict.hasLostItsProof()) showToTheOthers(LossNote.encode(history, proof));
+        // This may be the only voter that reaches the archive, and the others judge what they are shown for themselves.
+        ArchiveEnd known = verdict.hasLostItsProof() ? listed.get() : proof;
+        if (known != null) showToTheOthers(LossNote.encode(history, known));
         if (!startedWithProof) {
             restart.run();
         } else if (verdict.hasLostItsProof() ? holdsAllThatIsArchived() : judge.isMadeGood(proof)) {

@@ -48,7 +48,7 @@ public final class ReplicaFile {
         try {
             content = file.readIfShaped(_ -> true)
                     .map(Decoder::new)
-                    .map(in -> new Content(in.text(), in.text(), in.uuid(), in.texts()))
+                    .map(in -> new Content(in.name(), in.name(), in.uuid(), in.texts()))
                     .orElse(null);
         } catch (DamagedFileException | MalformedException _) {
             damaged = true;
