@@ -1,5 +1,6 @@
 package io.kestrel.cli.process;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.ClusterOptions;
@@ -77,6 +78,24 @@ class SmallNodeTest extends RealProcessTest {
             }
         }
         committed(client().append(sale("A1", "ada")));
+        assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
+    }
+
+    @Test
+    void anAppendOfManyShortNamesCommitsAlsoThroughAFollowerOrElseIsRefusedWithTheRemedy() {
+        start(small(options(3)));
+        List<String> letters = tags(Limits.TAGS_PER_EVENT, tag -> Character.toString('0' + tag));
+        Event described = Event.of("A").withMetadata(letters.stream().collect(toMap(name -> name, _ -> "v")));
+        List<Event> tagged = Collections.nCopies(7_000, Event.of("A", letters, Data.EMPTY));
+
+        for (LocalNode node : cluster.nodes()) {
+            committed(at(node).settle(Append.of(Collections.nCopies(2_000, described))));
+            await(
+                    "the remedy",
+                    () -> at(node).handle().append(Append.of(tagged), PATIENCE).join()
+                                    instanceof AppendResult.Refused refused
+                            && refused.reason().contains("so many parts"));
+        }
         assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
     }
 

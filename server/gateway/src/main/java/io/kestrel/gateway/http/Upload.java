@@ -95,7 +95,8 @@ final class Upload {
         } else {
             content.forEachByte(values);
             content.readBytes(body, content.readableBytes());
-            if (!charge.tryGrow(cost() - charge.bytes())) reject(AdmissionControl.overloaded());
+            long moreBytes = cost() - charge.bytes();
+            if (!charge.tryGrow(moreBytes)) reject(HeapLimits.refusalOf(charge, moreBytes, AdmissionControl.overloaded()));
         }
     }
 

@@ -15,8 +15,9 @@ final class ValueCounter implements ByteProcessor {
     private long values;
     private long objects;
     private long names;
-    private long wideBytes;
-    private int stringBytes;
+    private long wideLetters;
+    private int letters;
+    private int hexDigitsLeft;
     private boolean inString;
     private boolean wide;
     private boolean escaped;
@@ -26,7 +27,7 @@ final class ValueCounter implements ByteProcessor {
         return Charge.ofFields(values)
                 + OBJECT_BYTES * Math.min(objects, MOST_OBJECTS)
                 + RequestSize.ENTRY_BYTES * names
-                + RequestSize.ofWideText(wideBytes);
+                + RequestSize.ofWideText(wideLetters);
     }
 
     @Override
@@ -41,13 +42,17 @@ final class ValueCounter implements ByteProcessor {
 
     private void inString(byte next) {
         if (next == '"' && !escaped) {
-            if (wide) wideBytes += stringBytes;
+            if (wide) wideLetters += letters;
             inString = false;
             wide = false;
-            stringBytes = 0;
+            letters = 0;
+            hexDigitsLeft = 0;
             return;
         }
-        stringBytes++;
+        // An escape of six bytes is one letter, and so is a sequence of UTF-8.
+        if (hexDigitsLeft > 0) hexDigitsLeft--;
+        else if (escaped && next == 'u') hexDigitsLeft = 4;
+        else if (!escaped && (next & 0xC0) != 0x80) letters++;
         wide |= RequestSize.isWide(next) || (escaped && next == 'u');
         escaped = !escaped && next == '\\';
     }

@@ -1,14 +1,5 @@
 package io.kestrel.node.admission;
 
-import io.kestrel.model.Append;
-import io.kestrel.model.Clause;
-import io.kestrel.model.Condition;
-import io.kestrel.model.Event;
-import io.kestrel.model.Group;
-import io.kestrel.model.Limit;
-import io.kestrel.model.Query;
-import java.util.List;
-
 /**
  * What some parts of a request hold beyond {@link Charge#ofRequest}, which knows only of bytes and fields. {@code
  * ChargedMemoryTest} holds these figures against a node's live heap.
@@ -28,20 +19,6 @@ public final class RequestSize {
     private static final int FIRST_WIDE_IN_UTF8 = 0xC4;
 
     private RequestSize() {}
-
-    /** All that a group holds besides the copies of its bytes, for one that was not counted as it was decoded. */
-    public static long ofDecoded(Group group) {
-        long bytes = of(group.shared());
-        for (Append member : group.members()) {
-            bytes += MEMBER_BYTES + Charge.ofFields(1) + of(member.key()) + of(member.condition());
-            for (Limit limit : member.limits()) bytes += of(limit.taken()) + of(limit.returned());
-            for (Event event : member.events()) {
-                bytes += EVENT_BYTES + Charge.ofFields(2) + of(event.type()) + of(event.tags());
-                for (var entry : event.metadata().entrySet()) bytes += of(entry.getKey()) + of(entry.getValue());
-            }
-        }
-        return bytes;
-    }
 
     public static boolean isWide(byte utf8) {
         return Byte.toUnsignedInt(utf8) >= FIRST_WIDE_IN_UTF8;
@@ -63,27 +40,5 @@ public final class RequestSize {
             if (text.charAt(i) > LAST_NARROW) return ofWideText(text.length());
         }
         return 0;
-    }
-
-    private static long of(Condition condition) {
-        long bytes = 0;
-        for (Clause clause : condition.clauses()) bytes += of(clause.query());
-        return bytes;
-    }
-
-    private static long of(Query query) {
-        long bytes = Charge.ofFields(2);
-        for (Query.Item item : query.items()) bytes += Charge.ofFields(1) + of(item.tags()) + of(item.types());
-        return bytes;
-    }
-
-    private static long of(List<String> names) {
-        long bytes = 0;
-        for (int i = 0; i < names.size(); i++) bytes += of(names.get(i));
-        return bytes;
-    }
-
-    private static long of(String text) {
-        return Charge.ofFields(1) + ofText(text);
     }
 }

@@ -1,12 +1,13 @@
 package io.kestrel.node.api;
 
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import java.time.Duration;
 
 /**
  * How large one piece of work may be in this process. The account bounds how much is in progress, but it must let one piece
- * through, and a piece is held several times over on its way. From 512 MiB of heap on, none of these bounds binds.
+ * through, and a piece is held several times over on its way. From 512 MiB of heap on, only the overdraft can bind.
  */
 public final class HeapLimits {
     private static final long BYTES = Runtime.getRuntime().maxMemory();
@@ -32,14 +33,14 @@ public final class HeapLimits {
     /** For the progress of appends that ran out of time. It outlives their charges. */
     public static final long UNFINISHED_CHECKS_BYTES = BYTES / 64;
 
-    /** The larger is for an append with the most tags and the most entries of metadata. */
-    private static final long LEAST_OVERDRAFT_BYTES = BYTES < 480 << 20 ? 11 << 20 : 144 << 20;
+    /** An append with the most tags and the most entries of metadata counts up to 200 MiB. */
+    private static final long OVERDRAFT_BYTES = Math.max(BYTES / 4, Math.clamp(BYTES * 2 / 5, 11 << 20, 208 << 20));
 
     private HeapLimits() {}
 
     /** No one token gets more than half of it. The overdraft has room for the largest message, and the largest request decoded. */
     public static MemoryAccount newAccount() {
-        return new MemoryAccount(Math.min(BYTES / 3, 2L << 30), Math.max(BYTES / 4, LEAST_OVERDRAFT_BYTES));
+        return new MemoryAccount(Math.min(BYTES / 3, 2L << 30), OVERDRAFT_BYTES);
     }
 
     public static boolean hasRoomFor(long requestBytes) {
@@ -58,6 +59,15 @@ public final class HeapLimits {
         return new UnavailableException(
                 "a node with %d MiB of heap hands out batches of up to %d MiB; ask a larger node, or raise this one's -Xmx"
                         .formatted(BYTES >> 20, LARGEST_EXPORT_BYTES >> 20),
+                Duration.ofSeconds(1));
+    }
+
+    /** Why a charge could not grow so far. To wait is no remedy for a request that could never fit. */
+    public static UnavailableException refusalOf(Charge charge, long moreBytes, UnavailableException ifBusy) {
+        if (charge.couldGrow(moreBytes)) return ifBusy;
+        return new UnavailableException(
+                "a node with %d MiB of heap has no room for a request of so many parts; split it, or raise the node's -Xmx"
+                        .formatted(BYTES >> 20),
                 Duration.ofSeconds(1));
     }
 

@@ -12,8 +12,8 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.FieldCounter;
 import io.kestrel.node.admission.MemoryAccount;
-import io.kestrel.node.admission.RequestSize;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
@@ -26,6 +26,7 @@ import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -122,7 +123,7 @@ final class Forwarder {
             if (!HeapLimits.hasRoomFor(request.length - HEADER_BYTES)) answered = refuse(HeapLimits.tooSmall());
             else if (!charge.tryGrow(Charge.ofRequest(request.length, 0))) answered = refuse(Unavailable.overloaded());
             else
-                answered = pool.submit(caller, () -> accept(in, caller, appendHere))
+                answered = pool.submit(caller, () -> accept(request, caller, appendHere))
                         .exceptionally(_ -> refuse(Unavailable.overloaded()))
                         .thenCompose(Function.identity());
             return answered.whenComplete((_, _) -> {
@@ -145,17 +146,25 @@ final class Forwarder {
 
     /** Throws nothing, since a failure of the pool's work is taken for a refusal. */
     private static CompletableFuture<List<AppendResult>> accept(
-            ByteBuffer in, Caller caller, Function<PendingAppend, CompletableFuture<List<AppendResult>>> appendHere) {
+            byte[] request, Caller caller, Function<PendingAppend, CompletableFuture<List<AppendResult>>> appendHere) {
         try {
-            PendingAppend pending = in.get() == GROUP
+            boolean isGroup = request[HEADER_BYTES - 1] == GROUP;
+            ByteBuffer in = ByteBuffer.wrap(request).position(HEADER_BYTES);
+            Charge charge = caller.charge();
+            long moreBytes = isGroup ? heldByGroup(request) - charge.bytes() : 0;
+            if (!charge.tryGrow(moreBytes)) return refuse(HeapLimits.refusalOf(charge, moreBytes, Unavailable.overloaded()));
+            PendingAppend pending = isGroup
                     ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
                     : new PendingAppend(decodeRuleChange(in), caller);
-            return caller.charge().tryGrow(RequestSize.ofDecoded(pending.group))
-                    ? pending.duringTurn(appendHere)
-                    : refuse(Unavailable.overloaded());
-        } catch (InvalidProtocolBufferException | RuntimeException failure) {
+            return pending.duringTurn(appendHere);
+        } catch (IOException | RuntimeException failure) {
             return CompletableFuture.failedFuture(failure);
         }
+    }
+
+    /** Before it is decoded, since every thread of the pool may be decoding one that takes twenty times its bytes. */
+    private static long heldByGroup(byte[] request) throws IOException {
+        return FieldCounter.heldBytes(Wire.Group.getDescriptor(), request, HEADER_BYTES, request.length - HEADER_BYTES, false);
     }
 
     /** Checked again, since a rule outlives its request and binds every client. */

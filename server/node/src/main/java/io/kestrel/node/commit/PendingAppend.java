@@ -143,7 +143,8 @@ final class PendingAppend implements Deadlines.Watched {
                 }
             }
         }
-        if (!caller.charge().tryGrow(BALANCE_BYTES * (balances - balancesCharged))) throw Unavailable.overloaded();
+        long moreBytes = BALANCE_BYTES * (balances - balancesCharged);
+        if (!caller.charge().tryGrow(moreBytes)) throw HeapLimits.refusalOf(caller.charge(), moreBytes, Unavailable.overloaded());
         balancesCharged = Math.max(balances, balancesCharged);
     }
 

@@ -16,12 +16,15 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Workers;
+import io.kestrel.protocol.Wire;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -95,6 +98,30 @@ class ForwarderTest {
 
         while (arrived.isEmpty() && !sale.isAnswered()) Thread.sleep(1);
         assertThat(arrived).hasSize(1);
+    }
+
+    /** Its last tag is not UTF-8, so the call would fail if it were decoded. */
+    @Test
+    void aGroupForWhichThereIsNoRoomIsRefusedBeforeItIsDecoded() throws IOException {
+        forwarderOn(leader).serve(PeerServices.APPEND, pending -> pending.answer);
+        var event = Wire.Event.newBuilder().addAllTags(Collections.nCopies(500_000, "t"));
+        byte[] group = Wire.Group.newBuilder()
+                .addMembers(Wire.Append.newBuilder().addEvents(event))
+                .build()
+                .toByteArray();
+        group[group.length - 1] = (byte) 0xFF;
+        Duration patience = Duration.ofSeconds(60);
+        ByteBuffer request = ByteBuffer.allocate(2 * Long.BYTES + 1 + group.length)
+                .putLong(1)
+                .putLong(patience.toNanos())
+                .put((byte) 0)
+                .put(group);
+
+        byte[] reply = follower.call(leader.self().peerAddress(), PeerServices.APPEND, request.array(), patience)
+                .join();
+
+        assertThat(Wire.GroupResult.parseFrom(reply).getResults(0).getRefused().getReason())
+                .contains("-Xmx");
     }
 
     private Caller onTheLeader(Forwarder forwarder, long client, MemoryAccount.Share connection)
