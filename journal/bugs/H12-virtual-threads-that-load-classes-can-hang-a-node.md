@@ -31,3 +31,8 @@ ended in 144 runs of 144, with 1 to 32 carriers.
 
 One thread. Calls that meet the hang wait for half a second or more. A node that is embedded in a test does the same for
 that process's other virtual threads.
+
+## Review
+
+By reading, a false alarm on starved cores only lends carriers, which are given back. Small replicas that were paused
+under load on such cores ended with about 60 threads. The hang itself was not provoked again.

@@ -29,3 +29,8 @@ put that fleet on the voters.
 ## Cost
 
 A voter feeds two replicas instead of one while both are behind.
+
+## Review
+
+By reading only, both parts held. [One kind of group](S12-unknown-for-ever-to-closed-keys.md#review) is still refused
+below a small parent while it rebuilds.

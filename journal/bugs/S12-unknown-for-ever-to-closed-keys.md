@@ -33,3 +33,14 @@ of all of them with that advice, and answered a group of 5,000 in full.
 ## Cost
 
 A small follower or replica looks up every key of a group of thousands before it forwards it.
+
+## Review
+
+Eight connections at once sent groups of 2,000 to 10,000 closed keys to a replica with 60 MiB, and through it from a
+larger child. It survived. Groups of up to 7,000 were answered in full when their turn came, and 10,000 were refused
+with the advice. A forwarding node reserves nothing for an answer that could fit, so one that is busy can still say
+Unknown.
+
+By reading, the new refusals come before an append is let go, and after that the same failure gives Unknown. A small
+parent that is rebuilding its index cannot look keys up, and until it is done refuses to relay groups of over about
+6,000 members.

@@ -36,3 +36,10 @@ their own.
 
 Turns at the cores still go by walk: beside 15 endless walks, another token's gets about a thirtieth of a core. The
 table may hold 1/64 of the heap, and one request's queries beyond that, as before.
+
+## Review
+
+On three real voters with TLS and two million events, one token kept 16 and then 64 connections busy with endless
+conditions, through all three. Another token's costly condition, 0.2 s alone, committed all 24 times, at the leader and
+through a follower: within 0.5 s beside 16, and within 3 s beside 64. There was no election. The changes to
+`UnfinishedChecksTest` only name a token.

@@ -112,3 +112,13 @@ A second review, by reading: the wait for the collector cannot hang a node. It e
 copy, and each link has a writer of its own that takes no turn. A child that stops reading costs its parent those ten
 seconds and 45 full collections. The expected failures no longer tell a full heap from another reason for never
 catching up. Like all others, they are reported as skipped while the bug shows, and pass once it does not.
+
+A third review, with pieces: a small replica fed two others while the voter committed 15 batches of 7 MiB, of the most
+metadata and of 210,000 tags. Ten clients read and subscribed at the replicas, which were killed six times and paused
+five times. None died by itself or rebuilt its index, and all verified with the voter's hash. Batches of 19 MB were not
+tried under such load. The changed tests are as strict or stricter: the call that `CopiedIndexFilesTest` lost went to no
+route, and so did nothing.
+
+A small replica was also killed between two steps of a repair, once of a zeroed batch of 7 MiB and once of a lost
+segment. Both times it started, and the file ended with the right bytes. One start took the half-written redo record for
+damage, and warned of the disk.

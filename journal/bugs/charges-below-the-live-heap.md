@@ -48,7 +48,16 @@ what a forwarded append holds on either node, nor TLS from the JDK.
 ## Cost
 
 A token gets a fifth fewer connections from its part of the account, and about two fifths fewer over TLS. A request
-counts up to twice as much as before, so overload begins sooner. From 480 MiB of heap on, the overdraft is at least 144
-MiB, so that the append with the most tags and metadata still fits: a node with 512 MiB committed it over HTTP and over
-gRPC. Through UmaDB's protocol, by arithmetic, that one append needs about 700 MiB of heap. A message of UmaDB's ends
-after 16,000 names, even if its batch size is larger.
+counts up to twice as much as before, so overload begins sooner. That at first
+[shut out some legal appends](raised-charges-refused-legal-appends-for-ever.md). A message of UmaDB's ends after 16,000
+names, even if its batch size is larger.
+
+## Review
+
+Forwarded appends, which the test does not measure, [could stop the leader](forwarded-appends-exhaust-the-leaders-heap.md).
+TLS from the JDK is still not measured.
+
+The test gives a case five attempts. In a run on busy cores that logged each, 3 of 461 cases took a second one and none a
+third. Each time the process had grown once by 6 to 10 MB, and kept that after the clients had gone. A charge that is too
+low in every attempt still fails, and one that is not given back fails at once. The attempts do hide what is held only
+now and then, or only the first time, and so does the allowance of 256 KiB for a case that is charged little more.

@@ -29,7 +29,8 @@ public final class RequestParser {
             // In a small request, whoever reads the message says better what is wrong with a field, and may not mind.
             boolean strict = length > AdmissionControl.LARGE_REQUEST_BYTES;
             long heldBytes = FieldCounter.heldBytes(prototype.getDescriptorForType(), bytes, offset, length, strict);
-            if (!charge.tryGrow(heldBytes)) throw HeapLimits.refusalOf(charge, heldBytes, AdmissionControl.overloaded());
+            if (!charge.tryGrow(heldBytes))
+                throw HeapLimits.refusalOf(charge, heldBytes, AdmissionControl.overloaded());
             return (M) prototype.getParserForType().parseFrom(bytes, offset, length);
         } catch (IOException e) {
             throw malformed(prototype, e);

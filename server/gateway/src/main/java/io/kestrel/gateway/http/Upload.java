@@ -96,7 +96,8 @@ final class Upload {
             content.forEachByte(values);
             content.readBytes(body, content.readableBytes());
             long moreBytes = cost() - charge.bytes();
-            if (!charge.tryGrow(moreBytes)) reject(HeapLimits.refusalOf(charge, moreBytes, AdmissionControl.overloaded()));
+            if (!charge.tryGrow(moreBytes))
+                reject(HeapLimits.refusalOf(charge, moreBytes, AdmissionControl.overloaded()));
         }
     }
 

@@ -13,7 +13,8 @@ class ValueCounterTest {
     void wideTextCountsByItsLettersHoweverTheyAreSpelled(String letter) {
         var counter = new ValueCounter();
 
-        for (byte next : ('"' + letter.repeat(1000) + "a\\\"\"").getBytes(StandardCharsets.UTF_8)) counter.process(next);
+        for (byte next : ('"' + letter.repeat(1000) + "a\\\"\"").getBytes(StandardCharsets.UTF_8))
+            counter.process(next);
 
         assertThat(counter.heldBytes()).isEqualTo(RequestSize.ofWideText(1002));
     }

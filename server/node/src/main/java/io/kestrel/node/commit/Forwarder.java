@@ -152,7 +152,8 @@ final class Forwarder {
             ByteBuffer in = ByteBuffer.wrap(request).position(HEADER_BYTES);
             Charge charge = caller.charge();
             long moreBytes = isGroup ? heldByGroup(request) - charge.bytes() : 0;
-            if (!charge.tryGrow(moreBytes)) return refuse(HeapLimits.refusalOf(charge, moreBytes, Unavailable.overloaded()));
+            if (!charge.tryGrow(moreBytes))
+                return refuse(HeapLimits.refusalOf(charge, moreBytes, Unavailable.overloaded()));
             PendingAppend pending = isGroup
                     ? new PendingAppend(FromWire.group(Wire.Group.parseFrom(in)), caller)
                     : new PendingAppend(decodeRuleChange(in), caller);
@@ -164,7 +165,8 @@ final class Forwarder {
 
     /** Before it is decoded, since every thread of the pool may be decoding one that takes twenty times its bytes. */
     private static long heldByGroup(byte[] request) throws IOException {
-        return FieldCounter.heldBytes(Wire.Group.getDescriptor(), request, HEADER_BYTES, request.length - HEADER_BYTES, false);
+        return FieldCounter.heldBytes(
+                Wire.Group.getDescriptor(), request, HEADER_BYTES, request.length - HEADER_BYTES, false);
     }
 
     /** Checked again, since a rule outlives its request and binds every client. */

@@ -144,7 +144,8 @@ final class PendingAppend implements Deadlines.Watched {
             }
         }
         long moreBytes = BALANCE_BYTES * (balances - balancesCharged);
-        if (!caller.charge().tryGrow(moreBytes)) throw HeapLimits.refusalOf(caller.charge(), moreBytes, Unavailable.overloaded());
+        if (!caller.charge().tryGrow(moreBytes))
+            throw HeapLimits.refusalOf(caller.charge(), moreBytes, Unavailable.overloaded());
         balancesCharged = Math.max(balances, balancesCharged);
     }
 
