@@ -53,3 +53,10 @@ By reading, by someone who wrote none of them.
 | `SealAndFloorTest` | As strict. The assertions are the same. The new argument cannot satisfy them by superseding a process, for that applies only above `SEALED`. |
 
 `ArchiveTest` [no longer skips itself](K5-K6-archive-test.md).
+
+## Review
+
+By reading, by someone who did not write these changes. Each excuse is narrower than it was, and no limit or rate
+changed. The older histories in `CheckerTest` only fill the new fields, and demand the same verdicts. `PlantedBugTest` is
+unchanged: it has always run the latest edition, with one kind of fault for each bug. `IndexReads` names RocksDB's classes
+to hook their methods, and calls none of them, which is what the rule of layering is about.
