@@ -170,6 +170,22 @@ class SealTest {
         }
     }
 
+    @Test
+    void alsoIfItsSealHadExpired() {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode leader = cluster.leader();
+            TestNode laggard = cluster.others(leader).getFirst();
+            onAnotherMachine(cluster, laggard, directory, _ -> cluster.commit("elsewhere"));
+            leaveBehind(cluster, laggard);
+
+            laggard.reopen(leader::kill);
+            cluster.wires.mend();
+
+            cluster.commit("sold");
+            cluster.awaitAllConfirmed();
+        }
+    }
+
     /** A process that resumes is never named as an unsealed start, so nothing would expire a seal that it failed to keep up. */
     @Test
     void aSealExpiresIfItIsOutOfSightWhileALaggardRestartsWithinItsProcess() throws IOException {
