@@ -196,6 +196,17 @@ class H2FileTest extends ViewFixture {
         assumeTrue(refusal != null, "expected failure: the table is read, though the crash may have torn it");
     }
 
+    /** Expected to fail: H2 fires the guard only for a query. */
+    @Test
+    void aDumpGetsNoAnswerAfterACrashEither() throws Exception {
+        awaitRows(start(counting()), append("A:1"), "A:1");
+        crash();
+
+        Throwable refusal = catchThrowable(() -> database.select("SCRIPT TABLE seats_v1"));
+        assumeTrue(refusal != null, "expected failure: the table is dumped, though the crash may have torn it");
+        assertThat(refusal).hasMessageContaining("must be rebuilt");
+    }
+
     /** Even one who asks for a row that is not there, since a crash may have lost it. */
     private void assertReadersFail() {
         assertThatThrownBy(this::rows).hasMessageContaining("must be rebuilt");
