@@ -137,7 +137,7 @@ One line each: what went wrong, why, and the test that keeps it from coming back
 - With a small window, 400 resolved appends queued for it, went stale and were resolved again, and no other client could overtake them. `CommitPathTest.behindAFullWindowAModestClientOvertakesAnothersBacklog`
 - Hundreds of HTTP connections, each too modest to be shed, kept the pool's queue standing at the deadline. `FairPoolTest.workThatHasWaitedMostOfItsTimeIsRefusedWhileMoreArrives`, `LoadShedderTest.onlyInAnOverloadIsAnEighthOfItsTimeTooLongForModestWork`
 - They also left a gRPC connection one append a second, so nothing committed through a follower. `FairPoolTest.aConnectionWithABacklogGetsMoreThanOneWithASingleRequest`
-- A leader that was elected again while it refused its old queue refused new appends too. Found by reading, after `LargeAppendsAcrossTermsTest` failed once; no test forces it.
+- A leader that was elected again while it refused its old queue refused new appends too. Found by reading, after `LargeAppendsAcrossTermsTest` failed once. [Its test](bugs/K7-re-elected-leader-had-no-test.md) came later.
 - A hot tag stopped taking conditional appends until the leader changed. A retry from an earlier line of turns had the number of the new line's round, so the count of those with the turn fell below 0, and the round never ended. Found by the independent check (seed 533912982). `TurnsLivenessTest`
 - A voter that copied segments took their memberships, barriers and terms on the source's word, and wrote its checkpoint from them. `CopiedSegmentsTest.aMembershipThatOnlyTheSourceHasIsNotCopied`, `SegmentOutlineTest`
 - With `log/` linked to another disk, copied segments arrived on the data folder's disk, from where they cannot be renamed. Found by reading. `CopiedSegmentsTest.aLogThatIsLinkedToAnotherPlaceIsCopiedThere`
