@@ -60,3 +60,6 @@ By reading, by someone who did not write these changes. Each excuse is narrower 
 changed. The older histories in `CheckerTest` only fill the new fields, and demand the same verdicts. `PlantedBugTest` is
 unchanged: it has always run the latest edition, with one kind of fault for each bug. `IndexReads` names RocksDB's classes
 to hook their methods, and calls none of them, which is what the rule of layering is about.
+
+`ELECTS_LATE` was missed once (seed 61059920), with a load average of about 300. The run saw the pause and excused it. By
+reading, that takes over ten of its twelve seconds spent behind other processes, which the suite alone does not cause.
