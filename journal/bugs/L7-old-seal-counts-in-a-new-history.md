@@ -50,7 +50,8 @@ and its assertions are unchanged.
 `Consent` was reviewed later. By reading, it holds against a crash at each step of entering, a second history that lists the same
 process, and a run on another machine. One flaw was found. If the seals' folder could not be relied on when a process entered, the
 note stayed, and would later have blessed a disk from before. It now goes whenever it can be reached, as a seal does.
-`SealerTest.aConsentEndsEvenIf…` failed before. By reading, one that is out of sight just then still stays. It expires like a seal, with
+`SealerTest.aConsentEndsEvenIf…` failed before. One that is out of sight just then still stays. It expires like a seal, with
 that process's barrier, so a loss also needs a rollback to those few seconds, and a third voter that agreed and never stored the barrier.
+`SealerTest.orIfTheSealsFolderIsHiddenJustThen` shows that the note stays, and is expected to fail.
 
 The simulation's `enterHistory` had come to play only voters that can keep a seal. It now plays both kinds.

@@ -90,6 +90,7 @@ as it is on the disk.
   then. So it is when a repair replaces a whole file that holds a batch of 19 MB, and beside a slow child of an earlier
   build. The replica goes on after a restart.
 - All rules are still one value of the index, which cannot exceed 2 GiB. Only rules of 21 KiB on average reach that.
+  `HugeRulesTest` shows it, and is expected to fail.
 
 ## Review
 

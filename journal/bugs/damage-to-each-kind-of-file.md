@@ -82,7 +82,7 @@ also damaged one file of a running node in 310 trials, and then wrote and restar
 On starved cores a founding outlasted its call, and the tests' second call was refused. They now accept that. The ports
 from 6000 are used by no other test, and two runs share them by their claims. By reading, the excuses hide no wrong
 answer, since every trial ends with a verification and a count. But the trial of an unreadable index table tries nothing,
-and a damaged `archive-seen` no longer notices an archive that has vanished at the same time.
+and a damaged `archive-seen` [missed no archive](damaged-note-misses-no-archive.md) that had vanished at the same time.
 
 `FailedWriteTest` and `CopiedSegmentsTest` only follow the new name of a folder, and `EarlierReleasesTest` only gained a
 test. `StagingTest` tested a choice that is no longer made, and `LinkedLogTest` asserts more of what is left.

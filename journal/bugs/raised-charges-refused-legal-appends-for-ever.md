@@ -38,4 +38,5 @@ once and beside smaller ones, and none died.
 
 Some legal appends still count more than a node with 512 MiB lets through, as they did before, and get that advice.
 One is 8 MB of data given as a JSON array of digits, where each counts as a field. By arithmetic, others are the most
-tags under several rules at once, and on a smaller heap the widest appends above.
+tags under several rules at once, and on a smaller heap the widest appends above. The script
+`gate-data-as-json-is-charged-as-fields` shows the first, and is expected to fail.

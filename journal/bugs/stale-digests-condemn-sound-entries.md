@@ -22,7 +22,7 @@ within the mark is of another chain. It is then emptied, and the scrubber fills 
 alike. A missing file is not created only to be cut.
 
 The digests of another log that has had no event yet still pass, and condemn this log's first entries until a peer
-supplies them.
+supplies them. `StaleDigestsTest.evenIfThatLogHasHadNoEvent` shows it, and is expected to fail.
 
 ## Test
 

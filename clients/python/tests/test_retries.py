@@ -210,7 +210,13 @@ def test_one_voter_that_a_restore_has_left_behind_does_not_hide_it() -> None:
         Leaderless(["n1:1", "n2:1", "n3:1"], ["n2:1", "n3:1"]).append(SALE)
 
 
-def test_short_calls_notice_a_restore_beside_a_machine_that_is_lost(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize(
+    ("lost", "pause"),
+    [(1, 0), pytest.param(2, 10, marks=pytest.mark.xfail(reason="expected failure: rare calls end by their deadline"))],
+)
+def test_short_calls_notice_a_restore_beside_a_machine_that_is_lost(
+    monkeypatch: pytest.MonkeyPatch, lost: int, pause: float
+) -> None:
     now = 0.0
     monkeypatch.setattr(time, "monotonic", lambda: now)
 
@@ -221,14 +227,15 @@ def test_short_calls_notice_a_restore_beside_a_machine_that_is_lost(monkeypatch:
                 now += step.seconds
                 return None
             assert isinstance(step, Call)
-            if step.address == "lost:1":
+            if step.address.startswith("lost:"):
                 now += step.timeout
                 raise Setback("no answer")
             return admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(uuid4())).SerializeToString()
 
-    client = Restored("n1:1", "lost:1", history=HISTORY, timeout=0.25)
+    client = Restored("n1:1", *(f"lost:{port + 1}" for port in range(lost)), history=HISTORY, timeout=0.25)
     with pytest.raises(k.Invalid, match="has history"):
         for _ in range(20):
+            now += pause
             with contextlib.suppress(k.Refused):
                 client.append(SALE)
 

@@ -3,6 +3,8 @@ package io.kestrel.client;
 import static io.kestrel.client.FakeCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -12,6 +14,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -76,6 +79,28 @@ class StrayAddressTest {
         try (KestrelClient client = connect(own.nodes.get(0), own.nodes.get(2))) {
             assertThatThrownBy(() -> client.read(Read.of())).isInstanceOf(InvalidRequestException.class);
         }
+    }
+
+    @Test
+    void shortAndRareCallsNoticeARestoreBesideAMachineThatIsLost() throws InterruptedException {
+        FakeNode lost = own.nodes.get(0);
+        lost.frozen = true;
+        try (KestrelClient client = KestrelClient.builder(List.of(stray.address, lost.address))
+                .history(own.history)
+                .timeout(Duration.ofMillis(500))
+                .build()) {
+            if (noticesTheRestore(client)) return;
+            // The first call's verdict on the lost machine comes, and is forgotten.
+            Thread.sleep(3_000);
+
+            assumeTrue(
+                    noticesTheRestore(client),
+                    "expected failure: a short call ends by its deadline, and not with OTHER_HISTORY");
+        }
+    }
+
+    private static boolean noticesTheRestore(KestrelClient client) {
+        return catchThrowable(() -> client.read(Read.of())) instanceof InvalidRequestException;
     }
 
     /** Begins the call, and lets the cluster serve once the call has been to the other history. */

@@ -1,6 +1,7 @@
 package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -13,6 +14,7 @@ import io.kestrel.log.repair.RecoveryResult;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.io.IOException;
@@ -121,18 +123,24 @@ class LaggingMarkTest {
     /** The file that was left as it was holds more entries than its segment. It must not pass for the end of the log. */
     @Test
     void theSegmentThatWasBegunAfterAnUnreadableEndIsNoStray() throws IOException {
-        spoilTheFile();
-        try (var log = open()) {
-            for (long index = MARKED + 1; index <= ACKNOWLEDGED; index++)
-                log.append(List.of(new LogEntry(index, 2, LogEntry.Kind.BARRIER, new byte[1])));
-            log.forgetLoss();
-        }
-        disk.mendSectors();
+        replaceWhatAReadFaultHides();
         Files.delete(FIRST.offsetIndex(folder));
 
         try (var log = open()) {
             assertThat(log.termAt(ACKNOWLEDGED)).isEqualTo(2);
             assertThat(log.recovery()).isEqualTo(new RecoveryResult(0, 0));
+        }
+    }
+
+    @Test
+    void itsLossIsReportedThoughTheFileBeforeItReachesTheMark() throws IOException {
+        replaceWhatAReadFaultHides();
+        Files.delete(SegmentCatalog.list(folder, ChainHead.EMPTY).getLast().file(folder));
+
+        try (var log = open()) {
+            assumeTrue(
+                    log.recovery().mayHaveLostAcknowledgedData(),
+                    "expected failure: entries that were replaced stand in for those that are lost");
         }
     }
 
@@ -151,6 +159,16 @@ class LaggingMarkTest {
             append.join();
             assertThat(waited).isTrue();
         }
+    }
+
+    private void replaceWhatAReadFaultHides() {
+        spoilTheFile();
+        try (var log = open()) {
+            for (long index = MARKED + 1; index <= ACKNOWLEDGED; index++)
+                log.append(List.of(new LogEntry(index, 2, LogEntry.Kind.BARRIER, new byte[1])));
+            log.forgetLoss();
+        }
+        disk.mendSectors();
     }
 
     private void assertLostForGood() {

@@ -1,6 +1,7 @@
 package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.LogEntry;
@@ -57,6 +58,18 @@ class StaleDigestsTest {
         disk.tamper(folder.resolve("digests"), _ -> foreign);
 
         assertHolds(own);
+    }
+
+    @Test
+    void evenIfThatLogHasHadNoEvent() throws IOException {
+        write(folder, entriesOf(1, ENTRIES));
+        write(disk.path("/other"), List.of(noOp(1, 2)));
+        byte[] foreign = Files.readAllBytes(disk.path("/other/digests"));
+        disk.tamper(folder.resolve("digests"), _ -> foreign);
+
+        assumeTrue(
+                LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems().isEmpty(),
+                "expected failure: the digests of a log without events condemn a sound entry");
     }
 
     /** As at the first start after an upgrade. */

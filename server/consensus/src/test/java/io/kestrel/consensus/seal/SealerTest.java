@@ -2,6 +2,7 @@ package io.kestrel.consensus.seal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Lineage;
@@ -221,6 +222,30 @@ class SealerTest {
         Files.setPosixFilePermissions(memory.path(), PosixFilePermissions.fromString("rwx------"));
         assertThat(consent.wasGivenTo(next)).isFalse();
         Files.delete(memory.path());
+    }
+
+    /** As under a mount that is later taken away. */
+    @Test
+    void orIfTheSealsFolderIsHiddenJustThen() throws IOException {
+        Path parent = Files.createTempDirectory(SealDirectory.usual().path(), "hidden");
+        var memory = new SealDirectory(parent.resolve("seals"));
+        var consent = new Consent(memory, folder, identity.node());
+        var next = new Lineage(identity.history(), UUID.randomUUID(), new LogPoint(1, 1), Set.of(7L));
+        consent.give(next.parent(), 7);
+        Path hidden = Files.move(memory.path(), parent.resolve("hidden"));
+        Files.createFile(memory.path());
+        sealer.close();
+        sealer = new Sealer(memory, folder);
+
+        assertThat(sealer.start(identity, Vote.NONE, log, recalled::add)).isNull();
+
+        Files.delete(memory.path());
+        Files.move(hidden, memory.path());
+        boolean stillGiven = consent.wasGivenTo(next);
+        memory.removeSealsOf(folder);
+        Files.delete(memory.path());
+        Files.delete(parent);
+        assumeFalse(stillGiven, "expected failure: a consent outlives the entry into its history");
     }
 
     private @Nullable LogPoint restart(Vote onDisk) {

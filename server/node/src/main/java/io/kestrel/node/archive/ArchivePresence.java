@@ -49,40 +49,55 @@ final class ArchivePresence {
     }
 
     /**
-     * Null unless this voter has seen the archive there, and it is gone. An archive that lacks only its first segment has no end
-     * either, and is to be mended. It still has the mark of its end, which is why that mark is what counts.
+     * Null unless this voter may have seen the archive there, and it is gone. An archive that lacks only its first segment has
+     * no end either, and is to be mended. It still has the mark of its end, which is why that mark is what counts.
      *
      * @param end what a listing has just found
      */
     @Nullable
     String objectionTo(UUID history, Fingerprint end, long markedIndex) throws IOException {
         byte[] sighting = (history + " " + location + "\n").getBytes(UTF_8);
-        boolean seenBefore = Arrays.equals(lastSighting(), sighting);
-        if (seenBefore && end.index() == 0 && markedIndex == 0) {
+        byte[] noted = lastSighting();
+        boolean seenBefore = Arrays.equals(noted, sighting);
+        boolean damaged =
+                noted != null && !SIGHTING.matcher(new String(noted, UTF_8)).matches();
+        boolean empty = end.index() == 0 && markedIndex == 0;
+        if (empty && seenBefore) {
             return ("This cluster's archive was there, and is gone. Nothing is written until it is back. If it is lost for good, "
                             + "choose another folder or prefix, or delete %s to begin it again.")
                     .formatted(note);
         }
-        if (!seenBefore && markedIndex > 0) change(() -> save(sighting));
+        // Even a damaged note shows that there was an archive, so it stays until a new one can take its place.
+        if (empty && damaged) {
+            return ("%s is damaged, and may have said that this cluster's archive was there. Nothing is written until the "
+                            + "archive is back. If it is new or lost for good, delete that file to begin it.")
+                    .formatted(note);
+        }
+        if (!seenBefore && markedIndex > 0) {
+            if (damaged) change(this::setAside);
+            change(() -> save(sighting));
+        }
         return null;
     }
 
-    /** Null if there is none. One that is damaged is set aside. */
+    /** Null if there is none, and empty if it cannot be read. */
     private byte @Nullable [] lastSighting() throws IOException {
         if (!Files.exists(note)) return null;
         try {
-            byte[] text = Files.readAllBytes(note);
-            if (SIGHTING.matcher(new String(text, UTF_8)).matches()) return text;
+            return Files.readAllBytes(note);
         } catch (IOException e) {
             if (!Disk.isUnreadable(e)) throw e;
+            return new byte[0];
         }
-        var quarantine =
-                new Quarantine(Objects.requireNonNull(note.toAbsolutePath().getParent()));
-        change(() -> LOG.warn("{} was damaged, and is now {}.", note, quarantine.move(note)));
-        return null;
     }
 
-    /** A note that a crash has torn matches nothing, and is written again. */
+    private void setAside() throws IOException {
+        var quarantine =
+                new Quarantine(Objects.requireNonNull(note.toAbsolutePath().getParent()));
+        LOG.warn("{} was damaged, and is now {}.", note, quarantine.move(note));
+    }
+
+    /** A note that a crash has torn counts as damaged, and is written again. */
     private void save(byte[] sighting) throws IOException {
         try (var file = Disk.openForWriting(note)) {
             Disk.truncate(file, 0);

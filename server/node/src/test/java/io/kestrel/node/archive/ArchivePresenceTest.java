@@ -1,0 +1,69 @@
+package io.kestrel.node.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.kestrel.archive.store.ArchiveLocation;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A voter has seen the archive, and then its note of that is damaged. */
+class ArchivePresenceTest {
+    private static final UUID HISTORY = new UUID(0, 1);
+
+    private final Path note;
+    private final ArchivePresence presence;
+
+    ArchivePresenceTest(@TempDir Path folder) throws IOException {
+        note = folder.resolve("archive-seen");
+        presence = new ArchivePresence(folder, new ArchiveLocation.Folder(folder.resolve("archive")), Assertions::fail);
+        assertThat(objectionToAnArchiveOf(5)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "damaged"})
+    void anArchiveThatVanishesAtTheSameTimeIsMissedUntilItIsBack(String damage) throws IOException {
+        byte[] whole = Files.readAllBytes(note);
+        Files.writeString(note, damage);
+
+        for (int look = 0; look < 2; look++)
+            assertThat(objectionToAnArchiveOf(0)).contains(note.toString());
+
+        assertThat(objectionToAnArchiveOf(5)).isNull();
+        assertThat(note).hasBinaryContent(whole);
+        assertThat(note.resolveSibling("damaged/archive-seen.1")).hasContent(damage);
+    }
+
+    @Test
+    void orUntilTheNoteIsDeleted() throws IOException {
+        Files.writeString(note, "damaged");
+        assertThat(objectionToAnArchiveOf(0)).isNotNull();
+
+        Files.delete(note);
+
+        assertThat(objectionToAnArchiveOf(0)).isNull();
+    }
+
+    @Test
+    void alsoIfTheNoteIsStillWellFormed() throws IOException {
+        byte[] text = Files.readAllBytes(note);
+        text[0] ^= 1;
+        Files.write(note, text);
+
+        assumeTrue(objectionToAnArchiveOf(0) != null, "expected failure: a changed note passes for another archive's");
+    }
+
+    private @Nullable String objectionToAnArchiveOf(long entries) throws IOException {
+        return presence.objectionTo(HISTORY, new Fingerprint(entries, entries, ChainHead.EMPTY), entries);
+    }
+}
