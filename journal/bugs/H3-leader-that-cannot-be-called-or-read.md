@@ -62,3 +62,7 @@ down for 0.15 to 3.5 s, or all shared one core with five busy loops. The voters 
 one at a time, each led in every mixture, and all 4,788 acknowledged appends kept their positions.
 
 Random loss of packets was not tried, and still no test in the suite makes RocksDB itself hang.
+
+The echo was reviewed in turn, and held. Of five real voters one was dead, and one ran `a69ddc4f`, so that a successor needed its refusal
+of the call. The leader's port was shut in one run, and dropped large packets in another. Commits resumed after 1.0 s in both, with no
+further election in 5 s. By reading, followers of `a69ddc4f` still never complain, so a sick leader stays if it makes a majority with them.

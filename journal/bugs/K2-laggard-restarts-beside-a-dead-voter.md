@@ -47,3 +47,18 @@ shows the same case, and now waits for every node.
 
 Changed with the seal: the tests of the promise in `LaggardTest` give their laggard no place for one, and assert the same.
 `CopiedSegmentsTest` reboots its receiver where it restarted it, so that the copied files alone must still count for nothing.
+
+## Review of the laggard's seal
+
+**Broken, and fixed.** A forked disk from when its node voted alone is marked, so that it never leads alone again. If its log ends no
+earlier than its barrier, hearing of that makes it forfeit at the next tick, but it has written a seal by then. A process that died in
+between left a seal that outweighed the mark, and the next one led alone if it was cut off and its `--voters` named no other. Now such
+a process forfeits before it can stand. `OutgrownDiskTest.andASealFromHearing…` failed before. It writes that seal by hand, and no real
+process was killed in that moment.
+
+**A sibling** is [the claim to hold every commit](old-disk-claims-every-commit.md).
+
+**Held,** on real processes. A sealed laggard went back to `a69ddc4f`, acknowledged a sale there, and came forth again with its disk rolled
+back in place. It elected nobody beside a stale voter, and the sale was kept. The same when `a69ddc4f` could not see the seal, and when
+the other two voters ran `a69ddc4f`. The model lost nothing in 300,000 walks for each of five more clusters, three of which pass through
+one or two voters. By reading only: an accepted loss, a new history, a removal, and copied segments that are cut short.

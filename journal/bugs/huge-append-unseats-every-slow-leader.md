@@ -27,3 +27,12 @@ for the fault may be theirs. In the same run the append then committed at the se
 
 Other appends wait meanwhile: 4 s in that run. If a leader alone is starved in the middle of such an append, and others
 have stalled in the last ten minutes, commits can pause for six seconds before it gives way.
+
+## Review
+
+**That pause breaks promise 12, and had no end.** Each huge append began the wait anew, so a client that kept them coming kept a starved
+leader in office. Now a leader is waited for once in its term. `SickLeaderScenariosTest.butALeaderIsWaitedForOnlyOnce` failed before.
+By reading, where every machine is slow, each further huge append then costs an election and a second try.
+
+**Open:** the one pause. `commitsResumeInTimeIf…` is expected to fail. A leader cannot tell whether a successor would be quicker. The case
+could be made rarer if a suspect said whether it too had stalled on a huge append. That changes the answer to a heartbeat, and was not tried.

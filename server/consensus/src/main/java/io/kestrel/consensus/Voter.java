@@ -330,14 +330,15 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                 && voters.current().size() == 2
                 && standing != Standing.LOST_DATA
                 && standing != Standing.CATCHING_UP
-                && !isSealedLaggard();
+                && (standing == Standing.CONFIRMED || !answersForMoreThanItHolds());
     }
 
-    /** Its seal lets it vote as if it held the log, which says nothing of what it does hold. */
-    private boolean isSealedLaggard() {
-        Incarnation own = context.self().incarnation();
-        return own.standing() == Standing.SEALED
-                && (folder.isMarked() || own.floor().index() > log.lastIndex());
+    /** A seal or an operator's word lets a laggard vote as if it held the log, which says nothing of what it does hold. */
+    private boolean answersForMoreThanItHolds() {
+        Vote stored = folder.bootVote();
+        return folder.isMarked()
+                || Stream.of(context.self().incarnation().floor(), stored.floor(), stored.forgotten())
+                        .anyMatch(point -> point.index() > log.lastIndex());
     }
 
     @Override

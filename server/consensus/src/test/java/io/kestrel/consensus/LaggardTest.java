@@ -447,6 +447,16 @@ class LaggardTest {
             cluster.await(
                     "its log to be read", () -> laggard.consensus().details().containsKey("lastIndex"));
             assertThat(laggard.consensus().holdsEveryCommit()).isFalse();
+
+            Eventually.result(laggard.consensus().vouch(false));
+            assertThat(laggard.consensus().holdsEveryCommit()).isFalse();
+
+            laggard.kill();
+            laggard.loseSeal();
+            laggard.start();
+            cluster.await(
+                    "its log to be read", () -> laggard.consensus().details().containsKey("lastIndex"));
+            assertThat(laggard.consensus().holdsEveryCommit()).isFalse();
         }
     }
 

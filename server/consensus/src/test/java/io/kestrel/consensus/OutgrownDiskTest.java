@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.seal.SealDirectory;
+import io.kestrel.consensus.seal.Sealer;
+import io.kestrel.log.SegmentLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -90,6 +95,36 @@ class OutgrownDiskTest {
         cluster.await(
                 "it to know who judges its log",
                 () -> founder.consensus().members().size() == 3);
+    }
+
+    /** A fork that is longer than the cluster's log holds the point of any barrier. The process dies before it forfeits. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void andASealFromHearingOfItsBarrierDoesNotLetItLeadAloneAgain() {
+        cluster.isolate(founder);
+        cluster.commitAmong(List.of(founder.start()), "forked");
+        founder.kill();
+        founder.loseSeal();
+        markAsRefilling();
+        DataFolder folder = DataFolder.inspect(founder.directory, founder.clusterName, founder.id);
+        try (var log = SegmentLog.open(founder.directory.resolve("log"), founder.logOptions);
+                var sealer = new Sealer(SealDirectory.usual(), founder.directory)) {
+            var barrier = new LogPoint(log.lastIndex(), log.termAt(log.lastIndex()));
+            folder.recall(folder.bootVote().withFloor(barrier));
+            sealer.start(Objects.requireNonNull(folder.identity()), folder.bootVote(), log, folder::recall);
+            sealer.onHeardOfBarrier(barrier);
+        }
+        cluster.keepsSeals = true;
+
+        founder.start();
+
+        assertDoesNotLead();
+        cluster.await("it to give up its standing", () -> founder.applied().forfeited);
+        founder.stop();
+        founder.start();
+        cluster.await("its log to be read", () -> founder.consensus().details().containsKey("lastIndex"));
+        assertThat(founder.consensus().details()).containsEntry("standing", "lost_data");
+        assertThat(founder.applied().forfeited).isFalse();
     }
 
     @Test

@@ -79,6 +79,28 @@ class ProvenOldDiskTest {
         }
     }
 
+    /** On that word, the other would give up a damaged entry and all behind it, and not count as having lost data. */
+    @Test
+    void oneOfTwoVotersDoesNotClaimToHoldEveryCommitOnceItsSealHasShownThatItDoesNot() throws IOException {
+        try (var cluster = TestCluster.sealed(directory, 2)) {
+            TestNode old = cluster.nodes.getLast();
+            snapshotAndSell(cluster, List.of(old));
+            rollBack(old);
+
+            for (int start = 0; start < 2; start++) {
+                old.start();
+                cluster.await(
+                        "its log to be read", () -> old.consensus().details().containsKey("lastIndex"));
+                assertThat(old.consensus().holdsEveryCommit()).isFalse();
+                old.kill();
+            }
+
+            cluster.nodes.forEach(TestNode::start);
+            cluster.awaitAllConfirmed();
+            assertThat(old.consensus().holdsEveryCommit()).isTrue();
+        }
+    }
+
     /** Expected to fail: the same word, given for current disks beside a dead voter, must end the wait. */
     @Test
     void noSaleIsLostIfOldDisksAreVouchedForWhileTheWitnessIsAway() throws IOException {

@@ -47,7 +47,9 @@ public final class SoleVoter {
         peers.values().forEach(this::learnFrom);
         LogPoint last = env.raft().lastEntry();
         // It may have committed entries of its own by now. The mark outlasts the process, and the others judge its log.
-        if (outgrown && env.rejoin().isTrustedAlone(last)) env.rejoin().forfeit(Standing.LOST_DATA);
+        // A marked one has a seal if its last process died between hearing of its barrier and this step.
+        if ((outgrown || env.rejoin().countsDespiteMark()) && env.rejoin().isTrustedAlone(last))
+            env.rejoin().forfeit(Standing.LOST_DATA);
         List<String> doubts = doubts(peers);
         env.rejoin().allowStandingAlone(!outgrown && doubts.isEmpty() && env.now() - startedNanos >= LISTEN_NANOS);
         boolean vouchingHelps = env.rejoin().standing() != Standing.LOST_DATA

@@ -38,6 +38,7 @@ final class StepDownPolicy {
     private final long electedNanos;
     private final long pauseBeganNanos;
     private long outsizeNanos = Long.MIN_VALUE;
+    private @Nullable Long excusedRound;
     private boolean hasServed;
 
     StepDownPolicy(
@@ -86,12 +87,14 @@ final class StepDownPolicy {
 
     /**
      * A successor would have to begin it anew, and others have stalled already. Their penalties do not make a leader stay
-     * here, for they can run out before the append has been sent and resolved again.
+     * here, for they can run out before the append has been sent and resolved again. It stays for one such append
+     * only, or a client could keep a starved leader in office.
      */
     private boolean shouldFinishHugeAppend(long stalledNanos) {
-        return env.node().isSequencingHugeAppend()
-                && stalledNanos < HUGE_APPEND_TIMEOUTS * env.electionTimeoutNanos()
-                && followers.majorityNeedsASuspect();
+        if (!env.node().isSequencingHugeAppend() || !followers.majorityNeedsASuspect()) return false;
+        long round = env.node().sequencingProgress();
+        if (excusedRound == null) excusedRound = round;
+        return excusedRound == round && stalledNanos < HUGE_APPEND_TIMEOUTS * env.electionTimeoutNanos();
     }
 
     /** Where leaders have stalled before, all may be short of cores. So it waits longer before it counts on those. */

@@ -135,6 +135,11 @@ public final class Rejoin<R> {
         if (standing() == Standing.LOST_DATA) countBySeal(barrier);
     }
 
+    /** Whether only such a seal keeps it from counting as having lost data. */
+    public synchronized boolean countsDespiteMark() {
+        return standing() == Standing.SEALED && withoutSeal == Standing.LOST_DATA;
+    }
+
     private void countBySeal(LogPoint sealedAt) {
         if (!mayCount()) return;
         withoutSeal = standing();

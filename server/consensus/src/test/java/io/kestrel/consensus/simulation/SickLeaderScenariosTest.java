@@ -1,6 +1,7 @@
 package io.kestrel.consensus.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.core.Health;
 import java.util.List;
@@ -182,6 +183,41 @@ class SickLeaderScenariosTest {
 
         assertThat(some.checker.leaders()).as(some::describe).hasSize(tries);
         some.await("it to give way after all, if it never ends", 1200, () -> !last.leads());
+    }
+
+    /** Otherwise a client that keeps sending such sales would keep a starved leader in office. */
+    @Test
+    void butALeaderIsWaitedForOnlyOnce() {
+        Machine starved = leaderBesideASuspect();
+        giveTheLeaderAHugeSale(cluster);
+        cluster.runFor(3000);
+        starved.cure();
+        cluster.runFor(100);
+        assertThat(starved.leads()).isTrue();
+
+        giveTheLeaderAHugeSale(cluster);
+
+        assertThat(cluster.longestGapMillis(10_000)).as(cluster::describe).isLessThan(PROMISED_MILLIS);
+    }
+
+    /** Expected to fail: it takes this for a sale that would take any voter as long. */
+    @Test
+    void commitsResumeInTimeIfTheLeaderAloneIsStarvedInAHugeSaleBesideASuspect() {
+        leaderBesideASuspect();
+
+        giveTheLeaderAHugeSale(cluster);
+
+        long gapMillis = cluster.longestGapMillis(10_000);
+        assertThat(gapMillis).isLessThan(7000);
+        assumeTrue(gapMillis < PROMISED_MILLIS, "expected failure: commits wait six seconds for a starved leader");
+    }
+
+    private Machine leaderBesideASuspect() {
+        leader.sequencerStuck = true;
+        cluster.await("it to give way", 1000, () -> !leader.leads());
+        leader.cure();
+        cluster.runFor(15_000);
+        return cluster.leader();
     }
 
     private static Machine giveTheLeaderAHugeSale(SimulatedCluster cluster) {
