@@ -39,9 +39,8 @@ The part of a segment beyond a damaged header is read twice.
 
 After a power cut, a record from the last 250 ms may have lost both its header and the start of its batch. Later records
 that neither the mark nor a digest vouches for are then set aside, and the node counts as having lost data. Before, the
-damage was a hole. So does a node whose torn write holds a forged header, and on a majority that needs an operator. The
-two can be the same bytes, so no rule can tell them apart, and a stop is better than a silent loss. A log that syncs its
-mark with every write, as a sole voter's does, has neither case.
+damage was a hole. A log that syncs its mark with every write, as a sole voter's does, has no such case. A torn write
+that holds a forged header can be the same bytes, so [its writer says beforehand which it is](forged-header-stops-a-cluster-at-a-power-cut.md).
 
 ## Review
 

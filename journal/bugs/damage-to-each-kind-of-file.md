@@ -86,3 +86,7 @@ and a damaged `archive-seen` [missed no archive](damaged-note-misses-no-archive.
 
 `FailedWriteTest` and `CopiedSegmentsTest` only follow the new name of a folder, and `EarlierReleasesTest` only gained a
 test. `StagingTest` tested a choice that is no longer made, and `LinkedLogTest` asserts more of what is left.
+
+The trial that puts the bytes of `index/LOCK` into `log/seals` failed in some selections, because nothing was reported. The
+test was wrong: an earlier trial had left `log/seals`' own bytes in the lock, and an older copy of that file is no damage.
+Those two trials on one cluster showed it. Each trial now begins with an empty lock, and they pass.

@@ -1,6 +1,7 @@
 package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -12,9 +13,12 @@ import io.kestrel.log.memory.MemoryDisk;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
+import io.kestrel.log.write.SyncMark;
+import io.kestrel.log.write.SyncMark.Reading;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +74,49 @@ class ForgedHeaderTest {
             assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
             assertThat(log.repair().damagedSegments()).isEmpty();
         }
+    }
+
+    /** Or any writer could have a power cut leave a majority that counts as having lost data. */
+    @Test
+    void noPowerCutMakesALossOfAnEventThatIsFullOfThem() throws IOException {
+        List<LogEntry> entries = entriesWithForgeries(4, 5, 1, 20);
+        List<String> losses = new ArrayList<>();
+        for (int seed = 0; seed < 50; seed++) {
+            for (int step = 0; step < 12; step++) {
+                var failing = new MemoryDisk(new SplittableRandom(seed));
+                SegmentLog crashing = SegmentLog.openUnwatched(failing.path("/log"), OPTIONS);
+                crashing.append(entries.subList(0, 3));
+                failing.crashAfter(step);
+                boolean acknowledged = catchThrowable(() -> crashing.append(entries.subList(3, 4))) == null;
+                failing.calm();
+                failing.losePower();
+
+                try (var log = SegmentLog.openUnwatched(failing.path("/log"), OPTIONS)) {
+                    assertThat(log.lastIndex()).isBetween(acknowledged ? 4L : 3L, 4L);
+                    if (log.recovery().mayHaveLostAcknowledgedData()) losses.add("seed " + seed + ", step " + step);
+                }
+            }
+        }
+        assertThat(losses).isEmpty();
+    }
+
+    /** The mark that was synced for it must not go on saying that nothing later was acknowledged. */
+    @Test
+    void theMarkBindsOnlyUntilTheNextOrdinaryWrite() throws IOException {
+        List<LogEntry> entries = entriesWithAForgery(3, 4, 1);
+        Path folder = disk.path("/log");
+        SegmentLog crashing = SegmentLog.openUnwatched(folder, OPTIONS);
+        crashing.append(entries.subList(0, 3));
+        disk.losePower();
+        assertThat(SyncMark.read(folder))
+                .extracting(Reading::index, Reading::binding)
+                .containsExactly(3L, true);
+
+        crashing.append(entries.subList(3, 4));
+        disk.losePower();
+        assertThat(SyncMark.read(folder))
+                .extracting(Reading::index, Reading::binding)
+                .containsExactly(4L, false);
     }
 
     @Test
@@ -148,16 +195,26 @@ class ForgedHeaderTest {
     }
 
     private List<LogEntry> entriesWithAForgery(long inIndex, long claimedIndex, int version) throws IOException {
-        String probe = "?".repeat(RecordHeader.BYTES);
+        return entriesWithForgeries(inIndex, claimedIndex, version, 1);
+    }
+
+    private List<LogEntry> entriesWithForgeries(long inIndex, long claimedIndex, int version, int count)
+            throws IOException {
+        String probe = "?".repeat(count * RecordHeader.BYTES);
         write("/probe", entriesWith(inIndex, probe.getBytes(StandardCharsets.ISO_8859_1)));
-        int at = Files.readString(FIRST.file(disk.path("/probe")), StandardCharsets.ISO_8859_1)
+        int start = Files.readString(FIRST.file(disk.path("/probe")), StandardCharsets.ISO_8859_1)
                 .indexOf(probe);
         var chain = new ChainHead(inIndex - 1, ChainHead.EMPTY.hash(), 0);
         var claimed = new Fingerprint(claimedIndex, 1, chain);
-        byte[] forged = new RecordHeader(claimed, LogEntry.Kind.NO_OP, false, 0, 0, claimedIndex - 1).encode(at);
-        forged[VERSION_AT] = (byte) version;
-        Bytes.putInt(forged, 0, Bytes.checksum(forged, Integer.BYTES, forged.length) ^ at);
-        return entriesWith(inIndex, forged);
+        var data = ByteBuffer.allocate(probe.length());
+        while (data.hasRemaining()) {
+            int at = start + data.position();
+            byte[] forged = new RecordHeader(claimed, LogEntry.Kind.NO_OP, false, 0, 0, claimedIndex - 1).encode(at);
+            forged[VERSION_AT] = (byte) version;
+            Bytes.putInt(forged, 0, Bytes.checksum(forged, Integer.BYTES, forged.length) ^ at);
+            data.put(forged);
+        }
+        return entriesWith(inIndex, data.array());
     }
 
     private static List<LogEntry> entriesWith(long inIndex, byte[] data) {

@@ -68,6 +68,9 @@ final class DamageTrial {
         if (trial.reboot) cluster.reboot();
         for (String evidence : List.of("damaged", "log/damaged", "index.damaged"))
             Disk.deleteTree(folder.resolve(evidence));
+        // Nothing heals it, so it may still hold an earlier trial's bytes, which are no damage to the file they came
+        // from.
+        for (Path lock : FileKind.INDEX_LOCK.allIn(folder)) Files.write(lock, new byte[0]);
 
         Path original = specimens.plant(trial.kind);
         byte[] before = Files.readAllBytes(original);

@@ -31,6 +31,7 @@ public record RecordHeader(
     public static final int BYTES = 72;
 
     private static final int MAGIC_AT = 4;
+    private static final int SYNCED_THROUGH_AT = 16;
     private static final byte MAGIC = 'K';
     private static final byte FORMAT_VERSION = 1;
     private static final List<LogEntry.Kind> KINDS = List.of(LogEntry.Kind.values());
@@ -58,6 +59,21 @@ public record RecordHeader(
     /** By its magic and version alone, which spares a plain file the search for a compressed one's table. */
     static boolean seemsToBegin(byte[] bytes) {
         return bytes.length > MAGIC_AT + 1 && bytes[MAGIC_AT] == MAGIC && bytes[MAGIC_AT + 1] == FORMAT_VERSION;
+    }
+
+    /**
+     * Whether some of a payload could pass for a header that says that entries after {@code lastIndex} were synced. The checksum
+     * is no guide, since it may have been made for what a torn write leaves.
+     */
+    public static boolean mayBeImitatedIn(byte[] payload, long lastIndex) {
+        int toClaim = SYNCED_THROUGH_AT - MAGIC_AT;
+        long mostInASegment = Integer.MAX_VALUE / BYTES;
+        for (int at = 0; at <= payload.length - toClaim - Long.BYTES; at++) {
+            if (payload[at] != MAGIC || payload[at + 1] != FORMAT_VERSION) continue;
+            long claimed = Bytes.getLong(payload, at + toClaim);
+            if (claimed > lastIndex && claimed <= lastIndex + mostInASegment) return true;
+        }
+        return false;
     }
 
     public byte[] encode(long fileOffset) {

@@ -154,6 +154,9 @@ public final class LogWriter implements Closeable {
     }
 
     private void writeAndSync(List<LogRecord> records) throws IOException {
+        // Torn, such a write would look like records beyond damage. A binding mark says that there are none.
+        boolean imitatesAHeader = imitatesAHeader(records);
+        if (imitatesAHeader) settleMark(true);
         long offset = tail.endOffset();
         onceThereIsRoom(() -> tail.write(records));
         tail.sync();
@@ -165,11 +168,18 @@ public final class LogWriter implements Closeable {
         EntryDigestWriter.append(catalog.directory, records);
         for (boolean again = false; !mark.raiseTo(last); again = true) awaitRoom(again);
         // Only after the records' own sync: a mark that reached the disk first would make a tear look like damage.
-        boolean witnesses = witnessesEveryWrite.getAsBoolean();
-        if (witnesses || mark.isBinding()) {
-            for (boolean again = false; !mark.settle(witnesses); again = true) awaitRoom(again);
-        }
+        boolean witnesses = imitatesAHeader || witnessesEveryWrite.getAsBoolean();
+        if (witnesses || mark.isBinding()) settleMark(witnesses);
         catalog.advanceTo(last);
+    }
+
+    private boolean imitatesAHeader(List<LogRecord> records) {
+        long lastIndex = catalog.tip().index();
+        return records.stream().anyMatch(record -> RecordHeader.mayBeImitatedIn(record.payload(), lastIndex));
+    }
+
+    private void settleMark(boolean binds) throws IOException {
+        for (boolean again = false; !mark.settle(binds); again = true) awaitRoom(again);
     }
 
     private boolean isSegmentFull(long bytes, Fingerprint last) {
