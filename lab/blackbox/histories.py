@@ -115,7 +115,8 @@ async def M1(r):
         r.phase("a second disk is away, and the loss is accepted")
         r.cut([away])
         await sleep(0.3)
-        await r.kill(*r.voters)  # a founder that ran on would count, and there would be no loss to accept
+        await r.kill(*r.voters)
+        half_refilled and r.unseal(founder)  # with its seal it would count, and there would be no loss to accept
         r.reset(r.voters), r.held.clear(), r.unseal(survivor), r.start(survivor, founder)
         await listening(r, founder, survivor)
         await sleep(3)
