@@ -129,7 +129,8 @@ upload. In G2 a founder won the first election, and an added voter the second.
 **M1 was changed after it failed.** It restarts a half-refilled founder so that there is a loss to accept. Since `d370a4da`
 such a voter keeps a seal and counts. So the two elected a leader, `--accept-loss` was rightly refused, and the schedule
 gave up. No answer was wrong. That founder now reboots as well. No limit or demand was changed. One start of the changed
-schedule ran nothing, since the failed run's folder was in its way.
+schedule ran nothing, since the failed run's folder was in its way. A second reader found it as strict: the reboot restores
+its premise, and `LaggardTest` has the restart.
 
 ## `torture`, on `7a8809f5`
 
@@ -145,4 +146,4 @@ After its faults, the second run was moved to cores that two other runs were usi
 ## What was not checked
 
 There was no time for U1x5, U2x3, U2x5, M2x5, O1x5, O2x5, O3x3, A3x5, A4x5, G3x5, H2x3, I1x3, K1x3, Y1x3, Y2x3, nor for `torture` with TLS, with read replicas or in edition `v4`.
-The standard set did not run on any commit after `bb09f64c`, and nothing ran on a commit that the tables do not name.
+The standard set did not run on any commit after `bb09f64c`, and nothing recorded here ran on a commit that the tables do not name.
