@@ -122,6 +122,13 @@ nothing shows yet that they would catch those bugs. M1x1 and M2x3 have the seeds
 | `9253d2c6` | O4x3 | 193701 | ok | 60,707 | 97% | |
 | `9253d2c6` | A3x3 | 193701 | ok | 83,342 | 86% | |
 | `9253d2c6` | H1x3 | 193701 | ok | 99,782 | 90% | |
+| `9253d2c6` | Y1x3 | 193701 | ok | 50,199 | 79% | |
+| `fbbaa10c` | O2x5 | 193701 | ok | 36,571 | 90% | |
+| `fbbaa10c` | O6x3 | 193702 | ok | 93,167 | 89% | |
+| `fbbaa10c` | M3x3 | 193702 | ok | 70,826 | 92% | |
+| `fbbaa10c` | I1x3 | 193701 | ok | 57,174 | 84% | |
+| `fbbaa10c` | H2x3 | 193701 | ok | 30,889 | 92% | |
+| `fbbaa10c` | K1x3 | 193701 | ok | 99,912 | 92% | |
 
 In G1 appends through the other voters paused for 1.05 s at most. In A4 the archive lacked 1.0 s at most, of 5 s and one
 upload. In G2 a founder won the first election, and an added voter the second.
@@ -145,5 +152,5 @@ After its faults, the second run was moved to cores that two other runs were usi
 
 ## What was not checked
 
-There was no time for U1x5, U2x3, U2x5, M2x5, O1x5, O2x5, O3x3, A3x5, A4x5, G3x5, H2x3, I1x3, K1x3, Y1x3, Y2x3, nor for `torture` with TLS, with read replicas or in edition `v4`.
+There was no time for U1x5, U2x3, U2x5, M2x5, O1x5, O3x3, A3x5, A4x5, G3x5, Y2x3, nor for `torture` with TLS, with read replicas or in edition `v4`.
 The standard set did not run on any commit after `bb09f64c`, and nothing recorded here ran on a commit that the tables do not name.
