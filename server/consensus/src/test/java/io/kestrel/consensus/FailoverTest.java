@@ -131,6 +131,26 @@ class FailoverTest {
     }
 
     @Test
+    void aLeaderThatIsDeposedWithNoElectionIsReplacedWithoutWaitingForATimer() {
+        try (var cluster = new TestCluster(directory, 3)) {
+            cluster.tuning = options -> options.withElectionTimeout(NEVER);
+            TestNode leader = cluster.startAndFound().leader();
+            TestNode candidate = cluster.others(leader).getFirst();
+            long term = leader.consensus().term();
+
+            // It stands late, and dies before anybody has heard its request for votes.
+            cluster.isolate(candidate);
+            candidate.raft().stand(term);
+            cluster.await("its term to rise", () -> candidate.consensus().term() > term);
+            candidate.kill();
+            cluster.wires.mend();
+            candidate.start();
+
+            cluster.awaitAllConfirmed();
+        }
+    }
+
+    @Test
     void aLeaderThatALaggardDeposesIsReplacedWithoutWaitingForATimer() {
         try (var cluster = new TestCluster(directory, 3)) {
             cluster.tuning = options -> options.withElectionTimeout(NEVER);

@@ -31,6 +31,7 @@ final class Leader {
     private final StaleRosterDetector roster;
     private @Nullable HandOver handOver;
     private boolean resigned;
+    private boolean hasSaidItIsDeposed;
     private long nextHeartbeatNanos;
     private long inTouchUntilNanos;
     private long resignAtNanos = NEVER;
@@ -140,6 +141,13 @@ final class Leader {
             // That successor turned out to be gone or unfit before anything was tried. Another may do, or none.
             if (handOver != null && !handOver.wasTried()) resignAtNanos = NEVER;
         });
+    }
+
+    /** Raft has ended its term, and no election is known. The others would wait a whole timeout for its next heartbeat. */
+    void onDeposed() {
+        if (resigned || hasSaidItIsDeposed) return;
+        hasSaidItIsDeposed = true;
+        followers.sendToAll(0, true);
     }
 
     /** The heartbeats stop here and now, so the others elect a leader even if Raft's lock never comes free. */

@@ -55,6 +55,7 @@ public final class VoterCore {
         reviewHandOver();
         changes.tick();
         soleVoter.tick();
+        if (wantsLeader() && lastLeader != null) lastLeader.onDeposed();
         if (wantsLeader()) search.search();
         else search.rest(timer.leader());
         pauseNanos = applying.stalledNanos(true, env.raft().appliedIndex(), env.now());
