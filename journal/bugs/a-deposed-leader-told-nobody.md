@@ -18,6 +18,11 @@ default timeout that is a needless pause of 600 ms.
 A deposed leader that knows of no other leader and of no election sends its last heartbeat, as one that resigns does. A
 voter that has heard of a later leader ignores it. This changes when an election is held, never who wins it.
 
+At first it did so at once. Two tests of hand-overs then failed in one run with "n2 did not take over". By reading, the
+successor's new term can reach the old leader before its request for votes does, and the other two then held an election of
+their own. So a leader that has begun a hand-over stays silent, as before, and any other waits 250 ms for a candidate. No
+test forces that race.
+
 ## Test
 
 `FailoverTest.aLeaderThatIsDeposedWithNoElectionIsReplacedWithoutWaitingForATimer` kills a candidate that is cut off.

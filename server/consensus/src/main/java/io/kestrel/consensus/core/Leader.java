@@ -18,6 +18,7 @@ final class Leader {
     /** A voter that starts is confirmed only after it has answered a heartbeat, however patient elections are. */
     private static final long LONGEST_HEARTBEAT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long AWAIT_CANDIDATE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long NEVER = Long.MAX_VALUE;
 
     final long term;
@@ -143,9 +144,13 @@ final class Leader {
         });
     }
 
-    /** Raft has ended its term, and no election is known. The others would wait a whole timeout for its next heartbeat. */
+    /**
+     * Raft has ended its term, and no election is known. The others would wait a whole timeout for its next heartbeat. But a
+     * candidate's request may be on its way, above all its own successor's, and a second election would only defeat that one.
+     */
     void onDeposed() {
-        if (resigned || hasSaidItIsDeposed) return;
+        if (resigned || hasSaidItIsDeposed || handOver != null) return;
+        if (env.now() < nextHeartbeatNanos + AWAIT_CANDIDATE_NANOS) return;
         hasSaidItIsDeposed = true;
         followers.sendToAll(0, true);
     }
