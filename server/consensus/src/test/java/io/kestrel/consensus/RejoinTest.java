@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.model.UnavailableException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,6 +58,34 @@ class RejoinTest {
             witness.start();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a", "sold");
+        }
+    }
+
+    @Test
+    void aSealStillProvesItsDiskOldIfAnotherNodeStartedWhileTheFolderWasAway() {
+        var seals = new SealDirectory(SealDirectory.usual().path().resolve("test-" + directory.getFileName()));
+        try (var cluster = new TestCluster(directory.resolve("ours"), 3);
+                var neighbour = new TestCluster(directory.resolve("theirs"), 1)) {
+            cluster.tuning = neighbour.tuning = options -> options.withSeals(seals);
+            cluster.startAndFound();
+            TestNode forgetful = cluster.others(cluster.leader()).getFirst();
+            forgetful.kill();
+            TestCluster.copy(forgetful.directory, directory.resolve("snapshot"));
+            forgetful.start();
+            cluster.commit("sold");
+            cluster.assertAllHold("sold");
+            cluster.nodes.forEach(TestNode::kill);
+
+            forgetful.wipe();
+            neighbour.startAndFound();
+            TestCluster.copy(directory.resolve("snapshot"), forgetful.directory);
+            forgetful.start();
+            cluster.await("its seal to be read", () -> ((Voter) forgetful.consensus()).raft() != null);
+
+            assertThatThrownBy(() -> Eventually.result(forgetful.consensus().vouch(false)))
+                    .hasMessageContaining("runs on an old copy of its disk");
+        } finally {
+            TestCluster.delete(seals.path());
         }
     }
 

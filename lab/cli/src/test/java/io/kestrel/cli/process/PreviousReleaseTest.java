@@ -3,12 +3,15 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.consensus.peer.Versions;
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +32,11 @@ class PreviousReleaseTest extends ArchiveFixture {
         PreviousRelease previous = PreviousRelease.findOrBuild();
         String archive = archiveFolder().toString();
         String backup = dir.resolve("backup").toString();
+        // The previous release would remove the seals of other tests, while their folders are away.
+        Path seals = SealDirectory.usual().path().resolve("test-" + dir.getFileName());
         ClusterOptions options = archivingTo(archive, options(3).replicas(1)).customise(spec -> {
-            NodeSpec held = spec.plusArguments("--max-entry-format", String.valueOf(PreviousRelease.NEWEST_FORMAT));
+            NodeSpec held = spec.plusArguments("--max-entry-format", String.valueOf(PreviousRelease.NEWEST_FORMAT))
+                    .plusArguments("--seal-dir", seals.toString());
             ofThisBuild.put(spec.id(), held);
             return previous.runs(held);
         });
@@ -55,6 +61,7 @@ class PreviousReleaseTest extends ArchiveFixture {
         List<StoredEvent> log = audit(buyers);
         awaitArchived();
         cluster.killAll();
+        Folders.delete(seals);
 
         assertThat(logRestoredFrom(archive, "from-archive")).isEqualTo(log);
         List<StoredEvent> backedUp = logRestoredFrom(backup, "from-backup");

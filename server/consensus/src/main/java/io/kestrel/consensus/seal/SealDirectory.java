@@ -12,6 +12,8 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -24,6 +26,8 @@ public record SealDirectory(Path path) {
     private static final String SUFFIX = ".seal";
     private static final String CONSENT_SUFFIX = ".consent";
     private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
+    /** A folder is missing while an old copy takes its place, which is just when its seal is needed. */
+    private static final Duration OUTLASTS_ITS_FOLDER = Duration.ofDays(30);
 
     /** The one that systemd gives a service, or else one for this user in shared memory. */
     public static SealDirectory usual() {
@@ -89,11 +93,24 @@ public record SealDirectory(Path path) {
                     && !found.permissions().contains(PosixFilePermission.GROUP_WRITE)
                     && !found.permissions().contains(PosixFilePermission.OTHERS_WRITE);
             if (!ours) return "another user can write to it";
-            find(seal -> Files.notExists(Path.of(seal.folder()))).forEach(SealDirectory::remove);
-            findConsents(folder -> Files.notExists(Path.of(folder))).forEach(SealDirectory::remove);
+            Stream.concat(
+                            find(seal -> Files.notExists(Path.of(seal.folder()))).stream(),
+                            findConsents(folder -> Files.notExists(Path.of(folder))).stream())
+                    .filter(SealDirectory::isAbandoned)
+                    .forEach(SealDirectory::remove);
             return null;
         } catch (IOException | UncheckedIOException | UnsupportedOperationException e) {
             return e.toString();
+        }
+    }
+
+    private static boolean isAbandoned(Path file) {
+        try {
+            return Files.getLastModifiedTime(file)
+                    .toInstant()
+                    .isBefore(Instant.now().minus(OUTLASTS_ITS_FOLDER));
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -175,6 +177,21 @@ class SealerTest {
         Files.setLastModifiedTime(folder, FileTime.fromMillis(0));
 
         assertThat(SealDirectory.whereabouts(folder)).isEqualTo(before);
+    }
+
+    @Test
+    void anotherNodesStartRemovesItOnlyIfItsFolderIsGoneAndItIsAMonthOld(@TempDir Path elsewhere) throws IOException {
+        sealer.close();
+        SealDirectory seals = SealDirectory.usual();
+        Path seal = seals.sealsOf(folder).getFirst();
+        Files.move(folder, elsewhere.resolve("away"));
+
+        seals.prepare();
+        assertThat(seal).exists();
+
+        Files.setLastModifiedTime(seal, FileTime.from(Instant.now().minus(Duration.ofDays(31))));
+        seals.prepare();
+        assertThat(seal).doesNotExist();
     }
 
     @Test
