@@ -56,9 +56,8 @@ Three bugs came of this fix. Each has a test in `LaggingMarkTest` that failed be
   stays.
 - If a full disk refused the mark's first slot, the append went on, and the old slot still passed for exact. It now waits.
 
-One case is left. If that file is read again and all later ones are destroyed, its extra entries stand in for
-those that took their places, and no loss is reported if they reach the mark. That is a rollback of one disk.
-`LaggingMarkTest.itsLossIsReported…` shows it, and is expected to fail. No fix has been tried.
+A fourth has [a file of its own](K2-replaced-entries-count-again.md): that file's extra entries could stand in for
+those that took their places.
 
 `aStartNeverCutsOffWhatItCannotRead` is as strict as it was: every entry must still be there once the disk recovers, and
 its old refusal is now `anEndThatNoMarkDescribes…`.

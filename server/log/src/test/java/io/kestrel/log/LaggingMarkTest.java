@@ -1,7 +1,6 @@
 package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -10,6 +9,7 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.memory.MemoryDisk;
 import io.kestrel.log.repair.EntrySource;
+import io.kestrel.log.repair.LogCheck;
 import io.kestrel.log.repair.RecoveryResult;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.RecordHeader;
@@ -27,6 +27,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Six entries were acknowledged, and a power cut has left the mark and the digests at the third. Then the disk fails too. */
 class LaggingMarkTest {
@@ -40,6 +42,7 @@ class LaggingMarkTest {
     private final Path folder = disk.path("/log");
     private final List<LogEntry> entries = new ArrayList<>();
     private final EntrySource peer = (first, last, _) -> entries.subList((int) first - 1, (int) last);
+    private final byte[] laggingMark;
 
     LaggingMarkTest() throws IOException {
         ChainHead head = ChainHead.EMPTY;
@@ -52,10 +55,10 @@ class LaggingMarkTest {
         SegmentLog crashing = open();
         crashing.append(entries.subList(0, MARKED));
         crashing.keepUp();
-        byte[] mark = Files.readAllBytes(folder.resolve("synced"));
+        laggingMark = Files.readAllBytes(folder.resolve("synced"));
         byte[] digests = Files.readAllBytes(folder.resolve("digests"));
         for (LogEntry entry : entries.subList(MARKED, ACKNOWLEDGED)) crashing.append(List.of(entry));
-        disk.tamper(folder.resolve("synced"), _ -> mark);
+        disk.tamper(folder.resolve("synced"), _ -> laggingMark);
         disk.tamper(folder.resolve("digests"), _ -> digests);
     }
 
@@ -123,7 +126,7 @@ class LaggingMarkTest {
     /** The file that was left as it was holds more entries than its segment. It must not pass for the end of the log. */
     @Test
     void theSegmentThatWasBegunAfterAnUnreadableEndIsNoStray() throws IOException {
-        replaceWhatAReadFaultHides();
+        replaceWhatAReadFaultHides(ACKNOWLEDGED);
         Files.delete(FIRST.offsetIndex(folder));
 
         try (var log = open()) {
@@ -132,15 +135,59 @@ class LaggingMarkTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {MARKED + 1, ACKNOWLEDGED})
+    void itsLossIsReportedThoughTheFileBeforeItReachesTheMark(int replacedThrough) throws IOException {
+        replaceWhatAReadFaultHides(replacedThrough);
+        deleteTheLastFile();
+
+        assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems()).isNotEmpty();
+        for (int start = 0; start < 2; start++) assertLostForGood();
+    }
+
     @Test
-    void itsLossIsReportedThoughTheFileBeforeItReachesTheMark() throws IOException {
-        replaceWhatAReadFaultHides();
-        Files.delete(SegmentCatalog.list(folder, ChainHead.EMPTY).getLast().file(folder));
+    void alsoIfTheDigestsAreGone() throws IOException {
+        replaceWhatAReadFaultHides(ACKNOWLEDGED);
+        deleteTheLastFile();
+        Files.delete(folder.resolve("digests"));
+
+        assertLostForGood();
+    }
+
+    /** The mark must not put its entry after ones that never led up to it. */
+    @Test
+    void alsoIfOnlyAPartOfThatFileHasRecovered() throws IOException {
+        try (var log = open()) {
+            log.append(List.of(new LogEntry(ACKNOWLEDGED + 1, 1, LogEntry.Kind.BARRIER, new byte[BadSectors.BYTES])));
+            log.append(List.of(new LogEntry(ACKNOWLEDGED + 2, 1, LogEntry.Kind.BARRIER, new byte[1])));
+        }
+        disk.tamper(folder.resolve("synced"), _ -> laggingMark);
+        disk.spoilSectorAt(FIRST.file(folder), BadSectors.BYTES);
+        replaceWhatAReadFaultHides(ACKNOWLEDGED + 2);
+        deleteTheLastFile();
+        disk.spoilSectorAt(FIRST.file(folder), BadSectors.BYTES);
 
         try (var log = open()) {
-            assumeTrue(
-                    log.recovery().mayHaveLostAcknowledgedData(),
-                    "expected failure: entries that were replaced stand in for those that are lost");
+            assertThat(log.recovery().mayHaveLostAcknowledgedData()).isTrue();
+            assertThat(log.termAt(log.lastIndex())).isEqualTo(1);
+        }
+    }
+
+    /** The digests side with the log. */
+    @Test
+    void anotherLogsMarkIsNoLoss() throws IOException {
+        try (var log = open()) {
+            log.repair().scrub(1, _ -> {});
+        }
+        Path other = disk.path("/other");
+        try (var log = SegmentLog.openUnwatched(other, OPTIONS)) {
+            log.append(List.of(new LogEntry(1, 2, LogEntry.Kind.BARRIER, new byte[1])));
+        }
+        byte[] foreign = Files.readAllBytes(other.resolve("synced"));
+        disk.tamper(folder.resolve("synced"), _ -> foreign);
+
+        try (var log = open()) {
+            assertThat(log.recovery()).isEqualTo(new RecoveryResult(0, 0));
         }
     }
 
@@ -161,10 +208,14 @@ class LaggingMarkTest {
         }
     }
 
-    private void replaceWhatAReadFaultHides() {
+    private void deleteTheLastFile() throws IOException {
+        Files.delete(SegmentCatalog.list(folder, ChainHead.EMPTY).getLast().file(folder));
+    }
+
+    private void replaceWhatAReadFaultHides(int through) {
         spoilTheFile();
         try (var log = open()) {
-            for (long index = MARKED + 1; index <= ACKNOWLEDGED; index++)
+            for (long index = MARKED + 1; index <= through; index++)
                 log.append(List.of(new LogEntry(index, 2, LogEntry.Kind.BARRIER, new byte[1])));
             log.forgetLoss();
         }

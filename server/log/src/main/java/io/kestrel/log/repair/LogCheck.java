@@ -58,6 +58,7 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
             problems.add("%s: entries %d to %d at the end had been synced, and are damaged or missing"
                     .formatted(directory, tail.tip.index() + 1, tail.syncedThrough));
         }
+        if (tail.contradictsTheMark) problems.add(directory + ": its last entries are not those that had been synced");
         if (new DataLossMarker(directory).read() != 0)
             notes.add("this node lost synced entries, and has not been confirmed since");
         return new LogCheck(tail.segments.size(), tail.tip, List.copyOf(problems), List.copyOf(notes));

@@ -42,6 +42,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A bad sector may yet give its bytes back, so one that could hold an acknowledged entry is never cut off. The
  * {@link SyncMark} then says with which entry the log ends, and what cannot be read is a hole.
+ *
+ * <p>Reaching the mark's index is not enough. A file whose end was once unreadable may still hold entries that others replaced
+ * in later files. If those are gone, that is a loss too.
  */
 public final class TailRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(TailRecovery.class);
@@ -70,6 +73,9 @@ public final class TailRecovery {
 
     /** Whether what cannot be read may hold acknowledged entries that the mark does not know of. */
     private boolean mayHideEntries;
+
+    /** Whether the entries that lead up to the mark's index are others than those that it was raised for. */
+    final boolean contradictsTheMark;
 
     private boolean lossMayPass;
 
@@ -106,11 +112,12 @@ public final class TailRecovery {
         table.truncateAfter(keep);
         brokenAtIndex = scan.brokenAtIndex() <= keep ? scan.brokenAtIndex() : 0;
 
-        RecordHeader header = keep < table.segment().firstIndex() ? null : lastHeader();
+        RecordHeader header = keep < table.segment().firstIndex() ? null : headerOf(keep);
+        contradictsTheMark = marked != null && marked.entry() instanceof Fingerprint entry && contradicts(entry);
         endOffset = header == null ? 0 : table.entry(keep) + header.recordBytes();
         boolean endIsReadable = isReadableFrom(endOffset, scan);
         boolean hidesTheTip = !endIsReadable && keep < synced;
-        if (hidesTheTip) tip = markedTip();
+        if (hidesTheTip && !contradictsTheMark) tip = markedTip();
         else tip = header == null ? new Fingerprint(0, 0, origin) : header.fingerprint();
         table.extendTo(tip);
         // Real records beyond damage and forged ones in a torn write can be the same bytes. Only a binding mark rules
@@ -122,6 +129,17 @@ public final class TailRecovery {
         leavesItsEnd = !endIsReadable
                 && !unreadable.contains(table.segment())
                 && (hidesTheTip || mayHideEntries || firstBadSectorFrom(endOffset, scan) < endOffset);
+    }
+
+    private boolean contradicts(Fingerprint markedEntry) throws IOException {
+        long index = Math.min(markedEntry.index(), table.lastIndex());
+        while (index >= table.segment().firstIndex() && table.entry(index) == Offsets.UNKNOWN) index--;
+        if (index < table.segment().firstIndex()) return false;
+        RecordHeader header = headerOf(index);
+        if (index < markedEntry.index())
+            return digests != null && EntryDigests.areOfAnotherChain(directory, index, header.chain());
+        // If the digests side with the entry, it is the mark that is another log's.
+        return !header.fingerprint().equals(markedEntry) && !EntryDigests.confirm(directory, header);
     }
 
     /** Refuses to go on unless it is, or the mark says what may lie there. */
@@ -159,7 +177,7 @@ public final class TailRecovery {
     }
 
     private boolean mayLoseSyncedEntries() {
-        return tip.index() < Math.max(syncedThrough, claimedThrough);
+        return contradictsTheMark || tip.index() < Math.max(syncedThrough, claimedThrough);
     }
 
     /** After {@link #carryOut}: whether it has left the disk as the next start would need it to find that nothing is lost. */
@@ -179,7 +197,7 @@ public final class TailRecovery {
             long lostThrough = Math.max(syncedThrough, claimedThrough);
             LOG.error(
                     "Entries {} to {} of the log in {} had been synced, and are damaged or missing. They will be fetched again; until then this node counts as having lost data.",
-                    tip.index() + 1,
+                    contradictsTheMark ? "up" : tip.index() + 1,
                     lostThrough,
                     directory);
             reserve.releaseReserve();
@@ -245,9 +263,9 @@ public final class TailRecovery {
         return table.lastIndex();
     }
 
-    private RecordHeader lastHeader() throws IOException {
+    private RecordHeader headerOf(long index) throws IOException {
         try (var file = SegmentFile.open(table.segment().file(directory))) {
-            RecordHeader header = LogReader.headerAt(file, table.entry(table.lastIndex()), table.lastIndex());
+            RecordHeader header = LogReader.headerAt(file, table.entry(index), index);
             if (header == null)
                 throw new IOException("the last segment in " + directory + " changed while it was read");
             return header;

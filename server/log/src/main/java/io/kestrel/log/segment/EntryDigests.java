@@ -50,6 +50,10 @@ public final class EntryDigests {
         return new EntryDigests(directory, 1).on(header) == Finding.CHANGED;
     }
 
+    public static boolean confirm(Path directory, RecordHeader header) throws IOException {
+        return new EntryDigests(directory, 1).on(header) == Finding.SAME;
+    }
+
     /** Whether the row of that entry is intact, and names another chain than its own. */
     public static boolean areOfAnotherChain(Path directory, long index, ChainHead own) throws IOException {
         return new EntryDigests(directory, 1).on(index, own, 0) == Finding.OF_ANOTHER_CHAIN;
