@@ -196,8 +196,6 @@ final class DamageTrial {
         if (trial.kind == FileKind.INDEX_MANIFEST && trial.damage instanceof Damage.CutInHalf) return false;
         // It names the same owner, as the file once did without its mark.
         if (trial.kind == FileKind.OWNER && trial.damage.equals(new Damage.BytesOf(FileKind.IDENTITY))) return false;
-        // It is plain text, and then names another archive, as it does after a change of the setting.
-        if (trial.kind == FileKind.ARCHIVE_SEEN && trial.damage instanceof Damage.FlippedBit) return false;
         // The disk stands in for Java's reads alone, and only RocksDB reads a table.
         if (trial.kind == FileKind.INDEX_TABLE && trial.damage instanceof Damage.Unreadable) return false;
         return trial.kind.worth == Worth.NEEDED

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.io.WriteFailedException;
@@ -12,7 +13,7 @@ import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -28,7 +29,12 @@ import org.slf4j.LoggerFactory;
  */
 final class ArchivePresence {
     private static final Logger LOG = LoggerFactory.getLogger(ArchivePresence.class);
+    private static final int FORMAT_VERSION = 2;
+
+    /** {@code history place}. In version 1 the note was nothing else. */
     private static final Pattern SIGHTING = Pattern.compile("[0-9a-f-]{36} .*\n", Pattern.DOTALL);
+
+    private static final int PREFIX_CHARS = noteOf("").length();
 
     private final Path note;
     private final ArchiveLocation location;
@@ -56,11 +62,11 @@ final class ArchivePresence {
      */
     @Nullable
     String objectionTo(UUID history, Fingerprint end, long markedIndex) throws IOException {
-        byte[] sighting = (history + " " + location + "\n").getBytes(UTF_8);
-        byte[] noted = lastSighting();
-        boolean seenBefore = Arrays.equals(noted, sighting);
-        boolean damaged =
-                noted != null && !SIGHTING.matcher(new String(noted, UTF_8)).matches();
+        String sighting = history + " " + location + "\n";
+        String noted = readNote();
+        boolean upToDate = noteOf(sighting).equals(noted);
+        boolean seenBefore = upToDate || sighting.equals(noted);
+        boolean damaged = noted != null && !isIntact(noted);
         boolean empty = end.index() == 0 && markedIndex == 0;
         if (empty && seenBefore) {
             return ("This cluster's archive was there, and is gone. Nothing is written until it is back. If it is lost for good, "
@@ -73,21 +79,33 @@ final class ArchivePresence {
                             + "archive is back. If it is new or lost for good, delete that file to begin it.")
                     .formatted(note);
         }
-        if (!seenBefore && markedIndex > 0) {
+        if (!upToDate && markedIndex > 0) {
             if (damaged) change(this::setAside);
-            change(() -> save(sighting));
+            change(() -> save(noteOf(sighting)));
         }
         return null;
     }
 
+    /** The checksum tells a note that has changed from one that was written for another history or place. */
+    private static String noteOf(String sighting) {
+        byte[] bytes = sighting.getBytes(UTF_8);
+        return "v" + FORMAT_VERSION + " " + HexFormat.of().toHexDigits(Bytes.checksum(bytes, 0, bytes.length)) + " "
+                + sighting;
+    }
+
+    private static boolean isIntact(String noted) {
+        return SIGHTING.matcher(noted).matches()
+                || (noted.length() > PREFIX_CHARS && noted.equals(noteOf(noted.substring(PREFIX_CHARS))));
+    }
+
     /** Null if there is none, and empty if it cannot be read. */
-    private byte @Nullable [] lastSighting() throws IOException {
+    private @Nullable String readNote() throws IOException {
         if (!Files.exists(note)) return null;
         try {
-            return Files.readAllBytes(note);
+            return new String(Files.readAllBytes(note), UTF_8);
         } catch (IOException e) {
             if (!Disk.isUnreadable(e)) throw e;
-            return new byte[0];
+            return "";
         }
     }
 
@@ -98,10 +116,10 @@ final class ArchivePresence {
     }
 
     /** A note that a crash has torn counts as damaged, and is written again. */
-    private void save(byte[] sighting) throws IOException {
+    private void save(String text) throws IOException {
         try (var file = Disk.openForWriting(note)) {
             Disk.truncate(file, 0);
-            Disk.write(file, 0, sighting);
+            Disk.write(file, 0, text.getBytes(UTF_8));
             Disk.syncOnce(() -> file.force(true));
             Disk.syncDirectory(note.resolveSibling("."));
         }

@@ -1,7 +1,6 @@
 package io.kestrel.node.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.log.batch.ChainHead;
@@ -21,10 +20,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArchivePresenceTest {
     private static final UUID HISTORY = new UUID(0, 1);
 
+    private final Path folder;
     private final Path note;
     private final ArchivePresence presence;
 
     ArchivePresenceTest(@TempDir Path folder) throws IOException {
+        this.folder = folder;
         note = folder.resolve("archive-seen");
         presence = new ArchivePresence(folder, new ArchiveLocation.Folder(folder.resolve("archive")), Assertions::fail);
         assertThat(objectionToAnArchiveOf(5)).isNull();
@@ -56,11 +57,38 @@ class ArchivePresenceTest {
 
     @Test
     void alsoIfTheNoteIsStillWellFormed() throws IOException {
-        byte[] text = Files.readAllBytes(note);
-        text[0] ^= 1;
-        Files.write(note, text);
+        byte[] whole = Files.readAllBytes(note);
+        for (int at = 0; at < whole.length; at++) {
+            byte[] text = whole.clone();
+            text[at] ^= 1;
+            Files.write(note, text);
 
-        assumeTrue(objectionToAnArchiveOf(0) != null, "expected failure: a changed note passes for another archive's");
+            assertThat(objectionToAnArchiveOf(0)).as("byte %d", at).isNotNull();
+        }
+    }
+
+    @Test
+    void anIntactNoteOfAnotherHistoryOrPlaceLetsAnArchiveBegin() throws IOException {
+        var empty = new Fingerprint(0, 0, ChainHead.EMPTY);
+        var elsewhere =
+                new ArchivePresence(folder, new ArchiveLocation.Folder(folder.resolve("new")), Assertions::fail);
+
+        assertThat(presence.objectionTo(new UUID(0, 2), empty, 0)).isNull();
+        assertThat(elsewhere.objectionTo(HISTORY, empty, 0)).isNull();
+    }
+
+    @Test
+    void anEarlierReleasesNoteCountsAndGetsAChecksum() throws IOException {
+        byte[] whole = Files.readAllBytes(note);
+        Files.writeString(note, HISTORY + " " + new ArchiveLocation.Folder(folder.resolve("archive")) + "\n");
+
+        assertThat(objectionToAnArchiveOf(0)).contains("was there, and is gone");
+        assertThat(presence.objectionTo(new UUID(0, 2), new Fingerprint(0, 0, ChainHead.EMPTY), 0))
+                .isNull();
+
+        assertThat(objectionToAnArchiveOf(5)).isNull();
+        assertThat(note).hasBinaryContent(whole);
+        assertThat(note.resolveSibling("damaged")).doesNotExist();
     }
 
     private @Nullable String objectionToAnArchiveOf(long entries) throws IOException {
