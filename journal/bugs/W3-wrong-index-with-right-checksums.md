@@ -78,3 +78,22 @@ fails without it. A filter that hides only one file's part of a value is found t
 `WrongIndexTest.itFindsOneThatHidesOnlyWhatOneFileAddsToATag` fails if the check asks only whether the key is there.
 
 The two expected failures in `WrongIndexTest` became assertions that require more.
+
+## What stays open
+
+A wrong index answers until its audit ends. `WrongIndexTest.itGivesNoWrongAnswerBeforeItsAuditEnds` shows it, and is
+expected to fail. This is reasoning, and no code was tried.
+
+The harmful answer is "no such event". An event that the index names can be checked in the log with one read, but one
+that it leaves out may be anywhere. Take two logs that differ in one tag of one event, and the index of the one that
+lacks it. Its files are well formed beside either log. So a node that answers without having read that event, or a
+second account of it, is wrong beside one of them, and it cannot know which event to read. That leaves these ways.
+
+| Way | Why it is no fix |
+|---|---|
+| Audit before the node serves | A start would read the whole index and log, which takes hours, while a restart of all voters serves nothing. And it covers only the files of that moment: each flush and merge writes new ones. |
+| Audit each new file before it is used | RocksDB puts a merged file in force by itself. The audit compares one sum of all entries, and the log has no sum for one file's share. It would also miss a file that is changed later, as in the test. |
+| Have a second voter judge every append, and answer every read | This is sound if only one index is wrong. But it is another commit protocol, in which each commit waits for a follower's index. A sole voter and a read replica have no second one. |
+| Have each look-up prove itself against a root in the log, as in a Merkle tree | This is sound for the files, but it is another index. A bit that flips before the root is computed is still believed. |
+
+So no fix exists within this index and this protocol, and the time until the audit ends is what can be bounded.

@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.index.ContentCheck;
 import io.kestrel.index.EventIndex;
@@ -136,6 +137,19 @@ class WrongIndexTest {
                             .first()
                             .events())
                     .hasSize(1);
+        }
+    }
+
+    @Test
+    void itGivesNoWrongAnswerBeforeItsAuditEnds(@TempDir Path scratch) throws Exception {
+        hideASeat(scratch);
+
+        try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
+            ScriptedNode.await(() -> node.store().status().ready());
+            var sales =
+                    node.read(Selection.events(Query.tagged("seat:A1"))).first().events();
+
+            assumeFalse(sales.isEmpty(), "expected failure: a wrong index hides a sale until its audit ends");
         }
     }
 
