@@ -50,8 +50,30 @@ and its assertions are unchanged.
 `Consent` was reviewed later. By reading, it holds against a crash at each step of entering, a second history that lists the same
 process, and a run on another machine. One flaw was found. If the seals' folder could not be relied on when a process entered, the
 note stayed, and would later have blessed a disk from before. It now goes whenever it can be reached, as a seal does.
-`SealerTest.aConsentEndsEvenIf…` failed before. One that is out of sight just then still stays. It expires like a seal, with
-that process's barrier, so a loss also needs a rollback to those few seconds, and a third voter that agreed and never stored the barrier.
-`SealerTest.orIfTheSealsFolderIsHiddenJustThen` shows that the note stays, and is expected to fail.
+`SealerTest.aConsentEndsEvenIf…` failed before. One that was out of sight just then still stayed.
 
 The simulation's `enterHistory` had come to play only voters that can keep a seal. It now plays both kinds.
+
+## A seal folder that is hidden just then
+
+**How it showed.** That reviewer hid the folder, as a mount does, while a process entered the new history, and brought it back. The
+note was still there. The process had counted at once, so its barrier could commit without the third voter. With a rollback to
+before it entered, the note would have made it trusted again, beside a voter that knew of nothing which expired it.
+
+**Cause.** The note was removed by its path, and a path that leads to nothing was taken for a note that is gone.
+
+**Fix.** A process keeps open each note that it writes or relies on (`HeldFiles`). Before it promises anything in another history, it
+empties the file through that handle, wherever it is by then. If that fails, it does not start. The seal of the history that it leaves
+had the same flaw, and ends in the same way.
+
+A later process that never sees the note cannot end it, but gains nothing from it either. It enters untrusted, as on another machine,
+and the barrier that confirms it expires whatever the note could give. That part is by reading.
+
+To make entering wait for the folder lost: an empty folder in its place looks like one that a cleaner has emptied, and the wait
+would have no end.
+
+**Test.** `SealerTest.orIfTheSealsFolderIsHiddenJustThen`, which was expected to fail and now also hides the folder behind an empty one,
+`alsoOneThatAnEarlierProcessGave` and `andSoDoesTheSealOfTheHistoryThatItLeaves`. Each failed without the fix. They hide the folder by a
+rename, and no real process was run under a mount.
+
+**Cost.** A few open files for each word of an operator, until the history changes or the process ends. A hidden folder keeps an empty file.

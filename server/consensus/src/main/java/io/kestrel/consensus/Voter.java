@@ -117,7 +117,12 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     @Override
     public void start(CommitListener listener) {
         ticker.start(listener);
-        historyMonitor.start(listener::onHistoryChange, ticker::onFatal);
+        historyMonitor.start(
+                change -> {
+                    context.sealer().onLeaving(change.lineage().parent());
+                    listener.onHistoryChange(change);
+                },
+                ticker::onFatal);
         Thread.ofVirtual().name(context.id() + "-waiting").start(notReadyReason::logThoseThatLast);
     }
 

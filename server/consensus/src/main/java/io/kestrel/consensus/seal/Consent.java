@@ -30,7 +30,10 @@ public record Consent(SealDirectory directory, Path dataFolder, String node) {
             note.addAll(bootsThatLeave(history));
             if (note.contains(Long.toString(boot))) return;
             note.add(Long.toString(boot));
-            replace(directory.consentOf(history, node), String.join("\n", note).getBytes(StandardCharsets.UTF_8));
+            Path file = directory.consentOf(history, node);
+            Path draft = draft(file, String.join("\n", note).getBytes(StandardCharsets.UTF_8));
+            HeldFiles.hold(dataFolder, history, draft);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             LOG.warn("If {} restarts before a new history has begun, it must be vouched for again.", node, e);
         }
@@ -39,6 +42,12 @@ public record Consent(SealDirectory directory, Path dataFolder, String node) {
     /** Whether an earlier process on this machine and folder agreed to that history. */
     public boolean wasGivenTo(Lineage next) {
         if (directory.prepare() != null) return false;
+        try {
+            // Whoever is trusted for a note must be able to end it.
+            HeldFiles.hold(dataFolder, next.parent(), directory.consentOf(next.parent(), node));
+        } catch (IOException _) {
+            return false;
+        }
         List<String> boots = bootsThatLeave(next.parent());
         return next.willingBoots().stream().map(String::valueOf).anyMatch(boots::contains);
     }
@@ -57,7 +66,8 @@ public record Consent(SealDirectory directory, Path dataFolder, String node) {
                     LogPoint.START,
                     Witness.NONE,
                     false);
-            replace(directory.fileOf(next.history(), node), seal.toBytes());
+            Path file = directory.fileOf(next.history(), node);
+            Files.move(draft(file, seal.toBytes()), file, StandardCopyOption.ATOMIC_MOVE);
             return true;
         } catch (IOException _) {
             return false;
@@ -87,9 +97,9 @@ public record Consent(SealDirectory directory, Path dataFolder, String node) {
         return List.of(SealDirectory.nameOf(dataFolder), SealDirectory.whereabouts(dataFolder));
     }
 
-    private static void replace(Path file, byte[] content) throws IOException {
+    private static Path draft(Path file, byte[] content) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".new");
         Files.deleteIfExists(draft);
-        Files.move(Files.write(draft, content), file, StandardCopyOption.ATOMIC_MOVE);
+        return Files.write(draft, content);
     }
 }

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ public final class Sealer implements AutoCloseable {
     private boolean closed;
     private boolean hasSealed;
     private @Nullable FileChannel channel;
+    private @Nullable UUID leaving;
     private volatile @Nullable Path kept;
     private volatile String state = "none yet";
     private volatile @Nullable String forgotten;
@@ -71,13 +73,14 @@ public final class Sealer implements AutoCloseable {
         String unusable = prepare();
         if (directory.isWithinReach())
             new Consent(directory, dataFolder, identity.node()).endOutside(identity.history());
+        if (unusable == null) directory.removeSealsOfOtherHistories(dataFolder, own, identity.node());
+        HeldFiles.endOutside(dataFolder, identity.history());
         if (unusable != null) {
             if (Files.isWritable(own)) SealDirectory.remove(own);
             giveUp(unusable);
             return null;
         }
         file = own;
-        directory.removeSealsOfOtherHistories(dataFolder, own, identity.node());
         Seal found = SealDirectory.read(own);
         String doubt = found == null ? null : forgottenSince(found, log);
         // Emptying a node is how an operator gives up what it had committed, so then the seal does not keep it from
@@ -185,10 +188,19 @@ public final class Sealer implements AutoCloseable {
                 : state;
     }
 
+    /** The next voter in this process may be of another history, and must then be able to end this seal. */
+    public synchronized void onLeaving(UUID history) {
+        leaving = history;
+    }
+
     /** The seal stays. A vote or an append that ends after this fails, so that it is never acknowledged. */
     @Override
     public synchronized void close() {
         closed = true;
+        if (leaving != null && channel != null) {
+            HeldFiles.hold(dataFolder, leaving, channel);
+            channel = null;
+        }
         letGo();
     }
 

@@ -2,7 +2,6 @@ package io.kestrel.consensus.seal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Lineage;
@@ -10,6 +9,7 @@ import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.segment.LogOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -241,28 +241,78 @@ class SealerTest {
         Files.delete(memory.path());
     }
 
-    /** As under a mount that is later taken away. */
-    @Test
-    void orIfTheSealsFolderIsHiddenJustThen() throws IOException {
-        Path parent = Files.createTempDirectory(SealDirectory.usual().path(), "hidden");
-        var memory = new SealDirectory(parent.resolve("seals"));
+    /** As under a mount that is later taken away. An empty folder looks as it would after a reboot. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orIfTheSealsFolderIsHiddenJustThen(boolean byAnEmptyFolder) throws IOException {
+        SealDirectory memory = newSealDirectory();
         var consent = new Consent(memory, folder, identity.node());
         var next = new Lineage(identity.history(), UUID.randomUUID(), new LogPoint(1, 1), Set.of(7L));
         consent.give(next.parent(), 7);
-        Path hidden = Files.move(memory.path(), parent.resolve("hidden"));
-        Files.createFile(memory.path());
+        assertThat(consent.wasGivenTo(next)).isTrue();
+
+        startWhileHidden(memory, byAnEmptyFolder, identity);
+
+        assertThat(consent.wasGivenTo(next)).isFalse();
+        Disk.deleteTree(memory.path().getParent());
+    }
+
+    /** This process did not write the note, and is trusted only because it has read it. */
+    @Test
+    void alsoOneThatAnEarlierProcessGave() throws IOException {
+        SealDirectory memory = newSealDirectory();
+        var consent = new Consent(memory, folder, identity.node());
+        var next = new Lineage(identity.history(), UUID.randomUUID(), new LogPoint(1, 1), Set.of(7L));
+        consent.give(next.parent(), 7);
+        Path note = memory.consentOf(next.parent(), identity.node());
+        byte[] given = Files.readAllBytes(note);
+        Files.delete(note);
+        Files.write(note, given);
+        assertThat(consent.wasGivenTo(next)).isTrue();
+
+        startWhileHidden(memory, true, identity);
+
+        assertThat(consent.wasGivenTo(next)).isFalse();
+        Disk.deleteTree(memory.path().getParent());
+    }
+
+    /** The seal of the old history ends in the same way, but not if the step is called off. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void andSoDoesTheSealOfTheHistoryThatItLeaves(boolean enters) throws IOException {
+        SealDirectory memory = newSealDirectory();
         sealer.close();
         sealer = new Sealer(memory, folder);
+        sealer.start(identity, Vote.NONE, log, recalled::add);
+        sealer.onConfirmed();
+        sealer.onLeaving(identity.history());
 
-        assertThat(sealer.start(identity, Vote.NONE, log, recalled::add)).isNull();
+        startWhileHidden(
+                memory,
+                true,
+                enters
+                        ? new Identity("test", "n1", Identity.Stage.FOUNDER, UUID.randomUUID(), Map.of(), false)
+                        : identity);
 
+        sealer = new Sealer(memory, folder);
+        assertThat(sealer.start(identity, Vote.NONE, log, recalled::add)).isEqualTo(enters ? null : new LogPoint(1, 1));
+        Disk.deleteTree(memory.path().getParent());
+    }
+
+    private static SealDirectory newSealDirectory() throws IOException {
+        return new SealDirectory(Files.createTempDirectory(SealDirectory.usual().path(), "hidden")
+                .resolve("seals"));
+    }
+
+    private void startWhileHidden(SealDirectory memory, boolean byAnEmptyFolder, Identity as) throws IOException {
+        Path hidden = Files.move(memory.path(), memory.path().resolveSibling("hidden"));
+        if (!byAnEmptyFolder) Files.createFile(memory.path());
+        sealer.close();
+        sealer = new Sealer(memory, folder);
+        assertThat(sealer.start(as, Vote.NONE, log, recalled::add)).isNull();
+        sealer.close();
         Files.delete(memory.path());
         Files.move(hidden, memory.path());
-        boolean stillGiven = consent.wasGivenTo(next);
-        memory.removeSealsOf(folder);
-        Files.delete(memory.path());
-        Files.delete(parent);
-        assumeFalse(stillGiven, "expected failure: a consent outlives the entry into its history");
     }
 
     private @Nullable LogPoint restart(Vote onDisk) {
