@@ -82,7 +82,7 @@ In each case, the nodes that decide hold and hear exactly what they would after 
 | A machine is restored with its memory | A process that was paused |
 | An operator accepts a loss | None is needed: that is the order, and the history id changes. |
 
-Among several voters, such a log passes too if the checkpoint covers no event. There a rule is possible, since their barriers differ, and it is not built.
+Among several voters such a log does not pass, since [their barriers differ](bugs/L5-foreign-log-wins-the-election.md#where-the-chain-cannot-tell).
 
 One wait has no cure either. An emptied fork's seal gives it a floor that no log reaches. If the others need its vote, since one of them has rebooted or is away, they hold and hear
 what they would if that entry had been committed on the emptied disk and on the other one, which then went back. They must not go on. Emptying the node once more, and restarting

@@ -56,4 +56,32 @@ its own ownerless log is refused too, and the message says to move the index.
 one that was killed and rebooted; two of three, one far behind; three with no checkpoint; three rebooted, one emptied; and one of
 two. `OwnerlessLogTest` was not as strict as the test that it replaced, whose folder had no index. That case is still open, and is an
 expected failure again: `alsoIfItsIndexHasNoFiles`. By reading, several voters could do better than they do where a checkpoint
-covers no event, by comparing their barriers, which the chain does not cover. That is not built.
+covers no event, by comparing their barriers, which the chain does not cover. That is built now.
+
+## Where the chain cannot tell
+
+**How it showed.** That reviewer found it by reading. In a test on three whole nodes, whose checkpoints covered no event, the foreign log
+then won the election, and all three served its one event in place of two sales. Where both clusters had the same events up to the
+checkpoint, as after a restore from one backup, the voters never became ready.
+
+**Cause.** The log was backed by its chain at the checkpoint, and before its first event every cluster has the same chain.
+
+**Fix.** Barriers name random boot ids, so an ownerless log must also pass `BarrierComparison` before it stands.
+
+| The checkpoint covers | The log stands if |
+|---|---|
+| No batch | A majority holds its first barrier. Or every voter has answered, and those that lack it have nothing to lose: no entry but the membership, or no commit where neither log has an event. |
+| A batch, and a barrier after it | A majority holds that barrier, or a majority has answered and none has another of its index and term. |
+
+If a majority has another entry of that index and term, the log is set aside and fetched again. No message is new, so voters on
+`a69ddc4f` answer too.
+
+**Test.** `OwnerlessLogTest.norIfOnlyItsBarriersDiffer`, in three cases, and `norIfItsTermsDiffer…` failed before. The two after them start
+voters on their own logs. By hand, with real processes: a log from a second cluster of `a69ddc4f` was set aside beside two voters that
+still ran that release, and the sale was kept. Two of three voters with no event served after the upgrade.
+
+**Cost.** One more round of questions at that first start. A foreign log with other terms, where no checkpoint shows it, is not set aside:
+it does not stand, and its node says to move it. Until then, voters that have rebooted may wait for its vote. And if a voter that never
+stored the first barrier is the only other one left, a log whose checkpoint covers no event waits for the third, or for an accepted loss.
+
+**Open:** the sole voter, which has nobody to ask.

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
@@ -24,14 +25,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first start after {@code a69ddc4f}, whose logs name no owner and whose checkpoints name only an index and a term. */
 class OwnerlessLogTest {
     private static final LogOptions OPTIONS = LogOptions.tiny().withSegmentBytes(64 << 10);
+    private static final List<String> THREE = List.of("n1", "n2", "n3");
 
     @TempDir
     Path root;
@@ -100,6 +104,142 @@ class OwnerlessLogTest {
                 assertThat(voters.node(id).state().log().batchAt(2).head()).isEqualTo(sold);
             assertThat(voters.fatal).isEmpty();
         }
+    }
+
+    /** Up to the checkpoint, the two clusters have the same terms and the same chain. */
+    enum Covering {
+        NO_ENTRY,
+        NO_EVENT,
+        /** As when both were restored from one backup. */
+        THE_SAME_EVENTS
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norIfOnlyItsBarriersDiffer(Covering covering) throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            ChainHead sold = stopAllWithCheckpoints(voters, covering);
+            mountLogWithOtherBarriers(voters.folder("n1"), covering == Covering.THE_SAME_EVENTS, 0);
+
+            THREE.forEach(voters::start);
+
+            await(() -> THREE.stream().allMatch(id -> voters.status(id).ready()));
+            for (String id : THREE)
+                assertThat(voters.node(id).state().log().head()).isEqualTo(sold);
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    /** Raft would take it for a log whose first entries were never committed, and whose later ones were. */
+    @Test
+    void norIfItsTermsDifferAndNoVoterHasACheckpoint() throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            ChainHead sold = stopAllWithCheckpoints(voters, Covering.NO_ENTRY);
+            mountLogWithOtherBarriers(voters.folder("n1"), false, 20);
+
+            THREE.forEach(voters::start);
+
+            await(() -> voters.status("n1").ready()
+                    || voters.node("n1").healing().details().toString().contains("move it elsewhere"));
+            assertThat(voters.node("n1").healing().isDisputed()).isTrue();
+            voters.stop("n1");
+            Disk.deleteTree(voters.folder("n1").resolve("log"));
+            voters.start("n1");
+            awaitSales(voters, THREE, 2);
+            assertThat(voters.node("n1").state().log().head()).isEqualTo(sold);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void butTheVotersOwnLogsPassThoughOneIsEmptied(Covering covering) throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            stopAllWithCheckpoints(voters, covering);
+            Disk.deleteTree(voters.folder("n3"));
+
+            THREE.forEach(voters::start);
+
+            awaitSales(voters, THREE, 2);
+        }
+    }
+
+    /** No majority holds the first barrier, but the other voter has nothing to lose. */
+    @Test
+    void andSoDoesOneOfTwoBesideAnEmptiedOne() throws IOException {
+        try (var voters = new InProcessVoters(root, 2)) {
+            voters.sell(2);
+            awaitSales(voters, List.of("n1", "n2"), 2);
+            List.of("n2", "n1").forEach(voters::stop);
+            rewindCheckpoint(voters, "n1", Covering.NO_EVENT);
+            Disk.deleteTree(voters.folder("n2"));
+
+            List.of("n1", "n2").forEach(voters::start);
+
+            await(() -> !voters.node("n1").healing().isDisputed());
+        }
+    }
+
+    /** Returns the chain after two sales, which a barrier follows. */
+    private static ChainHead stopAllWithCheckpoints(InProcessVoters voters, Covering covering) throws IOException {
+        voters.sell(2);
+        voters.stop("n1");
+        voters.start("n1");
+        awaitSales(voters, THREE, 2);
+        long barrier = voters.node("n1").state().log().lastIndex();
+        for (String id : THREE)
+            await(() -> DataFolder.inspect(voters.folder(id), "test", id)
+                            .lastCheckpoint()
+                            .index()
+                    >= barrier);
+        ChainHead sold = voters.node("n1").state().log().head();
+        THREE.forEach(voters::stop);
+        for (String id : THREE) rewindCheckpoint(voters, id, covering);
+        return sold;
+    }
+
+    private static void rewindCheckpoint(InProcessVoters voters, String id, Covering covering) throws IOException {
+        Path place = voters.folder(id);
+        DataFolder folder = DataFolder.inspect(place, "test", id);
+        Checkpoint last = folder.lastCheckpoint();
+        try (SegmentLog log = SegmentLog.open(place.resolve("log"), OPTIONS)) {
+            long index = covering == Covering.NO_EVENT ? lastIndexBeforeEvents(log) : last.index();
+            Checkpoint earlier = covering == Covering.NO_ENTRY
+                    ? Checkpoint.START
+                    : new Checkpoint(index, log.termAt(index), last.voters(), last.addresses(), Map.of());
+            folder.saveCheckpoint(earlier);
+            folder.saveCheckpoint(earlier);
+        }
+        Disk.deleteTree(place.resolve("index"));
+        Files.delete(place.resolve("log/owner"));
+        SealDirectory.usual().removeSealsOf(place);
+    }
+
+    private static long lastIndexBeforeEvents(SegmentLog log) {
+        long index = 0;
+        while (log.chainAt(index + 1).position() == 0) index++;
+        return index;
+    }
+
+    /** It ends with an event of a later term than any voter's. */
+    private void mountLogWithOtherBarriers(Path folder, boolean withSales, long laterTerms) throws IOException {
+        Path place = folder.resolve("log");
+        Path moved = Files.move(place, root.resolve("own-log"));
+        try (SegmentLog own = SegmentLog.open(moved, OPTIONS);
+                SegmentLog foreign = SegmentLog.open(place, OPTIONS)) {
+            long last = withSales ? own.lastIndex() : lastIndexBeforeEvents(own);
+            for (long index = 1; index <= last; index++) {
+                LogEntry entry = own.entry(index);
+                boolean differs = entry.kind() == LogEntry.Kind.BARRIER
+                        && (!withSales || own.chainAt(index).equals(own.head()));
+                byte[] payload = differs ? new Barrier(Set.of(index), Map.of()).toBytes() : entry.payload();
+                foreign.append(List.of(new LogEntry(index, entry.term() + laterTerms, entry.kind(), payload)));
+            }
+            long term = own.termAt(own.lastIndex()) + laterTerms + 5;
+            var append = EncodedAppend.of("foreign", List.of(Event.of("Foreign")));
+            byte[] batch = Batch.seal(foreign.head(), term, 1, List.of(append)).bytes();
+            foreign.append(List.of(new LogEntry(last + 1, term, LogEntry.Kind.BATCH, batch)));
+        }
+        SegmentLog.open(place, OPTIONS).close();
     }
 
     private static void awaitSales(InProcessVoters voters, List<String> ids, long sales) {

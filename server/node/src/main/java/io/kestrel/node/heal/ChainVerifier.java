@@ -89,7 +89,8 @@ final class ChainVerifier {
             // Already now, so that a different log is withdrawn before it can win an election and be copied.
             if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS) {
                 disputed = compareThrough(log.lastIndex()) == ChainVerdict.DISPUTED;
-                if (mayBeForeign && !disputed && !condemned) mayBeForeign = !isBackedThrough(consensus.bootIndex());
+                if (mayBeForeign && !disputed && !condemned)
+                    mayBeForeign = !isBackedThrough(consensus.bootIndex()) || !hasTheClustersBarriers();
             }
             return SOON_NANOS;
         }
@@ -162,6 +163,19 @@ final class ChainVerifier {
                 .anyMatch(common -> judge(common).verdict() == ChainVerdict.AGREED);
     }
 
+    private boolean hasTheClustersBarriers() {
+        BarrierComparison.Outcome outcome = new BarrierComparison(log, voters).compare(consensus.bootIndex());
+        switch (outcome) {
+            case BarrierComparison.Outcome.Backed _, BarrierComparison.Outcome.Undecided _ -> {}
+            case BarrierComparison.Outcome.Disputed _ ->
+                incidents.report(
+                        "This node's log/ names no owner, and another voter's barriers are not in it. It does not stand for election until a majority "
+                                + "backs it: start the other voters. If it is another cluster's log, move it elsewhere, and the node will catch up.");
+            case BarrierComparison.Outcome.Foreign(long lastKeptIndex) -> setAsideAfter(lastKeptIndex);
+        }
+        return outcome instanceof BarrierComparison.Outcome.Backed;
+    }
+
     /** The voters that would make a majority against this log may not have that entry yet. */
     private ChainVerdict settleWithShorterLogs(Round round, long index) {
         long committed = consensus.durableIndex();
@@ -211,13 +225,15 @@ final class ChainVerifier {
                         .count()))
                 .orElseThrow()
                 .getKey();
-        OptionalLong common = lastCommonIndex(rival, index);
-        if (common.isEmpty()) return;
+        lastCommonIndex(rival, index).ifPresent(this::setAsideAfter);
+    }
+
+    private void setAsideAfter(long common) {
         condemned = true;
         incidents.report(
                 "This node's log is intact, but differs from the majority's after entry %d. The rest is set aside in log/damaged and fetched again."
-                        .formatted(common.getAsLong()));
-        resync.refetchAfter(common.getAsLong());
+                        .formatted(common));
+        resync.refetchAfter(common);
     }
 
     /** Empty if the rival stops answering. An unreadable entry counts as different, which only sets more aside. */

@@ -2,6 +2,7 @@ package io.kestrel.node.heal;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.model.Member;
@@ -100,6 +101,13 @@ final class RepairPeers {
         var request = new Encoder();
         indexes.forEach(request::number);
         return poll(addresses, PeerServices.OUTLINE_DIGEST, request.toBytes(), ByteBuffer::wrap, enough);
+    }
+
+    /** Like {@link #ask}, for one small entry as it is sent. A voter that lacks that fingerprint answers with no bytes. */
+    Map<String, ByteBuffer> askEntry(
+            Collection<String> addresses, Fingerprint entry, Predicate<Collection<ByteBuffer>> enough) {
+        byte[] request = new EntryRequest(entry.index(), entry.index(), entry).encode();
+        return poll(addresses, PeerServices.ENTRIES, request, ByteBuffer::wrap, enough);
     }
 
     /** From the first voter that has them, starting with the one that last had some. */
