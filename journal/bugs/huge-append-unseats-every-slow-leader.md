@@ -34,5 +34,23 @@ have stalled in the last ten minutes, commits can pause for six seconds before i
 leader in office. Now a leader is waited for once in its term. `SickLeaderScenariosTest.butALeaderIsWaitedForOnlyOnce` failed before.
 By reading, where every machine is slow, each further huge append then costs an election and a second try.
 
-**Open:** the one pause. `commitsResumeInTimeIf…` is expected to fail. A leader cannot tell whether a successor would be quicker. The case
-could be made rarer if a suspect said whether it too had stalled on a huge append. That changes the answer to a heartbeat, and was not tried.
+One pause was left, and any suspect was enough to cause it.
+
+## A leader that alone is starved
+
+**Cause.** A voter that had stalled for any reason, such as a hung read, was taken as proof that a successor would be as slow.
+
+**Fix.** A follower's answer to a heartbeat says whether it stalled while it sequenced a huge append, and a leader is waited for only if its
+majority needs such a one. So the first leader that is starved in a huge append gives way in time, whatever ailed the others before.
+Where every machine is slow, the append commits at the same try as it did: `soDoesOneThatTakesEverySequencerLong` is unchanged.
+
+**Test.** `commitsResumeInTimeIf…` is an ordinary test now, and fails without the fix. The suspect in `butALeaderIsWaitedForOnlyOnce` now stalls
+in a huge sale, or that leader would not be waited for at all. Only the simulation has run this.
+
+**Cost.** The answer has one more flag at its end, where `a69ddc4f` does not look. A voter on that release never sets it, so during an upgrade a
+slow cluster may need more tries. So may one that has a suspect of another kind: one more.
+
+**Open:** a second leader that is starved in a huge append, within ten minutes of the first. `alsoIfThatSuspectWasStarvedInAHugeSaleToo` is
+expected to fail. Up to the moment at which it must choose, that leader holds and hears just what it does in
+`soDoesOneThatTakesEverySequencerLong`, where it must stay. So no rule on what voters tell each other today passes both. It would take a measure
+of each follower's speed at that moment, or a sequencer that lets small appends pass a huge one. Neither was built.

@@ -71,7 +71,7 @@ class MessageFuzzTest {
         fuzz(PEER_STATUS, PeerStatus::toBytes, PeerStatus::parse);
         fuzz(new Heartbeat("n1", "n2", 3, 4, false), Heartbeat::toBytes, Heartbeat::parse);
         fuzz(
-                new HeartbeatResponse(INCARNATION, 3, 4, Health.STALLED, false, true, 5, Calls.REACH_NEITHER),
+                new HeartbeatResponse(INCARNATION, 3, 4, Health.STALLED, false, true, 5, Calls.REACH_NEITHER, true),
                 HeartbeatResponse::toBytes,
                 HeartbeatResponse::parse);
     }

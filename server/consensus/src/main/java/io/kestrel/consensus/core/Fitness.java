@@ -19,6 +19,7 @@ final class Fitness {
     private long penaltyNanos;
     private long penaltyEndNanos;
     private long suspicionEndNanos;
+    private long hugeAppendSuspicionEndNanos;
 
     /** Commits by a leader of a term after this end the penalty. */
     private long pardonAfterTerm = NO_PARDON;
@@ -93,6 +94,12 @@ final class Fitness {
                 : FIRST_PENALTY_TIMEOUTS * timeout;
         penaltyEndNanos = env.now() + penaltyNanos;
         suspicionEndNanos = penaltyEndNanos + LONGEST_PENALTY_TIMEOUTS * timeout;
+        if (env.node().isSequencingHugeAppend()) hugeAppendSuspicionEndNanos = suspicionEndNanos;
+    }
+
+    /** Only such a stall is a reason to think that this node would be as slow as another leader with a huge append. */
+    boolean hasStalledInHugeAppend() {
+        return env.now() < hugeAppendSuspicionEndNanos;
     }
 
     /**

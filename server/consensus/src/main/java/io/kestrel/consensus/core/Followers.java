@@ -115,9 +115,18 @@ final class Followers {
 
     /** Whether some follower has stalled as leader a while ago, and the fit ones are no majority without such. */
     boolean majorityNeedsASuspect() {
+        return majorityNeedsOne(response -> response.health() == Health.SUSPECT);
+    }
+
+    /** The same, counting only those that stalled in a huge append. */
+    boolean majorityNeedsOneThatStalledInHugeAppend() {
+        return majorityNeedsOne(HeartbeatResponse::stalledInHugeAppend);
+    }
+
+    private boolean majorityNeedsOne(Predicate<HeartbeatResponse> such) {
         Voters voters = env.raft().voters();
-        return voters.all().stream().anyMatch(voter -> isFit(voter, response -> response.health() == Health.SUSPECT))
-                && !env.isMajority(voters, voter -> isFit(voter, response -> response.health() == Health.FIT));
+        return voters.all().stream().anyMatch(voter -> isFit(voter, such))
+                && !env.isMajority(voters, voter -> isFit(voter, such.negate()));
     }
 
     /** Whether some voter's process began after this time. */

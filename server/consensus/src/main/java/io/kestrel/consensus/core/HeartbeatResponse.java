@@ -8,6 +8,7 @@ import io.kestrel.consensus.wire.Encoder;
  * @param reachesFitMajority whether this follower and the fit voters that it reaches are a majority without the leader
  * @param wellConnected whether a majority answers this follower promptly
  * @param uptimeNanos for how long its process has been running
+ * @param stalledInHugeAppend whether it is a suspect because its sequencer took too long for a huge append
  */
 public record HeartbeatResponse(
         Incarnation incarnation,
@@ -17,7 +18,8 @@ public record HeartbeatResponse(
         boolean reachesFitMajority,
         boolean wellConnected,
         long uptimeNanos,
-        Calls calls) {
+        Calls calls,
+        boolean stalledInHugeAppend) {
     /** What a follower knows of who can be called. */
     public enum Calls {
         /** Its own calls do, as far as it knows. An earlier release never knows better. */
@@ -38,6 +40,7 @@ public record HeartbeatResponse(
                 .number(uptimeNanos)
                 // Last, where an earlier release does not look.
                 .choice(calls)
+                .flag(stalledInHugeAppend)
                 .toBytes();
     }
 
@@ -51,6 +54,7 @@ public record HeartbeatResponse(
                 in.flag(),
                 in.flag(),
                 in.number(),
-                in.hasMore() ? in.choice(Calls.values()) : Calls.REACH_LEADER);
+                in.hasMore() ? in.choice(Calls.values()) : Calls.REACH_LEADER,
+                in.hasMore() && in.flag());
     }
 }

@@ -86,12 +86,12 @@ final class StepDownPolicy {
     }
 
     /**
-     * A successor would have to begin it anew, and others have stalled already. Their penalties do not make a leader stay
-     * here, for they can run out before the append has been sent and resolved again. It stays for one such append
-     * only, or a client could keep a starved leader in office.
+     * A successor would have to begin it anew, and others have stalled in such an append already. Their penalties do not
+     * make a leader stay here, for they can run out before the append has been sent and resolved again. It stays for one
+     * such append only, or a client could keep a starved leader in office.
      */
     private boolean shouldFinishHugeAppend(long stalledNanos) {
-        if (!env.node().isSequencingHugeAppend() || !followers.majorityNeedsASuspect()) return false;
+        if (!env.node().isSequencingHugeAppend() || !followers.majorityNeedsOneThatStalledInHugeAppend()) return false;
         long round = env.node().sequencingProgress();
         if (excusedRound == null) excusedRound = round;
         return excusedRound == round && stalledNanos < HUGE_APPEND_TIMEOUTS * env.electionTimeoutNanos();

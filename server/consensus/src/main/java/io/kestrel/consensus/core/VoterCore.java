@@ -83,7 +83,8 @@ public final class VoterCore {
                 reachesFitMajority,
                 wellConnected,
                 env.now(),
-                callWatch.reportTo(heartbeat.leader()));
+                callWatch.reportTo(heartbeat.leader()),
+                fitness.hasStalledInHugeAppend());
     }
 
     /** Raft has taken entries, or a heartbeat of its own, from this leader. */

@@ -207,7 +207,7 @@ class LeaderTest {
     @Test
     void aStalledLeaderHandsOverToAVoterThatReachesAFitMajority() {
         var olderButCutOff = new HeartbeatResponse(
-                new Incarnation(2, CONFIRMED), 1, 100, Health.FIT, false, true, 9, Calls.REACH_LEADER);
+                new Incarnation(2, CONFIRMED), 1, 100, Health.FIT, false, true, 9, Calls.REACH_LEADER, false);
         world.appendsWait = true;
         world.lead(1000, peer -> peer.equals("n2") ? fit() : olderButCutOff);
 
@@ -218,7 +218,7 @@ class LeaderTest {
     void aStalledLeaderThatNobodyCouldReplaceIsStillReplacedForBeingUnfit() {
         world.voters = Voters.of(List.of("n1", "n2", "n3", "n4", "n5"));
         var alone = new HeartbeatResponse(
-                new Incarnation(2, CONFIRMED), 1, 100, Health.FIT, false, true, 1, Calls.REACH_LEADER);
+                new Incarnation(2, CONFIRMED), 1, 100, Health.FIT, false, true, 1, Calls.REACH_LEADER, false);
         Function<String, @Nullable HeartbeatResponse> oneIsFit =
                 peer -> peer.equals("n2") ? alone : response(CONFIRMED, Health.IMPAIRED, 100, 1);
         world.appendsWait = true;

@@ -32,7 +32,7 @@ class MessagesTest {
         var voters = new Voters(List.of("n1"), List.of("n2"));
         var status = new PeerStatus("n9", PROCESS, PROFILE, 3, new LogPoint(4, 2), voters, "n1", true, Health.SUSPECT);
         var heartbeat = new Heartbeat("n1", "n2", 3, 4, true);
-        var response = new HeartbeatResponse(PROCESS, 3, 4, Health.STALLED, false, true, 5, Calls.REACH_NEITHER);
+        var response = new HeartbeatResponse(PROCESS, 3, 4, Health.STALLED, false, true, 5, Calls.REACH_NEITHER, true);
         var barrier = new Barrier(Set.of(1L, 2L), List.of("n1"), Map.of("n4", "a:4"), 0).withFormat(2);
 
         assertThat(PeerStatus.parse(status.toBytes())).isEqualTo(status);
@@ -60,10 +60,13 @@ class MessagesTest {
 
     @Test
     void andItsResponseToAHeartbeatWhichSaysNothingOfCalls() {
-        byte[] bytes = new HeartbeatResponse(PROCESS, 3, 4, Health.FIT, true, true, 5, Calls.REACH_NEITHER).toBytes();
+        byte[] bytes =
+                new HeartbeatResponse(PROCESS, 3, 4, Health.FIT, true, true, 5, Calls.REACH_NEITHER, true).toBytes();
 
         assertThat(HeartbeatResponse.parse(Arrays.copyOf(bytes, bytes.length - 1)))
-                .isEqualTo(new HeartbeatResponse(PROCESS, 3, 4, Health.FIT, true, true, 5, Calls.REACH_LEADER));
+                .isEqualTo(new HeartbeatResponse(PROCESS, 3, 4, Health.FIT, true, true, 5, Calls.REACH_NEITHER, false));
+        assertThat(HeartbeatResponse.parse(Arrays.copyOf(bytes, bytes.length - 2)))
+                .isEqualTo(new HeartbeatResponse(PROCESS, 3, 4, Health.FIT, true, true, 5, Calls.REACH_LEADER, false));
     }
 
     @Test

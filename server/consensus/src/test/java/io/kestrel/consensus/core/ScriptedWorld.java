@@ -66,7 +66,7 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
 
     static HeartbeatResponse response(Standing standing, Health health, long durableIndex, long uptime) {
         return new HeartbeatResponse(
-                new Incarnation(2, standing), 1, durableIndex, health, true, true, uptime, Calls.REACH_LEADER);
+                new Incarnation(2, standing), 1, durableIndex, health, true, true, uptime, Calls.REACH_LEADER, false);
     }
 
     static HeartbeatResponse fit() {

@@ -188,7 +188,7 @@ class SickLeaderScenariosTest {
     /** Otherwise a client that keeps sending such sales would keep a starved leader in office. */
     @Test
     void butALeaderIsWaitedForOnlyOnce() {
-        Machine starved = leaderBesideASuspect();
+        Machine starved = leaderBesideASuspect(true);
         giveTheLeaderAHugeSale(cluster);
         cluster.runFor(3000);
         starved.cure();
@@ -200,20 +200,31 @@ class SickLeaderScenariosTest {
         assertThat(cluster.longestGapMillis(10_000)).as(cluster::describe).isLessThan(PROMISED_MILLIS);
     }
 
-    /** Expected to fail: it takes this for a sale that would take any voter as long. */
     @Test
     void commitsResumeInTimeIfTheLeaderAloneIsStarvedInAHugeSaleBesideASuspect() {
-        leaderBesideASuspect();
+        leaderBesideASuspect(false);
+
+        giveTheLeaderAHugeSale(cluster);
+
+        assertThat(cluster.longestGapMillis(10_000)).as(cluster::describe).isLessThan(PROMISED_MILLIS);
+    }
+
+    /** Expected to fail: until it has waited, this is the very case of {@link #soDoesOneThatTakesEverySequencerLong}. */
+    @Test
+    void alsoIfThatSuspectWasStarvedInAHugeSaleToo() {
+        leaderBesideASuspect(true);
 
         giveTheLeaderAHugeSale(cluster);
 
         long gapMillis = cluster.longestGapMillis(10_000);
         assertThat(gapMillis).isLessThan(7000);
-        assumeTrue(gapMillis < PROMISED_MILLIS, "expected failure: commits wait six seconds for a starved leader");
+        assumeTrue(
+                gapMillis < PROMISED_MILLIS, "expected failure: commits wait six seconds for a second starved leader");
     }
 
-    private Machine leaderBesideASuspect() {
+    private Machine leaderBesideASuspect(boolean stalledInAHugeSale) {
         leader.sequencerStuck = true;
+        leader.sequencesHugeSale = stalledInAHugeSale;
         cluster.await("it to give way", 1000, () -> !leader.leads());
         leader.cure();
         cluster.runFor(15_000);
