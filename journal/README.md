@@ -125,4 +125,5 @@ Nothing here is part of the build.
 - [spare-cores](paths/spare-cores/README.md): catching up at idle priority
 - [paced-copy](paths/paced-copy/README.md): copying files at a fixed rate, which doubled the time
 - [h2-after-a-crash](paths/h2-after-a-crash): a script that crashes a view on H2 two hundred times, and reads what is left
+- [accept-loss-after-a-reboot](paths/accept-loss-after-a-reboot): the script of L4, for a laggard that keeps a seal
 - [one-way-partition](paths/one-way-partition/run.py): a script that repeats a slow recovery of five voters

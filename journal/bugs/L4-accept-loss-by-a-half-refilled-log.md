@@ -31,3 +31,10 @@ status says so.
 ## Review
 
 By reading only. Nothing was found.
+
+## The script, once a laggard keeps a seal
+
+The script that showed this can no longer set its case up. Its half-refilled voter only restarts, so it now
+[counts by its seal](K2-laggard-restarts-beside-a-dead-voter.md), and the two voters heal with no loss to accept.
+[Its replacement](../paths/accept-loss-after-a-reboot) reboots that voter, which removes the seal. Its other steps, limits and its verdict are the
+same. On `a69ddc4f` it fails, with 14 of 301 events in the new history. Now it passes, with all 301. Each was run once.

@@ -19,3 +19,17 @@ That of [K2](K2-two-exceptions-to-the-promises.md): a laggard that hears of its 
 ## Test
 
 `SealTest.alsoIfItsSealHadExpired` has the seal expire by a run on another machine. Without the fix it fails as above.
+
+## Review of the tests that changed with the laggard's seal
+
+By a developer who wrote none of them.
+
+- **`LaggardTest` is as strict.** The three tests that give their laggard no place for a seal assert what they did, and their cluster removed the
+  seal at each start before, too. But they no longer ran as a node does by default. Two now run both ways:
+  `theLeaderDiesWhileTheLaggardRestartsWithinItsProcess`, with three and five voters, and `aLaggardWhoseVoteIsLost…`, which now also looks
+  once the seal has been read. The third is about the promise itself, which a sealed process does not make.
+- **`CopiedSegmentsTest` was less strict.** Its reboot would have hidden a seal that the copy alone had earned. It now restarts first: the
+  receiver must answer no read, and must have lost data, or be sealed and have a floor. The reboot and its assertions follow as they were.
+- **The simulation is as strict,** by reading. Its seeds, faults, limits and checker are the same, and it seals when the real node does. A
+  laggard with no seal is still played, by each power cut, and each planted bug is still caught. A marked disk passes for no older only than
+  a seal that was itself marked, as in `Sealer`.

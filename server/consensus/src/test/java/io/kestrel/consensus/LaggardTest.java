@@ -126,13 +126,14 @@ class LaggardTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 5})
-    void theLeaderDiesWhileTheLaggardRestartsWithinItsProcess(int voters) {
+    @CsvSource({"3, false", "5, false", "3, true", "5, true"})
+    void theLeaderDiesWhileTheLaggardRestartsWithinItsProcess(int voters, boolean keepsSeal) {
         try (var cluster = TestCluster.founded(directory, voters)) {
+            cluster.keepsSeals = keepsSeal;
             cluster.commit(BACKLOG);
             TestNode leader = cluster.leader();
             TestNode laggard = cluster.others(leader).getFirst();
-            wipeAndStarve(cluster, withoutSeals(laggard));
+            wipeAndStarve(cluster, keepsSeal ? laggard : withoutSeals(laggard));
             SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
 
             laggard.reopen(() -> {
@@ -140,7 +141,7 @@ class LaggardTest {
                 cluster.running().stream().limit(voters / 2 - 1).forEach(TestNode::kill);
             });
 
-            assertThat(laggard.consensus().details()).containsEntry("standing", "catching_up");
+            if (!keepsSeal) assertThat(laggard.consensus().details()).containsEntry("standing", "catching_up");
             assertThat(laggard.consensus().confirmed()).isFalse();
             cluster.wires.mend();
             cluster.commit("sold");
@@ -328,12 +329,14 @@ class LaggardTest {
         }
     }
 
-    @Test
-    void aLaggardWhoseVoteIsLostDuringThatRestartDoesNotCount() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaggardWhoseVoteIsLostDuringThatRestartDoesNotCount(boolean keepsSeal) {
         try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.keepsSeals = keepsSeal;
             cluster.commit(BACKLOG);
             TestNode laggard = cluster.others(cluster.leader()).getFirst();
-            wipeAndStarve(cluster, withoutSeals(laggard));
+            wipeAndStarve(cluster, keepsSeal ? laggard : withoutSeals(laggard));
             SealTest.awaitStanding(cluster, laggard.start(), "catching_up");
 
             laggard.reopen(() -> {
@@ -341,6 +344,9 @@ class LaggardTest {
                 List.of("vote", "vote-copy").forEach(file -> TestCluster.flipByte(laggard.directory.resolve(file), 20));
             });
 
+            assertThat(laggard.consensus().details()).containsEntry("standing", "lost_data");
+            cluster.await(
+                    "its seal to be read", () -> laggard.consensus().details().containsKey("lastIndex"));
             assertThat(laggard.consensus().details()).containsEntry("standing", "lost_data");
         }
     }

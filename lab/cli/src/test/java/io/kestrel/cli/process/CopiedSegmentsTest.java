@@ -126,7 +126,19 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
         cluster.allBut(receiver).forEach(LocalNode::kill);
         slow.mend();
 
-        // A reboot, since it may have heard of its barrier, and would then count by its seal.
+        // It may have heard of its barrier, which is then its floor. Nothing else may have earned it a seal.
+        receiver.restart();
+        NodeStatus restarted =
+                receiver.await("started", started -> started.details().containsKey("lastIndex"));
+        if (!"lost_data".equals(restarted.details().get("standing"))) {
+            assertThat(restarted.details().get("standing")).isEqualTo("sealed");
+            assertThat(Long.parseLong(String.valueOf(restarted.details().get("floorIndex"))))
+                    .isPositive();
+        }
+        assertThat(at(receiver).tryReadOnce(Selection.count(Query.ALL), Consistency.ANY))
+                .isEmpty();
+
+        // After a reboot the copied files are all that it has.
         receiver.kill();
         receiver.loseSeal();
         receiver.start();
