@@ -41,7 +41,6 @@ import org.rocksdb.RocksDBException;
  */
 public final class ContentCheck {
     private static final int KEY_BYTES_AT_ONCE = 64 << 10;
-    private static final byte[] RULES_KEY = ControlValues.rulesKey();
 
     private final IndexCheckpoint checkpoint;
     private final TypeCodes typeCodes;
@@ -149,7 +148,7 @@ public final class ContentCheck {
     /** Adds the entry that {@code entries} is at, and returns the size of its value. */
     long add(byte[] key, IndexStore.Entries entries, LookUpCheck lookUps) {
         // The rules are only ever found by seeking.
-        if (Arrays.equals(key, RULES_KEY)) return addRules(entries);
+        if (ControlValues.isRulesKey(key)) return addRules(entries);
         byte[] value = entries.value();
         add(key, value);
         lookUps.add(key, value);

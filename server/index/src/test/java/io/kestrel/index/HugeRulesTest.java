@@ -1,69 +1,84 @@
 package io.kestrel.index;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.index.api.IndexHead;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.ControlValues;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class HugeRulesTest {
     private static final int RULES = 33_000;
 
+    /** The rules share them, and so take little of the heap. */
+    private static final List<String> TYPES = IntStream.range(0, Limits.RULE_TYPES)
+            .mapToObj(number -> String.valueOf(1000 + number).repeat(Limits.NAME_BYTES / 4))
+            .toList();
+
     @Test
-    void thoseOfOverTwoGibibytesInAllCanBeStored(@TempDir Path folder) {
-        RuleSet rules = widestRules();
-
-        try (var arena = new SparseArena(folder.resolve("value"), Arena.ofConfined())) {
-            Throwable failure = catchThrowable(() -> ControlValues.encode(rules, arena));
-            assumeTrue(failure == null, "expected failure: all rules are one value: " + failure);
-        }
-    }
-
-    /** They share their types, and so take little of the heap. */
-    private static RuleSet widestRules() {
-        List<String> types = IntStream.range(0, Limits.RULE_TYPES)
-                .mapToObj(number -> String.valueOf(1000 + number).repeat(Limits.NAME_BYTES / 4))
-                .toList();
+    void thoseOfOverTwoGibibytesInAllCanBeStored() {
         RuleSet rules = RuleSet.EMPTY;
-        for (int number = 0; number < RULES; number++)
-            rules = rules.with(new Rule("promo-" + number, "promo:" + number, false, types, List.of(), 1));
-        return rules;
+        for (int number = 0; number < RULES; number++) rules = rules.with(widest(number));
+        var bytes = new LongAdder();
+        var digest = new LongAdder();
+
+        ControlValues.encode(rules, 0, (_, value) -> {
+            bytes.add(value.asByteBuffer().remaining());
+            digest.add(ControlValues.digestOfRules(value));
+        });
+
+        assertThat(bytes.sum()).isGreaterThan(2L << 30);
+        assertThat(digest.sum()).isEqualTo(ContentDigest.ofRules(rules));
     }
 
-    /** Its one segment takes no memory until it is written to. */
-    private record SparseArena(Path file, Arena owner) implements Arena {
-        @Override
-        public MemorySegment allocate(long bytes, long alignment) {
-            try (var channel = FileChannel.open(file, CREATE_NEW, READ, WRITE)) {
-                return channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes, owner);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+    @Test
+    void thoseInSeveralPartsOutlastARestartAndDoNotComeBackOnceRemoved(@TempDir Path folder) {
+        changeAndCheck(folder, 0, 10, number -> new ControlRecord.RuleAdded(widest(number)), 10);
+        changeAndCheck(folder, 10, 1_100, number -> new ControlRecord.RuleAdded(widest(number)), 1_100);
+        changeAndCheck(folder, 5, 1_100, number -> new ControlRecord.RuleRemoved("promo-" + number), 5);
+        changeAndCheck(folder, 0, 5, number -> new ControlRecord.RuleRemoved("promo-" + number), 0);
+    }
+
+    private static void changeAndCheck(
+            Path folder, int from, int to, IntFunction<ControlRecord> change, int rulesLeft) {
+        IndexOptions options = IndexOptions.SMALL;
+        IndexHead end;
+        ChainHead head;
+        try (var index = EventIndex.open(folder, options, () -> Long.MAX_VALUE)) {
+            for (int first = from; first < to; first += 100) {
+                var records = IntStream.range(first, Math.min(to, first + 100))
+                        .mapToObj(change)
+                        .toList();
+                index.add(Batch.seal(index.head(), 1, 0, List.of(), records));
             }
+            index.settle();
+            end = index.view().end();
+            head = index.head();
         }
+        ContentCheck.require(folder, options, head, end.digest().orElseThrow(), () -> {});
+        try (var index = EventIndex.open(folder, options, () -> Long.MAX_VALUE)) {
+            RuleSet stored = index.view().end().rules();
+            assertThat(stored.size()).isEqualTo(rulesLeft);
+            assertThat(ContentDigest.ofRules(stored)).isEqualTo(ContentDigest.ofRules(end.rules()));
+        }
+    }
 
-        @Override
-        public MemorySegment.Scope scope() {
-            return owner.scope();
-        }
-
-        @Override
-        public void close() {
-            owner.close();
-        }
+    private static Rule widest(int number) {
+        return new Rule("promo-" + number, "promo:" + number, false, TYPES, List.of(), 1);
     }
 }

@@ -10,8 +10,10 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -21,33 +23,96 @@ public final class ControlValues {
     /** It sorts just after the checkpoint, and before all keys of appends. */
     private static final byte[] RULES_KEY = {Name.CHECKPOINT, 1};
 
+    /** No value can have over 2 GiB, and RocksDB holds each whole. */
+    private static final long PART_BYTES = 64 << 20;
+
+    /** What that key holds once the rules are in parts. It is no record, so an earlier release rebuilds the index and misses no rule. */
+    private static final byte[] IN_PARTS = {0, 127};
+
     private ControlValues() {}
 
     public static byte[] rulesKey() {
         return RULES_KEY.clone();
     }
 
-    /** All rules are one value, which a flush writes only if they have changed. A small heap has no room for it. */
-    public static MemorySegment encode(RuleSet rules, Arena arena) {
-        var bytes = new LongAdder();
-        rules.visitAfter("", rule -> {
-            bytes.add(ControlCodec.encodeRule(rule).length);
-            return true;
-        });
-        MemorySegment value = arena.allocate(1 + bytes.sum());
-        ByteBuffer out = value.asByteBuffer().put((byte) 0);
-        rules.visitAfter("", rule -> out.put(ControlCodec.encodeRule(rule)).hasRemaining());
-        return value;
+    /** Of the one value that usually holds all rules, or of one of their parts, which follow it. */
+    public static boolean isRulesKey(byte[] key) {
+        return (key.length == RULES_KEY.length || key.length == RULES_KEY.length + Short.BYTES)
+                && Arrays.equals(key, 0, RULES_KEY.length, RULES_KEY, 0, RULES_KEY.length);
     }
 
-    public static RuleSet decodeRules(MemorySegment value) {
-        RuleSet[] rules = {RuleSet.EMPTY};
-        forEachRecord(value, record -> rules[0] = record.applyTo(rules[0]));
+    public static byte[] keyOfRulesPart(int number) {
+        return ByteBuffer.allocate(RULES_KEY.length + Short.BYTES)
+                .put(RULES_KEY)
+                .putShort((short) number)
+                .array();
+    }
+
+    /** A value lasts only for the call. */
+    public interface Sink<E extends Exception> {
+        void put(byte[] key, MemorySegment value) throws E;
+    }
+
+    /**
+     * Gives the values that hold these rules, in the order of their keys. A small heap has no room for them.
+     *
+     * @param storedParts how many parts the files have. Each is replaced, if only by an empty one.
+     */
+    public static <E extends Exception> void encode(RuleSet rules, int storedParts, Sink<E> sink) throws E {
+        String after = "";
+        for (int number = 0, left = rules.size(); number == 0 || left > 0 || number < storedParts; number++) {
+            Part part = Part.after(after, rules);
+            left -= part.rules;
+            boolean isOnlyValue = number == 0 && left == 0 && storedParts == 0;
+            try (Arena arena = Arena.ofConfined()) {
+                if (number == 0 && !isOnlyValue)
+                    sink.put(rulesKey(), arena.allocateFrom(ValueLayout.JAVA_BYTE, IN_PARTS));
+                MemorySegment value = arena.allocate(1 + part.bytes);
+                ByteBuffer out = value.asByteBuffer().put((byte) 0);
+                rules.visitAfter(
+                        after, rule -> out.put(ControlCodec.encodeRule(rule)).hasRemaining());
+                sink.put(isOnlyValue ? rulesKey() : keyOfRulesPart(number), value);
+            }
+            after = part.lastName;
+        }
+    }
+
+    /** As many rules as fill one value. */
+    private static final class Part {
+        private int rules;
+        private long bytes;
+        private String lastName;
+
+        private Part(String previousName) {
+            lastName = previousName;
+        }
+
+        static Part after(String name, RuleSet all) {
+            var part = new Part(name);
+            all.visitAfter(name, rule -> {
+                part.rules++;
+                part.bytes += ControlCodec.encodeRule(rule).length;
+                part.lastName = rule.name();
+                return part.bytes < PART_BYTES;
+            });
+            return part;
+        }
+    }
+
+    /** Returns {@code earlier} with the rules of one more value. */
+    public static RuleSet decodeRules(RuleSet earlier, MemorySegment value) {
+        RuleSet[] rules = {earlier};
+        if (!saysInParts(value)) forEachRecord(value, record -> rules[0] = record.applyTo(rules[0]));
         return rules[0];
     }
 
-    /** The rules' share of the {@link ContentDigest}. It holds one at a time, since a small node has no room for all twice. */
+    private static boolean saysInParts(MemorySegment value) {
+        return value.mismatch(MemorySegment.ofArray(IN_PARTS)) < 0;
+    }
+
+    /** One value's share of the {@link ContentDigest}. It holds one at a time, since a small node has no room for all twice. */
     public static long digestOfRules(MemorySegment value) {
+        if (saysInParts(value)) return 0;
         var sum = new LongAdder();
         forEachRecord(value, record -> {
             if (!(record instanceof ControlRecord.RuleAdded(Rule rule)))

@@ -192,10 +192,22 @@ public final class IndexFiles {
 
     public RuleSet rules() {
         return database.scan(ControlValues.rulesKey(), Cache.SPARE, found -> {
-            if (!Arrays.equals(found.key(), ControlValues.rulesKey())) return RuleSet.EMPTY;
-            try (Arena arena = Arena.ofConfined()) {
-                return ControlValues.decodeRules(found.largeValue(arena));
+            RuleSet rules = RuleSet.EMPTY;
+            for (; found.key() instanceof byte[] key && ControlValues.isRulesKey(key); found.next()) {
+                try (Arena arena = Arena.ofConfined()) {
+                    rules = ControlValues.decodeRules(rules, found.largeValue(arena));
+                }
             }
+            return rules;
+        });
+    }
+
+    /** 0 if the rules have always been one value. */
+    public int partsOfRules() {
+        return database.scan(ControlValues.keyOfRulesPart(0), Cache.SPARE, found -> {
+            int parts = 0;
+            for (; found.key() instanceof byte[] key && ControlValues.isRulesKey(key); found.next()) parts++;
+            return parts;
         });
     }
 

@@ -77,7 +77,7 @@ public final class MemtableWriter implements AutoCloseable {
             int[] order = memtable.terms.sorted();
             TailSealer sealing = TailSealer.empty();
             for (var share : sealings) sealing.addAll(result(share));
-            var postings = new PostingFiles(frozen, order, sealing, typeCodes, pace);
+            var postings = new PostingFiles(frozen, order, sealing, files, typeCodes, pace);
             int slices = hurry ? Math.clamp(1 + memtable.terms.size() / termsPerSlice, 1, threads) : 1;
             for (int slice = 1; slice < slices; slice++) {
                 int number = slice;

@@ -12,7 +12,6 @@ import io.kestrel.index.memtable.ImmutableMemtable;
 import io.kestrel.index.memtable.Memtable;
 import io.kestrel.index.rocks.SortedFile;
 import io.kestrel.model.RuleSet;
-import java.lang.foreign.Arena;
 import org.rocksdb.RocksDBException;
 
 /** What a flush writes apart from keys, in the order of the files: sealed blocks, tails, type codes, the checkpoint. */
@@ -22,6 +21,7 @@ final class PostingFiles {
     private final ImmutableMemtable frozen;
     private final int[] order;
     private final TailSealer sealing;
+    private final IndexFiles files;
     private final TypeCodes typeCodes;
     final FlushRateLimiter pace;
     /** Keeps the compiler from removing the touches. */
@@ -29,11 +29,17 @@ final class PostingFiles {
     private long touched;
 
     PostingFiles(
-            ImmutableMemtable frozen, int[] order, TailSealer sealing, TypeCodes typeCodes, FlushRateLimiter pace) {
+            ImmutableMemtable frozen,
+            int[] order,
+            TailSealer sealing,
+            IndexFiles files,
+            TypeCodes typeCodes,
+            FlushRateLimiter pace) {
         this.pace = pace;
         this.frozen = frozen;
         this.order = order;
         this.sealing = sealing;
+        this.files = files;
         this.typeCodes = typeCodes;
     }
 
@@ -48,17 +54,12 @@ final class PostingFiles {
             for (int code = 1; code <= frozen.checkpoint().typeCodesAssigned(); code++)
                 file.put(IndexFiles.typeCodeKey(code), typeCodes.name(code));
             file.put(IndexCheckpoint.key(), frozen.checkpoint().encode());
-            if (frozen.newRules() instanceof RuleSet rules) writeRules(rules, file);
+            if (frozen.newRules() instanceof RuleSet rules)
+                ControlValues.encode(rules, files.partsOfRules(), file::putLarge);
             if (frozen.digest().isPresent())
                 file.put(
                         ContentDigest.key(),
                         ContentDigest.encode(frozen.head(), frozen.digest().getAsLong()));
-        }
-    }
-
-    private static void writeRules(RuleSet rules, SortedFile file) throws RocksDBException {
-        try (Arena arena = Arena.ofConfined()) {
-            file.putLarge(ControlValues.rulesKey(), ControlValues.encode(rules, arena));
         }
     }
 
