@@ -1,27 +1,88 @@
 package io.kestrel.cli.process;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.segment.LogOptions;
+import io.kestrel.model.Append;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A voter with the smallest heap, which is behind two larger ones. */
 class SmallVoterTest extends RealProcessTest {
-    /** Expected to fail: Raft takes an entry whole and then copies it, and this one does not fit twice. */
+    /** One of these fits its heap only once. They are not yet committed when they arrive. */
     @Test
     void itCatchesUpWithGroupsOfMoreKeysThanAreNowAllowed() {
         LocalNode small = startBehind(log -> LargestEntries.writeGroupsOfLongKeys(log, 3));
 
-        if (!catchesUp(small)) abort("expected failure: a voter with the smallest heap cannot take a batch of 19 MB");
+        assertCatchesUpAndIsSound(small);
+        small.kill();
+        small.start();
+        assertCatchesUpAndIsSound(small);
+    }
+
+    @Test
+    void itCatchesUpWithTheLargestAppends() {
+        assertCatchesUpAndIsSound(startBehind(log -> LargestEntries.writeAppends(log, 6)));
+    }
+
+    @Test
+    void asLeaderItFeedsSuchGroupsToAVoterThatLacksThem() {
+        LocalNode small = startBehind(log -> LargestEntries.writeGroupsOfLongKeys(log, 3));
+        assertCatchesUpAndIsSound(small);
+        LocalNode emptied = cluster.followers().stream()
+                .filter(node -> !node.equals(small))
+                .findFirst()
+                .orElseThrow();
+        emptied.kill();
+        emptied.wipe();
+        await(small + " to lead", () -> {
+            catchThrowable(() -> client().admin().transferLeadership(small.id()));
+            return cluster.findLeader().equals(Optional.of(small));
+        });
+
+        emptied.start();
+
+        await(emptied + " to catch up", () -> !small.isAlive() || emptied.isReady());
+        assertCatchesUpAndIsSound(small);
+        assertCatchesUpAndIsSound(emptied);
+    }
+
+    @Test
+    void itKeepsEverySaleAmongLargeAppendsThoughItAndItsLeaderAreKilled() {
+        LocalNode small = startBehind(_ -> {});
+        KestrelClient client = client();
+        Event megabyte = Event.of("Large").withData(Data.wrap(new byte[1_000_000]));
+        List<Long> sales = new ArrayList<>();
+
+        for (int round = 0; round < 6; round++) {
+            committed(client.append(Append.of(Collections.nCopies(7, megabyte))));
+            sales.add(committed(client.append(sale("A" + round, "ada"))).last().value());
+            assertThat(small.isAlive()).as("%s is alive", small).isTrue();
+            if (round % 2 == 1) continue;
+            LocalNode struck = round == 2 ? cluster.leader() : small;
+            struck.kill();
+            struck.start();
+        }
+
+        assertCatchesUpAndIsSound(small);
+        assertThat(logOfEveryNode().stream()
+                        .filter(stored -> stored.event().type().equals("SeatSold"))
+                        .map(stored -> stored.position().value()))
+                .containsSubsequence(sales);
     }
 
     private LocalNode startBehind(Consumer<SegmentLog> history) {
@@ -39,10 +100,10 @@ class SmallVoterTest extends RealProcessTest {
         return small;
     }
 
-    /** False if it dies first. A heap that is too full may also be collected in vain for minutes. */
-    private boolean catchesUp(LocalNode voter) {
-        Throwable tooLate =
-                catchThrowable(() -> await(voter + " to catch up", () -> !voter.isAlive() || voter.isReady()));
-        return tooLate == null && voter.isAlive();
+    private void assertCatchesUpAndIsSound(LocalNode voter) {
+        await(voter + " to catch up", () -> !voter.isAlive() || voter.isReady());
+        assertThat(voter.isAlive()).as("%s is alive", voter).isTrue();
+        assertThat(at(voter).handle().admin(PATIENCE).verify().problems()).isEmpty();
+        assertThat(voter.awaitReady().details().get("indexRebuilds")).hasToString("0");
     }
 }

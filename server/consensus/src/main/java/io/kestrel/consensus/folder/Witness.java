@@ -4,6 +4,7 @@ import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.io.LargeEntryLock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -31,7 +32,8 @@ public record Witness(long index, long digest) {
     public boolean isIn(SegmentLog log) {
         return equals(NONE)
                 || (index <= log.lastIndex()
-                        && equals(of(index, log.entry(index).payload())));
+                        && equals(LargeEntryLock.holding(
+                                () -> of(index, log.entry(index).payload()))));
     }
 
     public Encoder writeTo(Encoder out) {

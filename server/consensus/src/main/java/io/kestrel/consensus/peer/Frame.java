@@ -1,5 +1,6 @@
 package io.kestrel.consensus.peer;
 
+import io.kestrel.log.io.OffHeap;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,13 +14,20 @@ import java.util.zip.CRC32C;
  * One message on a connection. The header has a checksum of its own, so a damaged length is never believed.
  *
  * <pre>payload length (4) | type (1) | service (1) | call (8) | payload CRC-32C (4) | header CRC-32C (4) | payload</pre>
+ *
+ * @param tail the rest of a request's payload, if a small node keeps that {@link OffHeap}
  */
-record Frame(Type type, int service, long call, byte[] payload) {
+record Frame(Type type, int service, long call, byte[] payload, ByteBuffer tail) {
     static final int HEADER_BYTES = 22;
     static final Frame PING = new Frame(Type.PING, 0, 0, new byte[0]);
 
     private static final int CHECKED_HEADER_BYTES = HEADER_BYTES - Integer.BYTES;
+    private static final int STEP_BYTES = 64 << 10;
     private static final Type[] TYPES = Type.values();
+
+    Frame(Type type, int service, long call, byte[] payload) {
+        this(type, service, call, payload, PeerNetwork.NO_TAIL);
+    }
 
     enum Type {
         HELLO,
@@ -40,6 +48,15 @@ record Frame(Type type, int service, long call, byte[] payload) {
             if (payloadChecksum != checksum(payload, payloadBytes)) throw new ProtocolException("a frame is damaged");
             return new Frame(type, service, call, payload);
         }
+
+        /** The whole payload becomes the frame's tail. */
+        Frame readOffHeap(InputStream in, Runnable onProgress) throws IOException {
+            ByteBuffer tail = OffHeap.allocate(payloadBytes);
+            while (tail.hasRemaining()) tail.put(readFully(in, Math.min(STEP_BYTES, tail.remaining()), onProgress));
+            var frame = new Frame(type, service, call, new byte[0], tail.flip());
+            if (payloadChecksum != frame.payloadChecksum()) throw new ProtocolException("a frame is damaged");
+            return frame;
+        }
     }
 
     static Frame explaining(Type type, long call, String reason) {
@@ -47,19 +64,28 @@ record Frame(Type type, int service, long call, byte[] payload) {
     }
 
     int sizeBytes() {
-        return HEADER_BYTES + payload.length;
+        return HEADER_BYTES + payload.length + tail.remaining();
+    }
+
+    private int payloadChecksum() {
+        CRC32C crc = new CRC32C();
+        crc.update(payload);
+        if (tail.hasRemaining()) crc.update(tail.duplicate());
+        return (int) crc.getValue();
     }
 
     void writeTo(OutputStream out) throws IOException {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
-                .putInt(payload.length)
+                .putInt(payload.length + tail.remaining())
                 .put((byte) type.ordinal())
                 .put((byte) service)
                 .putLong(call)
-                .putInt(checksum(payload, payload.length));
+                .putInt(payloadChecksum());
         header.putInt(checksum(header.array(), CHECKED_HEADER_BYTES));
         out.write(header.array());
         out.write(payload);
+        for (int at = tail.position(); at < tail.limit(); at += STEP_BYTES)
+            out.write(OffHeap.toHeap(tail.slice(at, Math.min(STEP_BYTES, tail.limit() - at))));
     }
 
     /** @param onProgress runs whenever bytes arrive, so that a long frame on a slow link is not taken for silence */

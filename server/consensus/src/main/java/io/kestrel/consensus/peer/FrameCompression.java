@@ -50,7 +50,9 @@ final class FrameCompression {
     }
 
     private static boolean isOfSize(Frame frame) {
-        return frame.payload().length >= LEAST_BYTES && frame.payload().length <= MOST_BYTES;
+        return !frame.tail().hasRemaining()
+                && frame.payload().length >= LEAST_BYTES
+                && frame.payload().length <= MOST_BYTES;
     }
 
     /** The frame itself, if packing would not pay. */

@@ -6,6 +6,7 @@ import java.net.ProtocolException;
 import java.net.Socket;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,10 @@ final class InboundConnection {
             return;
         }
         try {
-            service.handler.handle(request.payload()).whenComplete((reply, failure) -> {
+            CompletableFuture<byte[]> answer = request.tail().hasRemaining()
+                    ? service.handler.handleLarge(request.tail())
+                    : service.handler.handle(request.payload());
+            answer.whenComplete((reply, failure) -> {
                 if (failure != null) fail(call, failure);
                 else if (reply.length > PeerNetwork.MAX_MESSAGE_BYTES)
                     fail(call, new IOException("the answer is too large"));

@@ -67,8 +67,9 @@ final class Link {
         Runnable heard = () -> silentTicks.lazySet(0);
         while (true) {
             Frame.Header header = Frame.readHeader(in, PeerNetwork.MAX_MESSAGE_BYTES, heard);
-            if (header.payloadBytes() > LargeEntryLock.SMALL_ENTRY_BYTES && takesTurn.test(header.call()))
-                receiveInTurn(header, in, heard, receiver);
+            boolean isLarge = header.payloadBytes() > LargeEntryLock.SMALL_ENTRY_BYTES;
+            if (isLarge && header.type() == Frame.Type.REQUEST) deliver(header.readOffHeap(in, heard), receiver);
+            else if (isLarge && takesTurn.test(header.call())) receiveInTurn(header, in, heard, receiver);
             else deliver(FrameCompression.unpack(header.readPayload(in, heard)), receiver);
         }
     }

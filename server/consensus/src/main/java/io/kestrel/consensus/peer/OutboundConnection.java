@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
@@ -53,13 +54,13 @@ final class OutboundConnection {
         }
     }
 
-    CompletableFuture<byte[]> call(int service, byte[] request, Duration timeout, boolean takesTurn) {
+    CompletableFuture<byte[]> call(int service, byte[] request, ByteBuffer tail, Duration timeout, boolean takesTurn) {
         long id = lastCall.incrementAndGet();
         long now = System.nanoTime();
         usedNanos = now;
         Call call = new Call(new CompletableFuture<>(), now + timeout.toNanos(), takesTurn);
         calls.put(id, call);
-        if (!link.outbox.offer(new Frame(Frame.Type.REQUEST, service, id, request))) {
+        if (!link.outbox.offer(new Frame(Frame.Type.REQUEST, service, id, request, tail))) {
             fail(id, Objects.requireNonNullElse(failure, "the connection is closing or has too much waiting"), false);
         }
         return call.answer;

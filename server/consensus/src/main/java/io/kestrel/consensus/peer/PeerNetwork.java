@@ -5,6 +5,7 @@ import static io.kestrel.model.Invariants.check;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.io.LargeEntryLock;
+import io.kestrel.log.io.OffHeap;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Locale;
@@ -38,6 +40,8 @@ public final class PeerNetwork implements AutoCloseable {
     public static final int FIRST_NODE_SERVICE = 16;
 
     public static final int MAX_MESSAGE_BYTES = 96 << 20;
+
+    public static final ByteBuffer NO_TAIL = ByteBuffer.allocate(0);
 
     static final Duration TICK = Duration.ofMillis(25);
 
@@ -69,6 +73,11 @@ public final class PeerNetwork implements AutoCloseable {
     /** Runs on the connection's own thread, in the order the requests were sent, and must not block. */
     public interface Handler {
         CompletableFuture<byte[]> handle(byte[] request);
+
+        /** For a request that is large for this node's heap, and so has arrived {@link OffHeap}. */
+        default CompletableFuture<byte[]> handleLarge(ByteBuffer request) {
+            return handle(OffHeap.toHeap(request));
+        }
     }
 
     /** A connection shows the history that this node had when it was made, so a new history needs new connections. */
@@ -176,24 +185,30 @@ public final class PeerNetwork implements AutoCloseable {
 
     public CompletableFuture<byte[]> call(
             String peerAddress, Lane lane, int service, byte[] request, Duration timeout) {
-        return call(new Route(peerAddress, lane, history, false), service, request, timeout, false);
+        return call(peerAddress, lane, service, request, NO_TAIL, timeout);
+    }
+
+    /** The peer gets {@code request} and then {@code tail} as one request. The tail is never copied whole. */
+    public CompletableFuture<byte[]> call(
+            String peerAddress, Lane lane, int service, byte[] request, ByteBuffer tail, Duration timeout) {
+        return call(new Route(peerAddress, lane, history, false), service, request, tail, timeout, false);
     }
 
     /** For an answer that may hold an entry of any size. It arrives in a turn at the {@link LargeEntryLock}, which the caller must not hold. */
     public CompletableFuture<byte[]> callInTurn(String peerAddress, int service, byte[] request, Duration timeout) {
-        return call(new Route(peerAddress, Lane.BULK, history, false), service, request, timeout, true);
+        return call(new Route(peerAddress, Lane.BULK, history, false), service, request, NO_TAIL, timeout, true);
     }
 
     /** Calls as a node that has no history would, and so reaches any node of a cluster of this name, but not its Raft. */
     public CompletableFuture<byte[]> callAcrossHistories(
             String peerAddress, int service, byte[] request, Duration timeout) {
-        return call(new Route(peerAddress, Lane.CALLS, null, true), service, request, timeout, false);
+        return call(new Route(peerAddress, Lane.CALLS, null, true), service, request, NO_TAIL, timeout, false);
     }
 
     private CompletableFuture<byte[]> call(
-            Route route, int service, byte[] request, Duration timeout, boolean takesTurn) {
-        if (request.length > MAX_MESSAGE_BYTES)
-            return neverSent("a message of " + request.length + " bytes is too large");
+            Route route, int service, byte[] request, ByteBuffer tail, Duration timeout, boolean takesTurn) {
+        int bytes = request.length + tail.remaining();
+        if (bytes > MAX_MESSAGE_BYTES) return neverSent("a message of " + bytes + " bytes is too large");
         OutboundConnection connection = outgoing.get(route);
         try {
             if (connection == null || connection.isSpent()) {
@@ -204,8 +219,8 @@ public final class PeerNetwork implements AutoCloseable {
             return neverSent("cannot open a socket: " + e.getMessage());
         }
         if (closed) connection.close("this node is stopping");
-        sentBytes.add(Frame.HEADER_BYTES + request.length);
-        return connection.call(requireService(service), request, timeout, takesTurn);
+        sentBytes.add(Frame.HEADER_BYTES + bytes);
+        return connection.call(requireService(service), request, tail, timeout, takesTurn);
     }
 
     /** Ends a connection now that would otherwise stay until it has been idle for long. Its calls fail. */

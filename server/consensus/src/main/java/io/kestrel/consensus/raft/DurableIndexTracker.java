@@ -30,6 +30,10 @@ final class DurableIndexTracker {
         return applied;
     }
 
+    synchronized boolean isSynced(LogPoint entry) {
+        return synced.index() >= entry.index() && (synced.term() == entry.term() || diskHolds(entry));
+    }
+
     synchronized void onApplied(long index, long term) {
         applied = new LogPoint(index, term);
         advance();

@@ -13,6 +13,8 @@ import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.LogEntry.Kind;
+import io.kestrel.log.io.LargeEntryLock;
+import io.kestrel.log.io.OffHeap;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +69,19 @@ final class EntryCodec {
         return Voters.readFrom(new Decoder(configuration.payload()));
     }
 
-    /** Every payload wraps a whole array of its own, so none is copied. */
+    /** To be held for as long as what {@link #payload} gives. */
+    static LargeEntryLock turnFor(@Nullable ByteBuffer data) {
+        return LargeEntryLock.forEntryOf(isOffHeap(data) ? Long.MAX_VALUE : 0);
+    }
+
+    static boolean isOffHeap(@Nullable ByteBuffer data) {
+        return data != null && data.isDirect();
+    }
+
+    /** Every payload wraps a whole array of its own, so none is copied, unless it is {@link OffHeap}. That takes a turn. */
     @SuppressWarnings("ByteBufferBackingArray")
     static byte[] payload(ByteBuffer data) {
+        if (data.isDirect()) return OffHeap.toHeap(data);
         check(data.array().length == data.remaining(), "an entry's payload is part of a larger array");
         return data.array();
     }

@@ -7,9 +7,11 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.ReplicatorGroupImpl;
 import com.alipay.sofa.jraft.entity.Ballot;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.ReplicatorOptions;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.SegmentList;
@@ -19,6 +21,7 @@ import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * JRaft's node, with the private parts that we need. Its public getters all take the node's lock, which a stalled disk can
@@ -31,7 +34,12 @@ final class JRaftInternals extends NodeImpl {
     private static final VarHandle REPLICATORS = field(NodeImpl.class, "replicatorGroup", ReplicatorGroup.class);
     private static final VarHandle IN_MEMORY = field(LogManagerImpl.class, "logsInMemory", SegmentList.class);
     private static final VarHandle CONFIGURATION = field(NodeImpl.class, "conf", ConfigurationEntry.class);
+    private static final VarHandle REPLICATOR_OPTIONS =
+            field(ReplicatorGroupImpl.class, "commonOptions", ReplicatorOptions.class);
     private static final MethodHandle STEP_DOWN = stepDownMethod();
+
+    /** JRaft's own, once its node has been given another in front of it. */
+    private volatile @Nullable LogManager realLog;
 
     JRaftInternals(String group, PeerId self) {
         super(group, self);
@@ -58,8 +66,19 @@ final class JRaftInternals extends NodeImpl {
         }
     }
 
+    /** Once it has started, and before it hears from any peer. */
+    void useStandIns() {
+        lockedIf(() -> true, () -> {
+            LogManager log = logManager();
+            realLog = log;
+            LOG_MANAGER.set((NodeImpl) this, StandIns.forReceiving(log));
+            ((ReplicatorOptions) REPLICATOR_OPTIONS.get((ReplicatorGroupImpl) replicators()))
+                    .setLogManager(StandIns.forSending(log, getRaftOptions().getMaxBodySize()));
+        });
+    }
+
     LogManager logManager() {
-        return (LogManager) LOG_MANAGER.get((NodeImpl) this);
+        return realLog instanceof LogManager log ? log : (LogManager) LOG_MANAGER.get((NodeImpl) this);
     }
 
     BallotBox ballotBox() {

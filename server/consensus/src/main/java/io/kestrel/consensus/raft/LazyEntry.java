@@ -5,6 +5,11 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry.Kind;
+import io.kestrel.log.io.LargeEntryLock;
+import io.kestrel.log.io.OffHeap;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Supplier;
@@ -12,9 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /** JRaft fetches a whole entry whenever it wants a term, which is at every heartbeat. This reads the rest only if asked. */
 final class LazyEntry extends LogEntry {
-    private @Nullable Supplier<io.kestrel.log.batch.@Nullable LogEntry> loader;
+    /** An entry as it was read. A batch that is large for this heap has moved out of it. */
+    record Stored(long term, Kind kind, ByteBuffer payload) {
+        static Stored read(SegmentLog log, long index) {
+            var small = log.entry(index, LargeEntryLock.SMALL_ENTRY_BYTES);
+            if (small != null) return new Stored(small.term(), small.kind(), ByteBuffer.wrap(small.payload()));
+            return LargeEntryLock.holding(() -> {
+                var large = log.entry(index);
+                return new Stored(large.term(), large.kind(), OffHeap.copyOf(large.payload()));
+            });
+        }
+    }
 
-    LazyEntry(long index, long term, Supplier<io.kestrel.log.batch.@Nullable LogEntry> loader) {
+    private @Nullable Supplier<@Nullable Stored> loader;
+
+    LazyEntry(long index, long term, Supplier<@Nullable Stored> loader) {
         super(EntryType.ENTRY_TYPE_UNKNOWN);
         setId(new LogId(index, term));
         this.loader = loader;
@@ -50,14 +67,14 @@ final class LazyEntry extends LogEntry {
         var stored = loader.get();
         loader = null;
         if (stored == null || stored.term() != getId().getTerm()) return;
-        if (stored.kind() == io.kestrel.log.batch.LogEntry.Kind.CONFIGURATION) {
-            Voters voters = EntryCodec.votersIn(stored);
+        if (stored.kind() == Kind.CONFIGURATION) {
+            Voters voters = Voters.readFrom(new Decoder(EntryCodec.payload(stored.payload())));
             setType(EntryType.ENTRY_TYPE_CONFIGURATION);
             setPeers(EntryCodec.peers(voters.current()));
             if (voters.isChanging()) setOldPeers(EntryCodec.peers(voters.outgoing()));
         } else {
             setType(EntryType.ENTRY_TYPE_DATA);
-            setData(ByteBuffer.wrap(stored.payload()));
+            setData(stored.payload());
         }
     }
 }

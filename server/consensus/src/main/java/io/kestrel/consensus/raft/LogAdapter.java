@@ -4,6 +4,7 @@ import static io.kestrel.model.Invariants.check;
 
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import io.kestrel.consensus.folder.Checkpoint;
@@ -11,6 +12,8 @@ import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.io.LargeEntryLock;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -50,13 +53,21 @@ final class LogAdapter implements LogStorage {
     void readAfter(Checkpoint checkpoint) {
         check(log.termAt(checkpoint.index()) == checkpoint.term(), "the checkpoint does not fit the repaired log");
         for (long index = checkpoint.index() + 1; index <= log.lastIndex(); index++) {
-            var entry = log.entry(index);
+            var entry = log.entry(index, LargeEntryLock.SMALL_ENTRY_BYTES);
+            if (entry == null) {
+                requireReadable(index);
+                continue;
+            }
             if (entry.kind() == io.kestrel.log.batch.LogEntry.Kind.CONFIGURATION) {
                 configurationsAtBoot.add(EntryCodec.configuration(index, entry.term(), EntryCodec.votersIn(entry)));
             }
             readIfBarrier(entry);
         }
         durability.onDiskEndsAt(new LogPoint(log.lastIndex(), log.termAt(log.lastIndex())));
+    }
+
+    private void requireReadable(long largeBatchIndex) {
+        LargeEntryLock.holding(() -> log.entry(largeBatchIndex).index());
     }
 
     @Override
@@ -78,7 +89,9 @@ final class LogAdapter implements LogStorage {
     @Override
     public @Nullable LogEntry getEntry(long index) {
         long term = termAt(index);
-        return term == 0 ? null : new LazyEntry(index, term, () -> damage.read(() -> log.entry(index)));
+        return term == 0
+                ? null
+                : new LazyEntry(index, term, () -> damage.read(() -> LazyEntry.Stored.read(log, index)));
     }
 
     @Override
@@ -99,11 +112,17 @@ final class LogAdapter implements LogStorage {
     @Override
     public int appendEntries(List<LogEntry> entries) {
         try {
-            var stored = entries.stream().map(EntryCodec::toStored).toList();
-            stored.forEach(this::readIfBarrier);
-            log.append(stored);
-            LogPoint last =
-                    new LogPoint(stored.getLast().index(), stored.getLast().term());
+            // The heap has room for one large entry, so a write ends with each.
+            for (int from = 0, to = 1; to <= entries.size(); to++) {
+                ByteBuffer data = entries.get(to - 1).getData();
+                if (to < entries.size() && !EntryCodec.isOffHeap(data)) continue;
+                try (var _ = EntryCodec.turnFor(data)) {
+                    write(entries.subList(from, to));
+                }
+                from = to;
+            }
+            LogId id = entries.getLast().getId();
+            LogPoint last = new LogPoint(id.getIndex(), id.getTerm());
             sealer.onLogEndsAt(last);
             durability.onDiskEndsAt(last);
             onFlushed.accept(last);
@@ -112,6 +131,12 @@ final class LogAdapter implements LogStorage {
             onFatal.accept(e);
             return 0;
         }
+    }
+
+    private void write(List<LogEntry> entries) {
+        var stored = entries.stream().map(EntryCodec::toStored).toList();
+        stored.forEach(this::readIfBarrier);
+        log.append(stored);
     }
 
     @Override

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import io.kestrel.consensus.core.OutsizeBatches;
@@ -25,6 +26,7 @@ import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.model.UnavailableException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -34,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** A running JRaft node, in our terms. Methods take no lock that a disk could hold, unless they say that they block. */
 public final class Raft {
@@ -124,11 +127,17 @@ public final class Raft {
         NodeOptions options = new RaftSettings(storage, votes, checkpoint, this::followApplying)
                 .toOptions(sender, applier, firstVoters.current(), electionTimeout);
         check(DamagePolicy.failingOnDamage(() -> node.init(options)), "Raft did not start");
+        if (LargeEntryLock.IS_NEEDED) node.useStandIns();
         voters();
         new RaftReceiver(this, node, raftHost).serveOn(network);
         floors = new FloorExchange(this, sender, network, addresses, pool);
         floors.serve();
         pool.execute(() -> LeaderClassPreloader.run(node));
+    }
+
+    /** Null if the log can no longer give what the request stands for. */
+    StandIns.@Nullable Outgoing withoutStandIn(AppendEntriesRequest request) {
+        return StandIns.resolve(request, node.logManager());
     }
 
     public long term() {

@@ -9,7 +9,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
@@ -20,6 +19,8 @@ import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
+import io.kestrel.log.io.LargeEntryLock;
+import io.kestrel.log.io.OffHeap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -59,8 +60,13 @@ final class RaftReceiver {
     }
 
     void serveOn(PeerNetwork network) {
-        serve(network, ConsensusServices.ENTRIES, AppendEntriesRequest.parser(), Runnable::run, this::onEntries);
-        serve(network, ConsensusServices.RAFT_HEARTBEAT, AppendEntriesRequest.parser(), heartbeats, this::append);
+        network.serveWithinHistory(ConsensusServices.ENTRIES, new EntriesHandler());
+        serve(
+                network,
+                ConsensusServices.RAFT_HEARTBEAT,
+                AppendEntriesRequest.parser(),
+                heartbeats,
+                (request, answer) -> append(EntriesRequest.of(request), answer));
         serve(network, ConsensusServices.VOTE, RequestVoteRequest.parser(), elections, this::onVote);
         serve(network, ConsensusServices.TIMEOUT_NOW, TimeoutNowRequest.parser(), elections, this::onTimeoutNow);
     }
@@ -76,23 +82,51 @@ final class RaftReceiver {
 
     private <T> void serve(
             PeerNetwork network, int service, Parser<T> parser, Executor executor, BiConsumer<T, Answer> handler) {
-        network.serveWithinHistory(service, bytes -> {
-            Answer answer = new Answer(raft.rejoin.incarnation());
-            executor.execute(() -> {
-                try {
-                    CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-                    in.enableAliasing(true);
-                    handler.accept(parser.parseFrom(in), answer);
-                } catch (IOException | RuntimeException e) {
-                    answer.bytes.completeExceptionally(e);
-                }
-            });
-            return answer.bytes;
-        });
+        network.serveWithinHistory(service, bytes -> answer(() -> parse(parser, bytes), executor, handler));
     }
 
-    private void onEntries(AppendEntriesRequest request, Answer answer) {
-        if (!raft.mayTakeEntriesOf(request.getTerm())) throw Raft.unavailable("this node has been voting alone");
+    private final class EntriesHandler implements PeerNetwork.Handler {
+        @Override
+        public CompletableFuture<byte[]> handle(byte[] bytes) {
+            // One that came packed is on the heap, where a large entry must not stay.
+            if (bytes.length > LargeEntryLock.SMALL_ENTRY_BYTES) return handleLarge(OffHeap.copyOf(bytes));
+            return answer(
+                    () -> EntriesRequest.of(parse(AppendEntriesRequest.parser(), bytes)),
+                    Runnable::run,
+                    RaftReceiver.this::onEntries);
+        }
+
+        @Override
+        public CompletableFuture<byte[]> handleLarge(ByteBuffer bytes) {
+            return answer(() -> EntriesRequest.parseInPlace(bytes), Runnable::run, RaftReceiver.this::onEntries);
+        }
+    }
+
+    private interface Parsing<T> {
+        T run() throws IOException;
+    }
+
+    private static <T> T parse(Parser<T> parser, byte[] bytes) throws IOException {
+        CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+        in.enableAliasing(true);
+        return parser.parseFrom(in);
+    }
+
+    private <T> CompletableFuture<byte[]> answer(Parsing<T> request, Executor executor, BiConsumer<T, Answer> handler) {
+        Answer answer = new Answer(raft.rejoin.incarnation());
+        executor.execute(() -> {
+            try {
+                handler.accept(request.run(), answer);
+            } catch (IOException | RuntimeException e) {
+                answer.bytes.completeExceptionally(e);
+            }
+        });
+        return answer.bytes;
+    }
+
+    private void onEntries(EntriesRequest request, Answer answer) {
+        if (!raft.mayTakeEntriesOf(request.message().getTerm()))
+            throw Raft.unavailable("this node has been voting alone");
         if (raft.isFetchingPaused()) throw Raft.unavailable("this follower is copying files");
         // JRaft's own limit on memory would also refuse the entry that a new leader needs in order to commit the rest.
         boolean applyingLags = raft.commitIndex() > raft.appliedIndex() && node.bytesInMemory() > MAX_UNAPPLIED_BYTES;
@@ -105,15 +139,17 @@ final class RaftReceiver {
         raft.applyKnownCommit();
     }
 
-    private void append(AppendEntriesRequest request, Answer answer) {
+    private void append(EntriesRequest incoming, Answer answer) {
+        AppendEntriesRequest request = incoming.message();
         requireAddressee(request.getPeerId());
-        requireWellFormed(request);
+        requireWellFormed(request, incoming.data().remaining());
         String sender = EntryCodec.id(request.getServerId());
         if (leaders.rivalOf(sender, request.getTerm()) instanceof String rival)
             LOG.error("{} and {} have both led term {}, so their logs may differ.", rival, sender, request.getTerm());
         Message refusal = DamagePolicy.failingOnDamage(() -> {
-                    if (request.getTerm() >= raft.term()) requireNoFork(request);
-                    return Optional.ofNullable(node.handleAppendEntriesRequest(request, answer));
+                    if (request.getTerm() >= raft.term()) requireNoFork(request, incoming.data());
+                    return StandIns.receive(
+                            incoming, shown -> Optional.ofNullable(node.handleAppendEntriesRequest(shown, answer)));
                 })
                 .orElse(null);
         if (request.getTerm() == raft.term()) raftHost.onLeaderSeen(sender, request.getTerm());
@@ -124,15 +160,15 @@ final class RaftReceiver {
      * JRaft acknowledges an entry unseen if it has applied that index, or holds one of that index and term. Where logs have
      * forked, that would count this disk as a copy of an entry that it does not hold. Healing settles whose log is wrong.
      */
-    private void requireNoFork(AppendEntriesRequest request) {
+    private void requireNoFork(AppendEntriesRequest request, ByteBuffer payloads) {
         if (request.getEntriesCount() == 0) return;
         long overlap = Math.min(request.getEntriesCount(), raft.lastIndex() - request.getPrevLogIndex());
         long committed = Math.max(raft.commitIndex(), raft.appliedIndex());
         for (int i = 0, offset = 0; i < overlap; i++) {
             EntryMeta sent = request.getEntries(i);
             long index = request.getPrevLogIndex() + 1 + i;
-            ByteString data = request.getData().substring(offset, offset + (int) sent.getDataLen());
-            offset += data.size();
+            ByteBuffer data = payloads.slice(offset, (int) sent.getDataLen());
+            offset += data.remaining();
             LogEntry held = node.logManager().getEntry(index);
             boolean sameTerm = held != null && held.getId().getTerm() == sent.getTerm();
             if (!sameTerm && index > committed) return; // An ordinary conflict, which JRaft resolves.
@@ -141,10 +177,8 @@ final class RaftReceiver {
         }
     }
 
-    private static boolean isSame(LogEntry held, EntryMeta sent, ByteString data) {
-        return held.getType() == sent.getType()
-                && (data.isEmpty()
-                        || data.asReadOnlyByteBuffer().equals(ByteBuffer.wrap(EntryCodec.payload(held.getData()))));
+    private static boolean isSame(LogEntry held, EntryMeta sent, ByteBuffer data) {
+        return held.getType() == sent.getType() && (!data.hasRemaining() || data.equals(held.getData()));
     }
 
     private void onVote(RequestVoteRequest request, Answer answer) {
@@ -174,8 +208,8 @@ final class RaftReceiver {
     }
 
     /** JRaft believes these fields, and allocates by them. */
-    private static void requireWellFormed(AppendEntriesRequest request) {
-        long bytesLeft = request.getData().size();
+    private static void requireWellFormed(AppendEntriesRequest request, int dataBytes) {
+        long bytesLeft = dataBytes;
         for (EntryMeta entry : request.getEntriesList()) {
             boolean fits = entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION
                     ? entry.getDataLen() == 0

@@ -19,6 +19,7 @@ import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.MalformedException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -59,12 +60,11 @@ final class RaftSender {
             case AppendEntriesRequest append when !isReadable(append) -> fail(callback, "the log is damaged here");
             // A probe has empty data and a heartbeat has none. Probes must stay in line with entries.
             case AppendEntriesRequest append
-            when append.hasData() || append.getEntriesCount() > 0 ->
-                sendEntries(
-                        peer,
-                        append,
-                        timeout,
-                        window.holding(append.getTerm(), append.getData().size(), callback));
+            when append.hasData() || append.getEntriesCount() > 0 -> {
+                if (raft.withoutStandIn(append) instanceof StandIns.Outgoing real)
+                    sendEntries(peer, real, timeout, window.holding(append.getTerm(), real.dataBytes(), callback));
+                else fail(callback, "the log cannot give a large entry");
+            }
             case AppendEntriesRequest _ ->
                 sendControl(
                         peer,
@@ -97,20 +97,23 @@ final class RaftSender {
         return append.getPrevLogTerm() != DamagePolicy.UNREADABLE_TERM;
     }
 
-    private void sendEntries(String peer, AppendEntriesRequest append, Duration timeout, InvokeCallback callback) {
+    private void sendEntries(String peer, StandIns.Outgoing outgoing, Duration timeout, InvokeCallback callback) {
+        AppendEntriesRequest append = outgoing.request();
         int count = append.getEntriesCount();
         long term = append.getTerm();
         long lastIndex = append.getPrevLogIndex() + count;
         long lastTerm = count == 0 ? 0 : append.getEntries(count - 1).getTerm();
-        int bytes = append.getData().size();
+        int bytes = outgoing.dataBytes();
         long sentNanos = System.nanoTime();
         Thread sender = Thread.currentThread();
         AtomicBoolean sending = new AtomicBoolean(true);
+        // Encoded now, because JRaft reuses the request's buffer.
         call(
                 peer,
                 Lane.ENTRIES,
                 ConsensusServices.ENTRIES,
-                append,
+                outgoing.head(),
+                outgoing.tail(),
                 AppendEntriesResponse.parser(),
                 timeout,
                 callback,
@@ -157,7 +160,8 @@ final class RaftSender {
                 peer,
                 Lane.CONTROL,
                 ConsensusServices.VOTE,
-                vote,
+                vote.toByteArray(),
+                PeerNetwork.NO_TAIL,
                 RequestVoteResponse.parser(),
                 raft.voteTimeout(),
                 callback,
@@ -176,7 +180,8 @@ final class RaftSender {
                 peer,
                 Lane.CONTROL,
                 service,
-                request,
+                request.toByteArray(),
+                PeerNetwork.NO_TAIL,
                 parser,
                 timeout,
                 callback,
@@ -187,7 +192,8 @@ final class RaftSender {
             String peer,
             Lane lane,
             int service,
-            Message request,
+            byte[] request,
+            ByteBuffer tail,
             Parser<T> parser,
             Duration timeout,
             InvokeCallback callback,
@@ -197,8 +203,7 @@ final class RaftSender {
             fail(callback, "no address is known for " + peer);
             return;
         }
-        // Encoded now, because JRaft reuses the request's buffer.
-        network.call(address, lane, service, request.toByteArray(), timeout).whenComplete((bytes, failure) -> {
+        network.call(address, lane, service, request, tail, timeout).whenComplete((bytes, failure) -> {
             if (failure != null) {
                 fail(callback, String.valueOf(failure.getMessage()));
                 return;

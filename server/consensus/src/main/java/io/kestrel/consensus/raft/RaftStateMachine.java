@@ -12,9 +12,13 @@ import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.io.LargeEntryLock;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,11 @@ final class RaftStateMachine extends StateMachineAdapter {
     }
 
     private record Waiter(long index, CompletableFuture<Long> applied) {}
+
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** As long as anybody waits at the {@link LargeEntryLock}, so that a hung disk stops nobody for good. */
+    private static final int MOST_LOOKS_AT_DISK = 4_000;
 
     private final CommitListener listener;
     private final DurableIndexTracker durability;
@@ -83,18 +92,33 @@ final class RaftStateMachine extends StateMachineAdapter {
     public void onApply(Iterator entries) {
         for (; entries.hasNext(); entries.next()) {
             long index = entries.getIndex();
-            byte[] payload = EntryCodec.payload(entries.getData());
-            Barrier barrier = Barrier.isOne(payload) ? Barrier.parse(payload) : null;
-            int format = barrier != null ? barrier.format() : EntryFormat.ofBatch(payload);
-            Witness contents = barrier != null && barrier.boots().isEmpty() ? null : Witness.of(index, payload);
-            if (!apply(index, entries.getTerm(), format, barrier != null ? null : payload, contents)) {
+            if (!applyInTurn(new LogPoint(index, entries.getTerm()), entries.getData())) {
                 entries.setErrorAndRollback(1, new Status(RaftError.ESHUTDOWN, "this node is stopping"));
                 return;
             }
-            if (barrier != null) rejoin.onApplied(barrier, new LogPoint(index, entries.getTerm()));
             if (entries.done() instanceof Awaited awaited) awaited.applied.complete(index);
             else if (entries.done() != null) entries.done().run(Status.OK());
         }
+    }
+
+    /** The listener keeps a batch until the disk has it. So a large one waits for the disk, and is let go within its turn. */
+    private boolean applyInTurn(LogPoint entry, ByteBuffer data) {
+        if (!EntryCodec.isOffHeap(data)) return apply(entry, data);
+        for (int look = 0; look < MOST_LOOKS_AT_DISK && !stopped && !durability.isSynced(entry); look++)
+            LockSupport.parkNanos(LOOK_NANOS);
+        try (var _ = EntryCodec.turnFor(data)) {
+            return apply(entry, data) && tell(listener::onDurable);
+        }
+    }
+
+    private boolean apply(LogPoint entry, ByteBuffer data) {
+        byte[] payload = EntryCodec.payload(data);
+        Barrier barrier = Barrier.isOne(payload) ? Barrier.parse(payload) : null;
+        int format = barrier != null ? barrier.format() : EntryFormat.ofBatch(payload);
+        Witness contents = barrier != null && barrier.boots().isEmpty() ? null : Witness.of(entry.index(), payload);
+        if (!apply(entry.index(), entry.term(), format, barrier != null ? null : payload, contents)) return false;
+        if (barrier != null) rejoin.onApplied(barrier, entry);
+        return true;
     }
 
     /** JRaft has applied through this index. It keeps changes of membership to itself, so the last may be news. */
