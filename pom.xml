@@ -434,7 +434,10 @@
         <module>lab/spring-boot4</module>
       </modules>
     </profile>
-    <!-- Static analysis. It triples compile time, so only `./kestrel test` turns it on. -->
+    <!--
+      Static analysis, which finds nulls and common mistakes. It triples compile time, so only `./kestrel test` turns
+      it on. Run that before you hand a change in. The gain was not measured, and no journal entry covers it.
+    -->
     <profile>
       <id>analyse</id>
       <build>
@@ -466,7 +469,12 @@
         </plugins>
       </build>
     </profile>
-    <!-- Mutation tests in place of the tests, for a module that sets the three properties. See CONTRIBUTING.md. -->
+    <!--
+      Mutation tests in place of the tests, for a module that sets the three properties. They show what the tests miss:
+      of 1,143 mutants in consensus, 27 survived. Off because they take about five minutes. Turn them on after a change to
+      elections, membership, the rejoin rules or the sequencer. See CONTRIBUTING.md, journal/consensus-core.md and
+      journal/sequencer-mutants.md.
+    -->
     <profile>
       <id>mutate</id>
       <properties>

@@ -6,7 +6,8 @@ scrape_configs:
     scrape_interval: 10s
     static_configs:
       - targets: ["127.0.0.1:50052", "127.0.0.1:50055", "127.0.0.1:50058"]
-    # For nodes with TLS and tokens:
+    # Off because `kestrel up` has neither TLS nor tokens. Nodes that have them cannot be scraped without these lines,
+    # so turn them on there. Their cost to a scrape was not measured. See journal/security.md in the sources.
     # scheme: https
     # tls_config: {ca_file: /etc/prometheus/kestrel-ca.pem}
     # authorization: {credentials_file: /etc/prometheus/kestrel-metrics-token}

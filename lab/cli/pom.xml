@@ -51,7 +51,11 @@
   </dependencies>
 
   <profiles>
-    <!-- Gathers the program and the lab in target/lib, for the launcher. -->
+    <!--
+      Gathers the program and the lab in target/lib, for the launcher. Off because tests need no such folder. The
+      launcher turns it on whenever it builds. The time that this saves was not measured, and no journal entry covers
+      it.
+    -->
     <profile>
       <id>dist</id>
       <build>

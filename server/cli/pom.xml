@@ -43,7 +43,10 @@
   </dependencies>
 
   <profiles>
-    <!-- Gathers the program in target/lib, for the launcher. -->
+    <!--
+      Gathers the program in target/lib, for the launcher. Off because tests need no such folder. The launcher turns it
+      on whenever it builds. The time that this saves was not measured, and no journal entry covers it.
+    -->
     <profile>
       <id>dist</id>
       <build>

@@ -16,11 +16,28 @@ import { abandon, append } from "./write.js";
 export interface KestrelOptions {
   /** How long each call keeps trying, in milliseconds. The default is 10,000. */
   timeout?: number;
-  /** `true` trusts Node's own authorities. `ca` is the content of the cluster's ca.pem. */
+  /**
+   * `true` trusts Node's own authorities. `ca` is the content of the cluster's ca.pem.
+   *
+   * This is for nodes that have --tls, and gains encryption and proof of who answers; that gain has no figure. Off
+   * because nodes have no TLS by default. With tokens it took, with Java's client, 13% more processor time: see "The
+   * cost of TLS" in journal/earlier-runs.md. The design is in journal/security.md.
+   */
   tls?: boolean | { ca: string | Uint8Array };
-  /** A function is asked for each request, so that a token can be replaced without a restart. */
+  /**
+   * A function is asked for each request, so that a token can be replaced without a restart.
+   *
+   * This is for nodes that have --tokens, which serve nobody without one. Off because nodes have none by default. Its
+   * cost was measured only together with that of TLS. See journal/security.md.
+   */
   token?: string | (() => string);
-  /** The history that stored positions belong to. Without it, the first one that the client meets is pinned. */
+  /**
+   * The history that stored positions belong to. Without it, the first one that the client meets is pinned.
+   *
+   * This makes a restore or an accepted loss show also if it happened while the application was down; that gain has no
+   * figure. Off because a new application knows no id yet. Give it whenever you store positions. No journal entry
+   * covers the option; journal/histories.md says why a history changes.
+   */
   history?: string;
 }
 

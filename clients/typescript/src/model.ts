@@ -139,7 +139,13 @@ export interface AppendOptions extends CallOptions {
 }
 
 export interface ConsistencyOptions extends CallOptions {
-  /** `fresh`, the default, is linearizable. `any` may lag, but never behind this client's `lastSeen`. */
+  /**
+   * `fresh`, the default, is linearizable. `any` may lag, but never behind this client's `lastSeen`.
+   *
+   * Anything but `fresh` saves the round in which the leader confirms a fresh read, and works without a majority. Off
+   * because the answer may miss acknowledged appends. Use it for displays, or with a position that you know. The gain
+   * was not measured, and no journal entry covers it.
+   */
   consistency?: "fresh" | "any" | { atLeast: number };
 }
 

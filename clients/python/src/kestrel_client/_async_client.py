@@ -70,6 +70,9 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         before: int | None = None,
         limit: int | None = None,
         backwards: bool = False,
+        # Saves the round in which the leader confirms a fresh read, and works without a majority. Off because the
+        # answer may miss acknowledged appends. Use it for displays, or with a position that you know. The gain was not
+        # measured, and no journal entry covers it.
         at_least: int | None = None,
         timeout: float | None = None,
     ) -> ReadResult:

@@ -41,8 +41,16 @@ class BaseClient(Generic[ChannelT]):
         self,
         *addresses: str,
         timeout: float = 10.0,
+        # This makes a restore or an accepted loss show also if it happened while the application was down; that gain
+        # has no figure. Off because a new application knows no id yet. Give it whenever you store positions. No journal
+        # entry covers the option; journal/histories.md says why a history changes.
         history: UUID | str | None = None,
+        # This is for nodes that have --tokens, which serve nobody without one. Off because nodes have none by default.
+        # Its cost was measured only together with that of TLS. See journal/security.md.
         token: str | Callable[[], str] | None = None,
+        # This is for nodes that have --tls, and gains encryption and proof of who answers; that gain has no figure. Off
+        # because nodes have no TLS by default. With tokens it took, with Java's client, 13% more processor time: see
+        # "The cost of TLS" in journal/earlier-runs.md. The design is in journal/security.md.
         tls: str | os.PathLike[str] | grpc.ChannelCredentials | None = None,
     ) -> None:
         """Connects when it is first used.

@@ -162,24 +162,47 @@ public final class KestrelClient implements AutoCloseable {
             return this;
         }
 
-        /** Shares threads with other clients. Without it, the client starts one of its own. */
+        /**
+         * Shares threads with other clients. Without it, the client starts one of its own.
+         *
+         * <p>That saves a thread for each client. Off because one subscriber to a busy log can then hold up the other
+         * clients, and somebody must close the runtime. Turn it on in a process with many clients. The gain was not
+         * measured, and no journal entry covers it.
+         */
         public Builder runtime(ClientRuntime shared) {
             runtime = shared;
             return this;
         }
 
-        /** Accepts only this history, to which stored positions belong. Without it, the first one heard is pinned. */
+        /**
+         * Accepts only this history, to which stored positions belong. Without it, the first one heard is pinned.
+         *
+         * <p>This makes a restore or an accepted loss show also if it happened while the application was down; that
+         * gain has no figure. Off because a new application knows no id yet. Give it whenever you store positions. No
+         * journal entry covers the option; journal/histories.md says why a history changes.
+         */
         public Builder history(UUID id) {
             history = id;
             return this;
         }
 
-        /** Connects by TLS, and trusts only the certificate authority in this PEM file. */
+        /**
+         * Connects by TLS, and trusts only the certificate authority in this PEM file.
+         *
+         * <p>This is for nodes that have --tls, and gains encryption and proof of who answers; that gain has no figure.
+         * Off because nodes have no TLS by default. With tokens it took 13% more processor time: see "The cost of TLS"
+         * in journal/earlier-runs.md. The design is in journal/security.md.
+         */
         public Builder tls(Path authority) {
             return credentials(Credentials.tls(authority));
         }
 
-        /** A token needs TLS: without it, {@link #build} throws IllegalArgumentException. */
+        /**
+         * A token needs TLS: without it, {@link #build} throws IllegalArgumentException.
+         *
+         * <p>This is for nodes that have --tokens, which serve nobody without one. Off because nodes have none by
+         * default. Its cost was measured only together with that of TLS. See journal/security.md.
+         */
         public Builder token(String secret) {
             return token(() -> secret);
         }
@@ -190,6 +213,9 @@ public final class KestrelClient implements AutoCloseable {
             return this;
         }
 
+        /**
+         * Off by default. The same switch as {@link #tls}, for other sources of trust.
+         */
         public Builder credentials(Credentials transport) {
             credentials = transport;
             return this;

@@ -18,9 +18,17 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
 public record KestrelProperties(
         @DefaultValue("127.0.0.1:50051") List<String> connect,
         @Nullable Duration timeout,
+        // This, or the bundle, is for nodes that have --tls, and gains encryption and proof of who answers; that gain
+        // has no figure. Off because nodes have no TLS by default. With tokens it took 13% more processor time: see
+        // "The cost of TLS" in journal/earlier-runs.md. The design is in journal/security.md.
         @Nullable String ca,
         @Nullable String sslBundle,
+        // This is for nodes that have --tokens, which serve nobody without one. Off because nodes have none by default.
+        // Its cost was measured only together with that of TLS. See journal/security.md.
         @Nullable String token,
+        // This makes a restore or an accepted loss show also if it happened while the application was down; that gain
+        // has no figure. Off because a new application knows no id yet. Give it whenever you store positions. No
+        // journal entry covers the option; journal/histories.md says why a history changes.
         @Nullable UUID history,
         @Nullable Integer mostCalls,
         @Nullable Boolean shedExcess) {

@@ -24,7 +24,13 @@ public record FailurePolicy(int attempts, Duration firstPause, Duration longestP
         return new FailurePolicy(5, Duration.ofMillis(100), Duration.ofSeconds(10), 0);
     }
 
-    /** The event is set aside, with all later ones that share its partitioning tag, and the rest go on. */
+    /**
+     * The event is set aside, with all later ones that share its partitioning tag, and the rest go on.
+     *
+     * <p>So one bad event does not hold up its partition; that gain was not measured. It is not the default because the
+     * view then lacks those events until they are tried again. Choose it if a view with gaps serves you better than a
+     * late one. See "Parking keeps order" in journal/views.md.
+     */
     public static FailurePolicy park() {
         return stop().withMostParked(10_000);
     }

@@ -187,6 +187,10 @@ public final class View {
         /**
          * Splits the work by the tag that begins with {@code tagPrefix}. Events with the same such tag keep their order, and
          * others may be handled at the same time. An event with none goes to the first partition, and one with several fails.
+         *
+         * <p>This lets several threads and instances share a view. Off because it gives up the order between tags. Turn
+         * it on if one thread cannot keep up. Four partitions rebuilt a view at 119,876 and 150,775 events a second,
+         * but the gain over one was not measured. See journal/views.md.
          */
         public Builder partitionedBy(String tagPrefix, int partitions) {
             require(!tagPrefix.isEmpty(), "give the start of the tag that keeps order, such as \"seat:\"");
@@ -215,7 +219,13 @@ public final class View {
             return this;
         }
 
-        /** A new version then goes live only by {@link RunningView#switchOver}, and not as soon as it has caught up. */
+        /**
+         * A new version then goes live only by {@link RunningView#switchOver}, and not as soon as it has caught up.
+         *
+         * <p>That lets you check a version before readers see it; the gain has no figure. Off because a deployment then
+         * needs one more step. Turn it on if readers must change together with the tables. No journal entry covers the
+         * option; journal/views.md covers the switch itself.
+         */
         public Builder switchOverManually() {
             switchesByItself = false;
             return this;
@@ -225,6 +235,10 @@ public final class View {
          * For an H2 file, where a crash can leave a part of a transaction behind. Without this, {@code start} then refuses the
          * view. With it, {@code start} empties the view's {@linkplain #table tables} and applies the log again, so the handler
          * must write to no others.
+         *
+         * <p>The gain is a start with no operator, and was not measured. Off because a rebuild would repeat what the
+         * handler has written to other tables. Turn it on if it writes to none. See
+         * journal/bugs/W10-view-on-h2-is-not-exactly-once-after-a-crash.md.
          */
         public Builder rebuildAfterACrash() {
             mayBeRebuilt = true;

@@ -40,6 +40,9 @@ public final class PostgresServer implements AutoCloseable {
 
     /** Why a test that needs PostgreSQL is skipped here. In CI nothing is, so {@link #start} fails there instead. */
     public static Optional<String> reasonToSkip() {
+        // Setting CI turns a skip into a failure, so that a green build has run these tests. Off so that a developer
+        // need not install every tool. Set it wherever a build decides what lands, as .ci/run does. The gain was not
+        // measured, and no journal entry covers it.
         if (System.getenv("CI") != null || PostgresPrograms.find().isPresent()) return Optional.empty();
         return Optional.of(PostgresPrograms.MISSING);
     }

@@ -39,6 +39,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Tag("slow")
 class DamageMatrixTest {
+    // -Ddamage=. tries 7,500 ways in place of the 513 typical ones. Off because that took 15 minutes on eight cores,
+    // against 112 seconds on two. Turn it on after a change to a file's format or recovery. See
+    // journal/bugs/damage-to-each-kind-of-file.md.
     private static final String CHOICE = System.getProperty("damage", "");
 
     /** A trial spends most of its time waiting for timers. */

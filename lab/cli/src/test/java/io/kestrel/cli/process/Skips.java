@@ -10,7 +10,13 @@ import java.nio.file.Path;
 
 /** The one way to skip a test for a tool that this machine lacks, so that none is skipped in silence, or in CI at all. */
 record Skips(Path folder, boolean inCi) {
-    /** {@code ./kestrel test} ends by printing the files in this folder. */
+    /**
+     * {@code ./kestrel test} ends by printing the files in this folder.
+     *
+     * <p>Setting CI turns a skip into a failure, so that a green build has run these tests. Off so that a developer
+     * need not install every tool. Set it wherever a build decides what lands, as .ci/run does. The gain was not
+     * measured, and no journal entry covers it.
+     */
     static final Skips HERE = new Skips(Path.of("target/skipped"), System.getenv("CI") != null);
 
     /** Never returns. Tests that lack the same tool leave one reason between them. */

@@ -62,9 +62,14 @@ public final class BackupCommand implements Runnable {
     @Option(names = "--check", description = "Only check the backup or the archive that is there.")
     boolean checkOnly;
 
+    // Saves reading the whole backup again. Off because damage to earlier files then goes unnoticed. Turn it on for
+    // frequent runs on a large backup, with a --check now and then. The gain was not measured, and no journal entry
+    // covers it.
     @Option(names = "--quick", description = "Check the new files, but not those of earlier runs.")
     boolean quick;
 
+    // Gains a backup from a cluster that has no majority. Off because that backup may lack acknowledged events. Turn it
+    // on to save what one node has when the others are lost. The gain was not measured, and no journal entry covers it.
     @Option(names = "--any", description = "Take what one node has committed, even if it lags or has no majority.")
     boolean any;
 

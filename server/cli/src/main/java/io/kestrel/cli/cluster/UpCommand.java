@@ -74,16 +74,27 @@ public final class UpCommand implements Callable<Integer> {
     @Nullable
     Integer basePort;
 
+    // Frees the terminal; that gain has no figure. Off so that no nodes are left running by accident. Turn it on in
+    // scripts, and end them with 'down'. No journal entry covers the flag; journal/local-cluster.md says how nodes
+    // otherwise end with their parent.
     @Option(
             names = {"-d", "--detach"},
             description = "Return when the cluster is ready, and leave it running.")
     boolean detach;
 
+    // Gains a cluster that is locked like a real one; that gain has no figure. Off because these nodes listen only on
+    // loopback, and every client would need the secrets. Turn it on to try those, or on a machine that you share. TLS
+    // and tokens took 13% more processor time: see "The cost of TLS" in journal/earlier-runs.md, and
+    // journal/security.md.
     @Option(
             names = "--secure",
             description = "Use TLS and tokens, made in DIR/secrets. Commands on this machine find them by themselves.")
     boolean secure;
 
+    // Gains shorter pauses: at 20,000 appends a second the p99 was 13.3 ms with its collector, and 37.6 with G1. Off
+    // because a first try then took 16 GiB and 14 to 26 s on two cores, against 1 GiB and 7 to 9 s. Turn it on to put
+    // load on the cluster or to time it. See "The nodes' size" in journal/local-cluster.md, and
+    // journal/tail-latency.md.
     @Option(
             names = "--full-speed",
             description =

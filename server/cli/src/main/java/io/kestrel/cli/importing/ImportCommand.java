@@ -77,6 +77,8 @@ public final class ImportCommand implements Runnable {
     @Nullable
     Long after;
 
+    // Catches a source that was cut short. Off because only the operator knows the number. Give it whenever the source
+    // is a pipe. The gain was not measured, and no journal entry covers it.
     @Option(
             names = "--expect",
             paramLabel = "EVENTS",
@@ -84,6 +86,9 @@ public final class ImportCommand implements Runnable {
     @Nullable
     Long expect;
 
+    // Lets a history in whose timestamps go backwards. Off because it changes them, which the operator must choose.
+    // Turn it on, in every run, if the import is refused for that. The gain was not measured, and no journal entry
+    // covers it.
     @Option(
             names = "--raise-timestamps",
             description = "Give an event that is older than the one before it that one's timestamp.")

@@ -61,6 +61,10 @@ public final class AotCache {
         List<Path> jars = Stream.of(NodeSpec.classPath().split(File.pathSeparator))
                 .map(Path::of)
                 .toList();
+        // KESTREL_AOT=off saves a training, of which one took 52 s and 2.2 GB. It is not the default because the cache
+        // makes starts and new leaders faster: see JvmFlags.SELF_TRAINING. Set it where that memory cannot be spared,
+        // or to rule the cache out as the cause of a fault. The figures are in journal/warm-up.md, which does not cover
+        // the variable.
         if ("off".equals(System.getenv("KESTREL_AOT")) || !jars.stream().allMatch(Files::isRegularFile))
             return List.of();
         String name = nameFor(jars);

@@ -11,13 +11,34 @@ import java.util.List;
 
 /** The JVM flags of node processes. */
 public final class JvmFlags {
-    /** The system property that lets a node make the {@link AotCache} in the background. */
+    /**
+     * The system property that lets a node make the {@link AotCache} in the background.
+     *
+     * <p>With the cache, {@code up} was ready after 6.0 and 5.0 s in place of 7.4 and 6.4, and the buyers' p99 in a
+     * failover was 406 and 390 ms in place of 726 and 737. Off because one training took 52 s and 2.2 GB, which a
+     * throwaway node never earns back. It is for nodes that are kept, so {@link #forProduction} and {@link #forKeeping}
+     * turn it on. See journal/warm-up.md.
+     */
     public static final String SELF_TRAINING = "kestrel.selfTraining";
 
-    /** The system property that tells a node that others work on the same cores. */
+    /**
+     * The system property that tells a node that others work on the same cores.
+     *
+     * <p>It then starts event loops for half of the cores. With three nodes on 8 cores the worst p99 was 17 to 82 ms
+     * with two loops each, and 27 to 114 with four. Off because a node with four cores of its own peaked at 178,096
+     * appends a second with two loops, and 114,575 with one. Turn it on where nodes share a machine, as local clusters
+     * do. See journal/event-loops.md.
+     */
     public static final String SHARED_CORES = "kestrel.sharedCores";
 
-    /** The system property that makes a node lower the priority of its optimising compiler's threads. */
+    /**
+     * The system property that makes a node lower the priority of its optimising compiler's threads.
+     *
+     * <p>After a restart on full cores the worst answer was 0.5 s late in one trial, against 0.6 to 7.3 s in the
+     * others; that trial also had the fastest machine. Off because it needs Linux and the other flags of {@link
+     * #QUICK_COMPILER_FIRST}. It is for nodes with four cores or fewer, for which {@link #forSpeed} turns it on. See
+     * journal/starved-cores.md.
+     */
     public static final String NICE_COMPILER = "kestrel.niceCompiler";
 
     private static final int FEW_CORES = 4;

@@ -10,6 +10,9 @@ import picocli.CommandLine.Option;
 
 /** What an operator says about the archive. */
 final class ArchiveSettings {
+    // Gains a backup that follows the log, from which nodes can also catch up. Off because it needs a place. Turn it on
+    // for any cluster whose events matter. Into a folder, at 12,000 appends a second, it took about 3% more processor
+    // time, and no cost in latency showed. It was not measured at the full rate. See journal/archive.md.
     @Option(
             names = "--archive",
             paramLabel = "PLACE",

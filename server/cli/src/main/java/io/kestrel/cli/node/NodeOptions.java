@@ -139,6 +139,8 @@ final class NodeOptions {
     @Nullable
     Path sealDirectory;
 
+    // Keeps the way back to the earlier release open; that gain has no figure. Off because the cluster meanwhile goes
+    // without whatever needs the newer format. Set it on the voters while you try an upgrade. See journal/versions.md.
     @Option(
             names = "--max-entry-format",
             paramLabel = "N",

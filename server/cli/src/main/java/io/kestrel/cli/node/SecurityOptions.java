@@ -24,6 +24,10 @@ final class SecurityOptions {
     private static final Logger LOG = LoggerFactory.getLogger(SecurityOptions.class);
     private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
 
+    // Gains encryption, and peers that prove themselves; that gain has no figure. Off because it needs certificates,
+    // and a node listens only on loopback by default. Turn it on before other machines can reach the node. With tokens
+    // it took 13% more processor time: see "The cost of TLS" in journal/earlier-runs.md. The design is in
+    // journal/security.md.
     @Option(
             names = "--tls",
             paramLabel = "DIR",
@@ -31,6 +35,9 @@ final class SecurityOptions {
     @Nullable
     Path tls;
 
+    // Keeps out every client without a token; that gain has no figure. Off because it needs --tls and a file of
+    // secrets. Turn it on with --tls. Its cost was measured only together with that of TLS, above. See
+    // journal/security.md.
     @Option(
             names = "--tokens",
             paramLabel = "FILE",
@@ -38,9 +45,15 @@ final class SecurityOptions {
     @Nullable
     Path tokens;
 
+    // Saves making certificates and tokens, and the processor time that they cost, above. Off because whoever reaches
+    // the node can then read and change everything. Turn it on only where you trust the whole network.
+    // journal/security.md says only why it does not allow --tokens without --tls.
     @Option(names = "--insecure", description = "Listen beyond loopback even without --tls and --tokens.")
     boolean insecure;
 
+    // Lets a node without tokens be reached under further names; that gain has no figure. Off because a name that a
+    // stranger controls lets a web page reach the node by DNS rebinding. Give the name of a proxy or a load balancer in
+    // front of it. See "Web pages" in journal/security.md.
     @Option(
             names = "--allow-host",
             paramLabel = "NAME",

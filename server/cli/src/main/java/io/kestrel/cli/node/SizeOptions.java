@@ -18,6 +18,8 @@ final class SizeOptions {
         TINY
     }
 
+    // Tiny lets a short test cross the boundaries of files and caches. It is off because such sizes suit only tests, so
+    // use it for nothing else. The gain was not measured, and no journal entry covers it.
     @Option(
             names = "--size",
             paramLabel = "auto|tiny",
@@ -35,6 +37,9 @@ final class SizeOptions {
     @Nullable
     Integer compressAfterMinutes;
 
+    // Saves 1.4 ms at the median while nodes would be compressing, which is in quiet times, and a random read from the
+    // page cache takes 2.4 to 3.4 microseconds in place of 16 to 19. Off because compressed segments were 3.75 times
+    // smaller. Turn it on if events are encrypted or compressed already. See journal/compression.md.
     @Option(names = "--no-compression", description = "Compresses no log file. Those that are compressed stay so.")
     boolean noCompression;
 

@@ -12,6 +12,9 @@ import picocli.CommandLine.Option;
 
 /** What a command shows to a locked cluster. There is no option for the token itself, which 'ps' would reveal. */
 public final class ClientSecurity {
+    // This is for nodes that have --tls, and gains encryption and proof of who answers; that gain has no figure. Off
+    // because nodes have no TLS by default. With tokens it took 13% more processor time: see "The cost of TLS" in
+    // journal/earlier-runs.md. The design is in journal/security.md.
     @Option(
             names = "--ca",
             paramLabel = "FILE",
@@ -20,6 +23,8 @@ public final class ClientSecurity {
     @Nullable
     Path authority;
 
+    // This is for nodes that have --tokens, which serve nobody without one. Off because nodes have none by default. Its
+    // cost was measured only together with that of TLS. See journal/security.md.
     @Option(
             names = "--token-file",
             paramLabel = "FILE",

@@ -118,6 +118,9 @@ public final class MemberCommand {
                     @Nullable
                     String named,
             @Option(names = "--all", description = "Every voter that is running, and does not count yet.") boolean all,
+            // Gets a cluster going whose missing voters will never return; nothing was timed. Off because it can give
+            // up acknowledged events, and begins a new history. Turn it on only when neither those disks nor a better
+            // backup can be had. See journal/histories.md.
             @Option(
                             names = "--accept-loss",
                             description =

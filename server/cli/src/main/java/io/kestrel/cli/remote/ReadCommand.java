@@ -60,6 +60,9 @@ public final class ReadCommand implements Runnable {
                     "Print all events as JSON, with their appends' keys, for 'kestrel import'. It needs an admin's token.")
     boolean export;
 
+    // Saves the round in which the leader confirms a fresh read, and works without a majority. Off because the answer
+    // may miss acknowledged appends. Use it for displays, or with a position that you know. The gain was not measured,
+    // and no journal entry covers it.
     @Option(
             names = "--at-least",
             paramLabel = "POSITION",

@@ -8,7 +8,9 @@ final class Seeds {
 
     static LongStream of(long usualCount) {
         long first = Long.getLong("simulation.seed", 0);
-        // Mutation tests repeat each run hundreds of times.
+        // simulation.short runs an eighth of the seeds. Off because fewer seeds find less. It is for mutation tests,
+        // which repeat each run hundreds of times, and their profile turns it on. The time that it saves was not
+        // measured, and no journal entry covers it.
         long count = Boolean.getBoolean("simulation.short") ? Math.max(1, usualCount / 8) : usualCount;
         return LongStream.range(first, first + Long.getLong("simulation.seeds", count));
     }

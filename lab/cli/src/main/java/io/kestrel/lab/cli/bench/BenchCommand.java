@@ -52,6 +52,8 @@ public final class BenchCommand {
     int onsale(
             @Mixin BenchRunner runner,
             @Mixin RulesOption rules,
+            // Saves the time that the floor takes. Off because the targets for latency are multiples of the floor. Turn
+            // it on to compare builds with each other. The gain was not measured, and no journal entry covers it.
             @Option(names = "--no-floor", description = "Do not measure the floor first.") boolean noFloor,
             @Option(
                             names = "--data-bytes",
@@ -70,6 +72,9 @@ public final class BenchCommand {
     @Command(description = "The highest rate of simple purchases that keeps their p99 under 50 ms.")
     int spread(
             @Mixin BenchRunner runner,
+            // Gains a comparison: in one run 210,351 purchases a second, against 22,705 for PostgreSQL, 2,896 for etcd
+            // and 2,019 for UmaDB. Off because those must be installed, and each is measured in turn. Turn it on to
+            // renew the comparison. See "Against other stores" in journal/earlier-runs.md.
             @Option(names = "--peers", description = "Measure PostgreSQL, etcd and UmaDB in the same way.")
                     boolean peers) {
         return runner.run(new SpreadScenario(peers ? List.of(new Postgres(), new Etcd(), new UmaDb()) : List.of()));
@@ -78,6 +83,9 @@ public final class BenchCommand {
     @Command(description = "Three times the peak rate, and the same again while the leader is killed.")
     int overload(
             @Mixin BenchRunner runner,
+            // Keeps the nodes and the driver off each other's cores, so that the nodes are what is overloaded. That
+            // gain was not measured. Off because the cores depend on the machine. Turn it on for any figure that you
+            // will quote. journal/overload.md and journal/event-loops.md have runs with it.
             @Option(
                             names = "--pin",
                             split = "/",
@@ -98,6 +106,9 @@ public final class BenchCommand {
     int storm(
             @Mixin BenchRunner runner,
             @Mixin RulesOption rules,
+            // Also tests a limit whose uses come back. With 500, all were answered in 0.44 and 0.40 s, against 0.44 and
+            // 0.34 without. Off because the usual storm only sells out. Turn it on after a change to limits. The runs
+            // are in journal/earlier-runs.md.
             @Option(
                             names = "--returns",
                             paramLabel = "N",
@@ -111,6 +122,9 @@ public final class BenchCommand {
     @Command(name = "storm-plain", description = "The same crowd with plain DCB conditions only.")
     int stormPlain(
             @Mixin BenchRunner runner,
+            // Shows what the worst clients get: 5,853 and 6,372 sold in 40 s, where the others were all answered in
+            // about 4. Off because it is not how buyers should behave. Turn it on after a change to how losers take
+            // turns. The runs are in journal/earlier-runs.md.
             @Option(names = "--naive", description = "Every buyer retries alone and at once.") boolean naive) {
         return runner.run(new StormScenario(naive ? BuyingStrategy.NAIVE : BuyingStrategy.PLAIN, 0));
     }
@@ -178,12 +192,18 @@ public final class BenchCommand {
                             defaultValue = "4096",
                             description = "Each node's memory, of which half is heap. Default: 4096.")
                     int memoryMib,
+            // Caps the page cache and native memory too, and so catches a native leak; that gain has no figure. Off
+            // because it needs a control group that you may write to. Turn it on wherever you have one. See
+            // journal/long-log.md.
             @Option(
                             names = "--cgroup",
                             paramLabel = "DIR",
                             description = "A control group below which that cap can be set, page cache included.")
                     @Nullable
                     Path cgroup,
+            // Shows how a log of 30 billion events would behave, without its disks; that gain has no figure. Off
+            // because it is a model, which carries only a part of the full rate. Turn it on after a change to the index
+            // or to how files are opened. See journal/thirty-billion.md.
             @Option(
                             names = "--aged",
                             description =
@@ -198,6 +218,9 @@ public final class BenchCommand {
     int catchup(
             @Mixin BenchRunner runner,
             @Mixin CatchUpOptions catchUpPlan,
+            // Also tests copying files: 30 million small events took 31.0 s so, and 47.2 s as entries. Off because the
+            // usual case is a voter that has kept its disk. Turn it on after a change to copying. See
+            // journal/copying-files.md.
             @Option(
                             names = "--empty",
                             description =

@@ -88,6 +88,8 @@ final class BenchRunner {
             description = "Where the HTML report and the nodes' output go. Default: reports.")
     Path reports = Path.of("reports");
 
+    // Measures nodes as they run in production. TLS and tokens took 13% more processor time. Off because the usual
+    // figures are without them. Turn it on to size a real cluster. See "The cost of TLS" in journal/earlier-runs.md.
     @Option(names = "--secure", description = "Start the nodes with TLS on every port, and tokens.")
     boolean secure;
 

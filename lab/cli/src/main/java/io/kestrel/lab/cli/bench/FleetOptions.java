@@ -37,6 +37,9 @@ final class FleetOptions {
                     "With several machines, the first of the ports to use: three a node. Default: ${DEFAULT-VALUE}.")
     int basePort = 10_000;
 
+    // With it five voters and ten replicas committed 120,868 appends a second; small processes were not compared at
+    // that rate. Off because small ones let a whole fleet fit one machine. Turn it on for a high --rate on several
+    // machines. See journal/read-replicas.md.
     @Option(
             names = "--large",
             description = "Size every process for speed, as a high --rate needs. Otherwise all are small.")

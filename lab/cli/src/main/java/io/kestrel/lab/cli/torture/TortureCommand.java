@@ -65,12 +65,17 @@ public final class TortureCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "3|5", description = "The number of voters. Default: 3.")
     int nodes = 3;
 
+    // Also puts read replicas under faults; that gain has no figure. None by default, since each is one more process on
+    // the same cores. Add some after a change to replicas or to feeding them. journal/fault-runs.md has runs with them.
     @Option(
             names = "--replicas",
             paramLabel = "N",
             description = "Read replicas, which are loaded, struck and checked like the voters. Default: 0.")
     int replicas;
 
+    // Also puts TLS and tokens under faults, which showed the slow restart in journal/starved-cores.md. That gain has
+    // no figure. Off because they cost processor time: 13% more in a benchmark (journal/earlier-runs.md). Turn it on
+    // after a change to connections, and before a release.
     @Option(names = "--secure", description = "Nodes and clients use TLS and tokens.")
     boolean secure;
 
@@ -98,6 +103,8 @@ public final class TortureCommand implements Callable<Integer> {
             description = "Where nodes run and evidence stays. Default: reports/torture.")
     Path dir = Path.of("reports", "torture");
 
+    // Lets a run that passed be read or judged again. Off because the evidence takes up the disk. Turn it on when you
+    // work on the checker. The gain was not measured, and no journal entry covers it.
     @Option(names = "--keep", description = "Keep the evidence even if the run passes.")
     boolean keep;
 

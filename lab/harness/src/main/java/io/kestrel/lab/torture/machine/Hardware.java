@@ -25,7 +25,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Lives in the node's process, and gives it a disk and a clock that obey the machine's {@link Controls}. */
 public final class Hardware implements DiskHealth, InstantSource {
     static final String FOLDER_PROPERTY = "kestrel.torture.machine";
+    // Gives tiny sizes, so that a light load crosses their boundaries. Off because a heavy load needs the usual ones.
+    // The run turns it on up to 3,000 appends a second. The gain was not measured, and no journal entry covers it.
     static final String LIGHT_LOAD_PROPERTY = "kestrel.torture.light";
+    // Compresses old segments at once, so that faults meet both forms; that gain has no figure. Off so that some nodes
+    // keep the plain form: the run turns it on for every other node. journal/compression.md has such runs.
     static final String COMPRESSES_PROPERTY = "kestrel.torture.compresses";
     static final String UNDO_FOLDER = "unsynced";
     private static final long POLL_NANOS = 10_000_000;
