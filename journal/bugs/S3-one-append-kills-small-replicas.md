@@ -73,24 +73,16 @@ followed both times. No test in the suite runs an earlier build as a parent.
 - Packed rules take memory beside the heap: their size for the index, again for its audit, and more during a flush. A
   look-up decodes the rule.
 
-## Still open
+## Fixed later
 
-A small *voter* among larger ones takes entries whole, through Raft, which copies each and keeps it until it is applied.
-It cannot take a batch of 19 MB (`SmallVoterTest`, which is expected to fail). With batches of 11 MB it has no slack: it
-caught up with six that were committed, but without `-XX:+UseCompactObjectHeaders` it died of them at each start.
-
-Tried: large frames arrive in a turn, and a follower refuses a large entry while it holds another that it can apply.
-That carried the second case once by hand, but no test could be made to fail without it, so it was left out. It also
-died of six that were not yet committed, which it may not refuse. JRaft would have to drop an entry from memory as soon
-as it is on the disk.
+[A small voter](S3-large-batches-kill-a-small-voter.md) died of such batches too, and
+[rules of over 2 GiB](S3-rules-of-over-two-gibibytes.md) could not be stored.
 
 ## Limits
 
 - Nobody waits for a turn for over 40 seconds, so that a hung disk stops nobody for good. A second copy is possible
   then. So it is when a repair replaces a whole file that holds a batch of 19 MB, and beside a slow child of an earlier
   build. The replica goes on after a restart.
-- All rules are still one value of the index, which cannot exceed 2 GiB. Only rules of 21 KiB on average reach that.
-  `HugeRulesTest` shows it, and is expected to fail.
 
 ## Review
 

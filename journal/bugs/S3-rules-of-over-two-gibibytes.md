@@ -1,0 +1,32 @@
+# S3. No node could store rules of over 2 GiB in all
+
+## How it showed
+
+The developer who [packed the rules](S3-one-append-kills-small-replicas.md) found it by reading. A cluster may have
+100,000 rules, and 33,000 of the widest have over 2 GiB. They could be committed, but encoding them for the index failed.
+
+## Cause
+
+All rules were one value of the index, and a value is written through a buffer, which ends at 2 GiB.
+
+## Fix
+
+Rules of over 64 MiB in all are stored in parts of about that size, under keys that follow the old one. All parts go
+into one file with the checkpoint, and so change together. A flush replaces every part that the files have, if only by
+an empty one, so no removed rule comes back. The audit adds up the parts' digests, and so misses none.
+
+The old key then holds two bytes that are no record. An earlier release takes that for damage and rebuilds its index,
+where it would otherwise have started with no rules. That is by reading: no test runs one on such an index.
+
+## Test
+
+`HugeRulesTest`. Its first case was expected to fail, and now also checks the digest of what is stored. The second takes
+a real index from one value to two parts and back to no rule, and checks and reopens it at each step.
+`SmallReplicaTest.oneFollowsAClusterWithTheMostRules` has rules in two parts on real processes.
+
+## Cost
+
+- Going back to an earlier release costs a rebuild of the index, once the rules have had over 64 MiB. Such a release
+  also refuses a copy of that index.
+- A node still keeps all rules in memory, beside the heap, and a flush after any change writes them all. It now also
+  reads the old parts, to count them.
