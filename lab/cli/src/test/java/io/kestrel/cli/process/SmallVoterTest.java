@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.client.Admin;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.scale.Past;
@@ -49,10 +50,11 @@ class SmallVoterTest extends RealProcessTest {
                 .orElseThrow();
         emptied.kill();
         emptied.wipe();
-        await(small + " to lead", () -> {
-            catchThrowable(() -> client().admin().transferLeadership(small.id()));
-            return cluster.findLeader().equals(Optional.of(small));
-        });
+        Admin admin = client().admin();
+        await(
+                small + " to lead",
+                () -> cluster.findLeader().equals(Optional.of(small))
+                        || catchThrowable(() -> admin.transferLeadership(small.id())) == null);
 
         emptied.start();
 

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * Immutable. A successor shares the {@link RuleChunk}s of the rules that it keeps.
  */
 final class PackedRules implements RuleSet.Base {
-    /** With the heap of a node that has a machine to itself, 100,000 usual rules are never packed. */
-    private static final long MOST_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 48;
+    /**
+     * With the heap of a node that has a machine to itself, 100,000 usual rules are never packed. However large the heap, those
+     * packed at once must fit a chunk, whose offsets end at 2 GiB.
+     */
+    private static final long MOST_HEAP_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 48, 1 << 30);
 
     private static final PackedRules NONE = new PackedRules(List.of(), new BitSet());
 
