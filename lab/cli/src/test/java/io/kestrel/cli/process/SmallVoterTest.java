@@ -13,8 +13,10 @@ import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -71,7 +73,7 @@ class SmallVoterTest extends RealProcessTest {
         List<Long> sales = new ArrayList<>();
 
         for (int round = 0; round < 6; round++) {
-            committed(client.append(Append.of(Collections.nCopies(7, megabyte))));
+            commitUnderALargerLeader(client, Append.of(Collections.nCopies(7, megabyte)), small);
             sales.add(committed(client.append(sale("A" + round, "ada"))).last().value());
             assertThat(small.isAlive()).as("%s is alive", small).isTrue();
             if (round % 2 == 1) continue;
@@ -85,6 +87,17 @@ class SmallVoterTest extends RealProcessTest {
                         .filter(stored -> stored.event().type().equals("SeatSold"))
                         .map(stored -> stored.position().value()))
                 .containsSubsequence(sales);
+    }
+
+    /** As leader the small one refuses so large a request, and any election may make it leader. */
+    private void commitUnderALargerLeader(KestrelClient client, Append large, LocalNode small) {
+        KestrelClient brief = client.withTimeout(Duration.ofSeconds(15));
+        String larger = cluster.voters().getFirst().id();
+        await("a large append", () -> {
+            boolean smallLeads = cluster.findLeader().equals(Optional.of(small));
+            if (smallLeads && catchThrowable(() -> brief.admin().transferLeadership(larger)) != null) return false;
+            return brief.append(large) instanceof AppendResult.Committed;
+        });
     }
 
     private LocalNode startBehind(Consumer<SegmentLog> history) {
