@@ -23,8 +23,31 @@ every query unless a row vouches for the table. H2 keeps those rows only in memo
 So an instance also notices that H2 has closed and recovered the file under it, and stops. Refusing every H2 file lost,
 since it stops views that have never crashed.
 
-**Still open:** after a crash, a reader of a table that the view does not declare may see a part of a transaction, until
-someone mends it. The view cannot know those tables, and H2 tears the application's own transactions in the same way.
+The trigger fails changes too, since an `UPDATE` or a `DELETE` also tells what a table holds. And before each commit the
+view asks H2 which tables the transaction has locked, which are those that it wrote to, also through a foreign key or a
+trigger. Any that has no guard gets one, on the kept connection and with a sync, and only then does the view commit.
+Nothing vouches for such a table after a crash. Its error names the trigger, which its owner drops to mend it. A handler
+that meets a guard stops its view, and no event is parked for it.
+
+## Still open
+
+Each has a test in `H2FileTest` that is expected to fail. H2's sources, at 2.4.240, were read for other ways.
+
+| What reads a torn table | Why no fix is left |
+|---|---|
+| `SCRIPT`, and a `MERGE` that names it as its source | They read its index directly, and call no code but H2's. A dump does carry the guard, so a database that is loaded from it refuses too. A `MERGE` from the SQL view is refused. |
+| Anything, if it is not declared and the crash came in the first transaction that wrote to it since the file's views were started | H2 names the table only once it is locked and written, and a save may come between that and the guard. Remembering the table would narrow this to one time, and not close it. |
+
+| Way | Why it lost |
+|---|---|
+| Keep saves out of transactions | It was tried, and deadlocks H2. See below. |
+| Make the file refuse to open after a crash | H2 stores every trigger with `FORCE`, and so ignores its failure at the opening. It would also lock the application out of its own data. |
+| Keep the view's tables only in memory | After a crash a dump would show them empty, which is as wrong. |
+| Guard every table of the file | A crash would then lock the application out of tables that no view has touched. Tables that are made later would still be missed. |
+| Roll the file back to a whole version | It would take the application's own commits with it. |
+| Refuse every H2 file | It would stop views that have never crashed, to spare a dump of one that has. |
+
+The application's own transactions tear in the same way, and `LOCK_MODE=0`, which H2 calls unsafe, hides the locks.
 
 ## Why not at the cause
 
@@ -41,14 +64,17 @@ taken. A frozen database is worse than a rebuild, so the guard stays.
 ## Test
 
 `H2FileTest`, whose tests of a crash fail without the fix. `ViewFaultsTest.onAnEmbeddedDatabaseWhoseProcessIsKilled` now
-waits for the rebuilt view's first rows, where it expected them at once.
+waits for the rebuilt view's first rows, where it expected them at once. Three tests changed a table after their crash,
+to stand for what it tore. The guard now refuses that, so they make the same change just before the crash.
 
 ## Cost
 
 After a crash, or an exit that did not close it, a view on an H2 file is rebuilt or refused. Its readers get errors
 until then. A crashed file's tables give an error also to a program that lacks `H2Guard`; a closed file has no triggers.
 The file gains four small tables, and its views keep one connection of their pool, since a close by the
-last connection would look like a failure. Each piece of work makes one more small query.
+last connection would look like a failure. Each piece of work makes one more small query, and each commit two.
+
+After a crash the application cannot use a table of its own that a handler wrote to, until it drops that trigger.
 
 ## Review
 
@@ -85,7 +111,7 @@ without a crash: `H2FileTest.aViewOfAnotherNameCannotVouchForWhatACrashHasLeft` 
 
 The trigger failed 23 of 27 forms of statement, joins and subqueries among them, on H2 2.3.232, 2.4.240 and 2.5.252. H2
 fires it only for a query, so `SCRIPT`, an `UPDATE` of the table, also within `OLD TABLE`, and a `MERGE` whose source is
-the table itself still read it.
+the table itself still read it. It has since been set for changes too.
 
 `H2FileTest` is as strict: it drops the trigger only after it has required that readers fail. `LayeringTest` had freed
 `H2Guard` from every rule. It now allows it `org.h2.api` alone, and no other class but `H2File` to depend on it.

@@ -112,6 +112,7 @@ final class Database {
     private <T> T committing(Work<T> work) throws Exception {
         return borrowing(false, sql -> {
             T result = work.run(sql);
+            dialect.beforeCommit(sql);
             sql.connection().commit();
             return result;
         });

@@ -22,6 +22,9 @@ interface Dialect {
     /** Comes before each piece of work, and throws if the instance must no longer touch the database. */
     default void requireSound(Sql sql) throws SQLException {}
 
+    /** Comes after a transaction's last statement. */
+    default void beforeCommit(Sql sql) throws SQLException {}
+
     /**
      * Labels the current transaction as this instance's, for {@link #endTransactionsExcept}, and limits its waits for locks.
      * Otherwise workers that wait for a frozen instance could hold every connection, and leave none with which to end it.

@@ -1,11 +1,13 @@
 package io.kestrel.views;
 
 import io.kestrel.model.UnavailableException;
+import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.sql.SQLRecoverableException;
 import java.sql.SQLTransientException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Tells an event that cannot be applied from a database that is in trouble. Only the first may be parked. */
 final class Failures {
@@ -50,8 +52,15 @@ final class Failures {
 
     private static List<Throwable> causes(Throwable failure) {
         List<Throwable> causes = new ArrayList<>();
-        for (Throwable next = failure; next != null && causes.size() < MOST_CAUSES; next = next.getCause())
+        for (Throwable next = failure; next != null && causes.size() < MOST_CAUSES; next = causeOf(next))
             causes.add(next);
         return causes;
+    }
+
+    /** H2 gives the failure of a batch no cause. */
+    private static @Nullable Throwable causeOf(Throwable failure) {
+        if (failure.getCause() == null && failure instanceof BatchUpdateException batch)
+            return batch.getNextException();
+        return failure.getCause();
     }
 }

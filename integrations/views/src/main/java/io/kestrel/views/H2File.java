@@ -1,6 +1,8 @@
 package io.kestrel.views;
 
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
 import java.util.List;
 import java.util.Optional;
 import javax.sql.DataSource;
@@ -62,6 +64,24 @@ final class H2File extends H2Dialect {
                 .isEmpty()) return;
         throw new BlockedException(
                 "H2 has closed its file under this view, which is like a crash. Start the view again.");
+    }
+
+    /** A table that a handler writes to has its guard on the disk before the first such write commits. */
+    @Override
+    public void beforeCommit(Sql sql) throws SQLException {
+        List<H2Guard.Table> unguarded = H2Guard.writtenWithoutAGuard(sql);
+        if (unguarded.isEmpty()) return;
+        // On another connection, since DDL would commit this one. The pool may have none left.
+        try {
+            synchronized (DOOR) {
+                Connection spare = KEPT.of(source);
+                spare.setAutoCommit(true);
+                for (H2Guard.Table table : unguarded) H2Guard.adopt(new Sql(spare), table);
+                sync(new Sql(spare));
+            }
+        } catch (SQLException e) {
+            throw new SQLTransientException("the tables that the handler writes to cannot be guarded yet", e);
+        }
     }
 
     @Override

@@ -22,6 +22,13 @@ final class KeptConnections {
         if (earlier != null && !works) close(earlier.connection());
     }
 
+    /** For a user of the source, who must keep others from using the connection meanwhile. */
+    synchronized Connection of(DataSource source) throws SQLException {
+        Kept found = kept.get(source);
+        if (found == null) throw new SQLException("the view is closed", "08003");
+        return found.connection();
+    }
+
     synchronized void release(DataSource source) {
         Kept earlier = kept.remove(source);
         if (earlier == null) return;

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.h2.jdbcx.JdbcDataSource;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** After a crash, an H2 file may hold a part of a transaction. */
 class H2FileTest extends ViewFixture {
+    private static final String TORN = "may hold a part of a transaction";
+
     private final AtomicInteger handled = new AtomicInteger();
 
     @TempDir
@@ -99,14 +102,14 @@ class H2FileTest extends ViewFixture {
     void aFileThatH2HasClosedUnderAViewCountsAsCrashed() throws Exception {
         RunningView before = start(counting(), unpooled());
         awaitRows(before, append("A:1"), "A:1");
+        database.execute("UPDATE seats_v1 SET steps = 'torn'");
         String url = database.pool().getJdbcUrl();
         database.close();
-        // As H2 does after a failed write, but at a moment when nothing is torn.
+        // As H2 does after a failed write, but at a moment when it tears nothing more.
         try (Connection connection = DriverManager.getConnection(url)) {
             new Sql(connection).execute("SHUTDOWN");
         }
         database = newDatabase();
-        database.execute("UPDATE seats_v1 SET steps = 'torn'");
 
         Position last = append("A:2");
         eventually().until(() -> String.valueOf(before.status().problem()).contains("closed its file"));
@@ -133,10 +136,10 @@ class H2FileTest extends ViewFixture {
         RunningView running = start(counting());
         awaitRows(running, append("A:1"), "A:1");
         start(counting()).close();
-        crash();
-        Position last = append("A:2");
         // What H2 can recover: an event's effect, without the checkpoint that was to commit with it.
         database.execute("UPDATE seats_v1 SET steps = '12'");
+        crash();
+        Position last = append("A:2");
 
         awaitRows(start(counting()), last, "A:12");
     }
@@ -153,8 +156,8 @@ class H2FileTest extends ViewFixture {
         awaitRows(start(counting()), last, "A:12");
         assertThat(handled).hasValue(2);
 
-        crash();
         database.execute("DELETE FROM seats_v1");
+        crash();
         awaitRows(start(counting()), last, "A:12");
     }
 
@@ -184,19 +187,114 @@ class H2FileTest extends ViewFixture {
                 .isEmpty();
     }
 
-    /** Expected to fail: a view guards only the tables that it declares. */
+    @Test
+    void aChangeOfAViewsTableGetsNoAnswerAfterACrashEither() throws Exception {
+        awaitRows(start(counting()), append("A:1"), "A:1");
+        crash();
+
+        for (String change : List.of(
+                "UPDATE seats_v1 SET steps = steps WHERE seat = 'Z'",
+                "SELECT steps FROM OLD TABLE (UPDATE seats_v1 SET steps = steps)",
+                "SELECT steps FROM OLD TABLE (DELETE FROM seats_v1)",
+                "INSERT INTO seats_v1 VALUES ('B', '1')",
+                "MERGE INTO seats_v1 VALUES ('A', '2')",
+                "MERGE INTO seats_v1 USING (VALUES 'A') AS t(s) ON seat = s WHEN MATCHED THEN DELETE"))
+            assertThatThrownBy(() -> database.execute(change), change).hasMessageContaining("must be rebuilt");
+    }
+
     @Test
     void aReaderOfATableThatTheViewDoesNotDeclareGetsNoAnswerAfterACrashEither() throws Exception {
-        database.execute("CREATE TABLE outbox (step VARCHAR)");
-        View view = seats().onEvent((event, sql) -> sql.update("INSERT INTO outbox VALUES (?)", data(event)));
-        awaitRows(start(view), append("A:1"));
+        awaitRows(start(writingElsewhere()), append("A:1"));
+        assertThat(database.select("SELECT step FROM outbox")).containsExactly("1");
         crash();
+
+        for (String table : List.of("outbox", "shop.\"Orders\"", "shop.lines"))
+            assertThatThrownBy(() -> database.select("SELECT * FROM " + table)).hasMessageContaining(TORN);
+        assertThat(database.select("SELECT step FROM steps"))
+                .as("it only read this")
+                .hasSize(2);
+        dropTheGuardOf("outbox");
+        assertThat(database.select("SELECT step FROM outbox")).containsExactly("1");
+    }
+
+    @Test
+    void aRebuildWaitsForAnUndeclaredTableToBeMendedAndParksNothing() throws Exception {
+        database.execute("CREATE TABLE outbox (step VARCHAR)");
+        View view = seats().rebuildAfterACrash()
+                .onFailure(FailurePolicy.park().withAttempts(1))
+                .onEvent((event, sql) -> sql.update("INSERT INTO outbox VALUES (?)", data(event)));
+        Position last = append("A:1");
+        awaitRows(start(view), last);
+        crash();
+
+        RunningView rebuilt = start(view);
+        eventually().until(() -> String.valueOf(rebuilt.status().problem()).contains(TORN));
+        database.execute("TRUNCATE TABLE outbox");
+        dropTheGuardOf("outbox");
+
+        awaitRows(rebuilt, last);
+        assertThat(database.select("SELECT step FROM outbox")).containsExactly("1");
+    }
+
+    @Test
+    void anUndeclaredTableCanBeAlteredAndHasNoGuardOnceTheViewIsClosed() throws Exception {
+        RunningView running = start(writingElsewhere());
+        awaitRows(running, append("A:1"));
+        database.execute("ALTER TABLE shop.lines ADD COLUMN price INTEGER");
+        assertThat(database.select("SELECT id FROM shop.lines")).isEmpty();
+        awaitRows(running, append("A:2"));
+
+        running.close();
+
+        assertThat(database.select("SELECT TRIGGER_NAME FROM INFORMATION_SCHEMA.TRIGGERS"))
+                .isEmpty();
+        assertThat(database.select("SELECT step FROM outbox")).containsExactly("1", "2");
+    }
+
+    @Test
+    void aDatabaseThatIsLoadedFromTheDumpOfACrashedFileGivesNoAnswerEither() throws Exception {
+        awaitRows(start(counting()), append("A:1"), "A:1");
+        crash();
+        database.execute("SCRIPT TO '" + folder.resolve("dump.sql") + "'");
+        database.close();
+
+        database = TestDatabase.at("jdbc:h2:" + folder.resolve("loaded"));
+        database.execute("RUNSCRIPT FROM '" + folder.resolve("dump.sql") + "'");
+
+        assertReadersFail();
+    }
+
+    /** Expected to fail: H2 fires no trigger for a table that is named as the source of a MERGE. */
+    @Test
+    void aMergeFromAVersionsOwnTableGetsNoAnswerAfterACrashEither() throws Exception {
+        awaitRows(start(counting()), append("A:1"), "A:1");
+        crash();
+        database.execute("CREATE TABLE copied (seat VARCHAR)");
+        String merge = "MERGE INTO copied USING %s s ON FALSE WHEN NOT MATCHED THEN INSERT VALUES (s.seat)";
+        assertThatThrownBy(() -> database.execute(merge.formatted("seats"))).hasMessageContaining("must be rebuilt");
+
+        Throwable refusal = catchThrowable(() -> database.execute(merge.formatted("seats_v1")));
+        assumeTrue(refusal != null, "expected failure: the table is merged from, though the crash may have torn it");
+        assertThat(refusal).hasMessageContaining("must be rebuilt");
+    }
+
+    /** Expected to fail: H2 tells which tables a transaction writes to only once it has done so. */
+    @Test
+    void anUndeclaredTableIsGuardedAlsoAgainstACrashInTheFirstTransactionThatWritesToIt() throws Exception {
+        database.execute("CREATE TABLE outbox (step VARCHAR)");
+        View view = seats().onEvent((event, sql) -> {
+            sql.update("INSERT INTO outbox VALUES (?)", data(event));
+            sql.query("SELECT 1", row -> true);
+            takeImage();
+        });
+        awaitRows(start(view), append("A:1"));
+        goOnWithImage();
 
         Throwable refusal = catchThrowable(() -> database.select("SELECT step FROM outbox"));
         assumeTrue(refusal != null, "expected failure: the table is read, though the crash may have torn it");
     }
 
-    /** Expected to fail: H2 fires the guard only for a query. */
+    /** Expected to fail: H2 fires no trigger for a dump. */
     @Test
     void aDumpGetsNoAnswerAfterACrashEither() throws Exception {
         awaitRows(start(counting()), append("A:1"), "A:1");
@@ -222,13 +320,41 @@ class H2FileTest extends ViewFixture {
 
     /** Goes on with a copy of the file, as it is while its views run. */
     private void crash() throws Exception {
+        takeImage();
+        goOnWithImage();
+    }
+
+    private void takeImage() throws Exception {
         database.execute("BACKUP TO '" + folder.resolve("image.zip") + "'");
+    }
+
+    private void goOnWithImage() throws Exception {
         try (var image = FileSystems.newFileSystem(folder.resolve("image.zip"))) {
             Files.copy(image.getPath("views.mv.db"), folder.resolve("crashed.mv.db"));
         }
         started.forEach(RunningView::close);
         database.close();
         database = TestDatabase.at("jdbc:h2:" + folder.resolve("crashed"));
+    }
+
+    /** As its error advises. */
+    private void dropTheGuardOf(String table) throws Exception {
+        String advice = Failures.describe(catchThrowable(() -> database.select("SELECT * FROM " + table)));
+        database.execute(advice.substring(advice.indexOf("DROP TRIGGER")));
+    }
+
+    /** It only reads {@code steps}, and writes to {@code lines} only through a foreign key. */
+    private View writingElsewhere() throws Exception {
+        database.execute("""
+                CREATE TABLE steps (step VARCHAR PRIMARY KEY) AS VALUES '1', '2';
+                CREATE TABLE outbox (step VARCHAR REFERENCES steps);
+                CREATE SCHEMA shop;
+                CREATE TABLE shop."Orders" (id INTEGER PRIMARY KEY) AS VALUES 1;
+                CREATE TABLE shop.lines (id INTEGER REFERENCES shop."Orders" ON DELETE CASCADE) AS VALUES 1""");
+        return seats().onEvent((event, sql) -> {
+            sql.update("INSERT INTO outbox SELECT step FROM steps WHERE step = ?", data(event));
+            sql.update("DELETE FROM shop.\"Orders\"");
+        });
     }
 
     private View counting() {
