@@ -37,11 +37,12 @@ once and beside smaller ones, and none died.
 ## Limits
 
 Some legal appends still count more than a node with 512 MiB lets through, as they did before, and get that advice.
-One is 8 MB of data given as a JSON array of digits, where each counts as a field. By arithmetic, others are the most
-tags under several rules at once, and on a smaller heap the widest appends above. The script
-`gate-data-as-json-is-charged-as-fields` shows the first, and is expected to fail.
+One was 8 MB of data given as a JSON array of digits, which [has been fixed](data-as-json-was-charged-as-fields.md).
+Another is the most tags under two rules at once, whose balances alone count 225 MiB. The script
+`gate-most-tags-under-two-rules` shows it, and is expected to fail. No fix for that was tried: balances would have to be
+smaller. By arithmetic, a smaller heap also refuses the widest appends above.
 
 ## Review
 
 The guide of `a69ddc4f` let only a node with less than 400 MiB refuse an append that is within the limits. So what is left
-is an open bug and no new limit, and the guide says so. A real node with 512 MiB refused those 8 MB. No fix was tried.
+is an open bug and no new limit, and the guide says so. A real node with 512 MiB refused those 8 MB.

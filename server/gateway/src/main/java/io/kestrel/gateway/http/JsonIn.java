@@ -34,21 +34,24 @@ import org.jspecify.annotations.Nullable;
  * A field that is {@code null} counts as absent.
  */
 final class JsonIn {
+    /** Outside the events' data, which has a limit in bytes. */
     private static final int MOST_TOKENS =
             Limits.EVENTS_PER_APPEND * (Limits.TAGS_PER_EVENT + 2 * Limits.METADATA_ENTRIES + 32);
+
     private static final int LONGEST_ECHO = 200;
+    private static final String FAR_OVER = "is far over the limits; make it smaller";
     private static final String LONE_SURROGATE = "holds half of a surrogate pair; send valid Unicode";
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxTokenCount(MOST_TOKENS)
                     .maxStringLength(2 * Limits.DATA_BYTES)
                     .build())
             .build();
 
     private final JsonParser parser;
     private final String name;
+    private int tokens;
 
     private JsonIn(JsonParser parser, String name) {
         this.parser = parser;
@@ -138,7 +141,7 @@ final class JsonIn {
         try (JsonGenerator copy = FACTORY.createGenerator(text)) {
             copyToken(copy);
             while (!copy.getOutputContext().inRoot()) {
-                advance();
+                parser.nextToken();
                 copyToken(copy);
                 if (text.getBuffer().length() > mostChars)
                     throw InvalidRequestException.tooLarge(field, "is over " + mostChars + " bytes; make it smaller");
@@ -200,6 +203,7 @@ final class JsonIn {
     }
 
     private @Nullable JsonToken advance() {
+        if (++tokens > MOST_TOKENS) throw tooLarge(FAR_OVER);
         try {
             return parser.nextToken();
         } catch (IOException e) {
@@ -211,7 +215,7 @@ final class JsonIn {
         return switch (cause) {
             case CharacterCodingException _ ->
                 InvalidRequestException.malformed(name, "is not valid UTF-8; send binary data as dataBase64");
-            case StreamConstraintsException _ -> tooLarge("is far over the limits; make it smaller");
+            case StreamConstraintsException _ -> tooLarge(FAR_OVER);
             case JsonProcessingException syntax ->
                 malformed("is not valid JSON: " + shortened(syntax.getOriginalMessage()));
             default -> throw new UncheckedIOException(cause);
