@@ -37,7 +37,4 @@ else is taken from it. `FakeNode.subscribe` only gained the two refusals that a 
 no call could wait long enough for that machine. The waits of several calls now add up.
 `test_short_calls_notice_a_restore_beside_a_machine_that_is_lost` failed until then.
 
-Calls that are both short and rare can still end by their deadline instead of with `OTHER_HISTORY`: in Java
-if they last under two seconds, and in Python beside several lost machines. Taking an earlier silence for an answer would
-risk the false alarm that this fix removes. `StrayAddressTest.shortAndRareCalls…` and the second case of that Python test
-show it, and are expected to fail.
+Calls that were both short and rare still never noticed. That [has been fixed](rare-short-calls-never-noticed-a-restore.md).

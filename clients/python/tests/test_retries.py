@@ -1,7 +1,9 @@
 """Sequences of answers that a real cluster gives too rarely. The logic does no I/O, so a test can play the nodes."""
 
+import asyncio
 import contextlib
 import pickle
+import socket
 import time
 from collections.abc import Callable
 from typing import Any
@@ -16,7 +18,7 @@ import kestrel_client as k
 from kestrel_client import _subscription
 from kestrel_client._proto import admin_pb2
 from kestrel_client._proto import store_pb2 as pb
-from kestrel_client._steps import Call, Receive, Setback, Sleep, Step, Subscribe
+from kestrel_client._steps import Budget, Call, Calls, Receive, Setback, Sleep, Step, Subscribe
 
 HISTORY = uuid4()
 SALE = k.Event("SeatSold", "seat:A1")
@@ -47,6 +49,7 @@ class Scripted(k.Client):
         if isinstance(step, Subscribe):
             self.calls.append(step)
             return Mock()
+        assert isinstance(step, Call)
         if step.method.endswith("Status"):
             return admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(HISTORY)).SerializeToString()
         assert ("kestrel-history", str(HISTORY)) in step.metadata
@@ -181,6 +184,7 @@ class Leaderless(k.Client):
             return None
         if isinstance(step, Subscribe):
             return Mock()
+        assert not isinstance(step, Calls)
         if isinstance(step, Receive):
             answer: Message = pb.Delivery(through=7)
         elif step.address in self.foreign:
@@ -210,10 +214,7 @@ def test_one_voter_that_a_restore_has_left_behind_does_not_hide_it() -> None:
         Leaderless(["n1:1", "n2:1", "n3:1"], ["n2:1", "n3:1"]).append(SALE)
 
 
-@pytest.mark.parametrize(
-    ("lost", "pause"),
-    [(1, 0), pytest.param(2, 10, marks=pytest.mark.xfail(reason="expected failure: rare calls end by their deadline"))],
-)
+@pytest.mark.parametrize(("lost", "pause"), [(1, 0), (2, 10)])
 def test_short_calls_notice_a_restore_beside_a_machine_that_is_lost(
     monkeypatch: pytest.MonkeyPatch, lost: int, pause: float
 ) -> None:
@@ -226,6 +227,10 @@ def test_short_calls_notice_a_restore_beside_a_machine_that_is_lost(
             if isinstance(step, Sleep):
                 now += step.seconds
                 return None
+            if isinstance(step, Calls):
+                assert all(call.address.startswith("lost:") for call in step.calls)
+                now += max(call.timeout for call in step.calls)
+                return [Setback("no answer")] * len(step.calls)
             assert isinstance(step, Call)
             if step.address.startswith("lost:"):
                 now += step.timeout
@@ -238,6 +243,32 @@ def test_short_calls_notice_a_restore_beside_a_machine_that_is_lost(
             now += pause
             with contextlib.suppress(k.Refused):
                 client.append(SALE)
+
+
+def test_a_voter_that_was_silent_is_heard_beside_one_that_still_is() -> None:
+    class Returned(Leaderless):
+        def _perform(self, step: Step) -> object:
+            if isinstance(step, Call) and step.address == "n2:1":
+                raise Setback("no answer")
+            return k.Client._perform(self, step) if isinstance(step, Calls) else super()._perform(step)
+
+    client = Returned(["n1:1", "n2:1", "stray:1"], ["stray:1"])
+    client._cluster._waited_for = {"n1:1": 0.5, "n2:1": 0.5}
+    assert client._run(client._cluster._may_be_stray("stray:1", Budget(10.0)))
+
+
+def test_calls_that_are_made_at_once_each_have_their_own_outcome() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        address = f"127.0.0.1:{silent.getsockname()[1]}"
+        step = Calls((Call(address, "/kestrel.v1.Admin/Status", admin_pb2.StatusRequest(), (), 0.05),) * 2)
+
+        async def awaited() -> object:
+            async with k.AsyncClient(address) as client:
+                return await client._perform(step)
+
+        with k.Client(address) as client:
+            both: Any = client._perform(step), asyncio.run(awaited())
+    assert [type(outcome) for outcomes in both for outcome in outcomes] == [Setback] * 4
 
 
 def test_a_subscription_cannot_begin_beyond_the_head() -> None:

@@ -11,7 +11,7 @@ from . import _calls, _decide, _wire
 from ._base import CHANNEL_OPTIONS, BaseClient
 from ._facts import Fact, Limits, Logic
 from ._model import Clause, Committed, Delivery, Event, Limit, Query, ReadResult, StoredEvent
-from ._steps import Call, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
+from ._steps import Call, Calls, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
 _EVERYTHING = Query()
@@ -131,6 +131,8 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
                 case Call(address, method, request, metadata, timeout):
                     call: Any = self._channel(address).unary_unary(method)
                     return await call(request.SerializeToString(), metadata=metadata, timeout=timeout)
+                case Calls(calls):
+                    return await asyncio.gather(*map(self._perform, calls), return_exceptions=True)
                 case Subscribe():
                     call, release = self._open_stream(step)
                     call.add_done_callback(lambda _: release())

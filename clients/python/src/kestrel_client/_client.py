@@ -4,6 +4,7 @@ import queue
 import threading
 import time
 from collections.abc import Callable, Generator, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import Any, Self
 
@@ -13,7 +14,7 @@ from . import _calls, _decide, _wire
 from ._base import CHANNEL_OPTIONS, BaseClient
 from ._facts import Fact, Limits, Logic
 from ._model import Clause, Committed, Delivery, Event, Limit, Query, ReadResult, StoredEvent
-from ._steps import Call, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
+from ._steps import Call, Calls, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
 _EVERYTHING = Query()
@@ -137,6 +138,10 @@ class Client(BaseClient[grpc.Channel]):
                 case Call(address, method, request, metadata, timeout):
                     call: Any = self._channel(address).unary_unary(method)
                     return call(request.SerializeToString(), metadata=metadata, timeout=timeout)
+                case Calls(calls):
+                    with ThreadPoolExecutor(len(calls), "kestrel-call") as pool:
+                        outcomes = [pool.submit(self._perform, each) for each in calls]
+                    return [outcome.exception() or outcome.result() for outcome in outcomes]
                 case Subscribe():
                     return _Stream(*self._open_stream(step))
                 case Receive(stream, timeout):

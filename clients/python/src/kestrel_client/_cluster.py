@@ -11,7 +11,7 @@ from google.protobuf.message import Message
 
 from ._errors import Invalid
 from ._proto import admin_pb2
-from ._steps import Budget, Call, Metadata, Setback, Steps
+from ._steps import Budget, Call, Calls, Metadata, Setback, Steps
 
 # How often to ask who leads, and how long a node that has failed is not sought out as the leader.
 _REVIEW_SECONDS = 5.0
@@ -108,37 +108,54 @@ class Cluster:
             lately = time.monotonic() - _REVIEW_SECONDS
             self._silent_at = {a: at for a, at in self._silent_at.items() if at > lately}
             others = [a for a in self._failed_at if a != foreign and a not in self._silent_at]
+            # Those that were silent before are asked together, since a short call cannot wait for each in turn.
+            suspects = [a for a in others if a in self._waited_for]
+            rounds = [[a] for a in others if a not in suspects] + ([suspects] if suspects else [])
         own_voters = set()
-        for address in others:
+        for addresses in rounds:
             started, timeout = time.monotonic(), min(_WITNESS_SECONDS, budget.left())
-            try:
-                request = admin_pb2.StatusRequest()
-                reply = yield Call(address, "/kestrel.v1.Admin/Status", request, self.metadata(), timeout)
-            except (Setback, Invalid):
-                waited = time.monotonic() - started
-                if waited >= timeout / 2 and not self._has_had_its_time(address, waited):
-                    return True  # the call had too little time left to tell
-                continue
+            statuses = yield from self._witnesses(addresses, timeout)
+            waited = time.monotonic() - started
             with self._lock:
-                self._waited_for.pop(address, None)
-            status = admin_pb2.NodeStatus.FromString(reply)
-            voters = {member.id: member.grpc_address for member in status.members if member.voter}
-            # A read replica proves nothing, since it outlives a restore.
-            if status.history == str(self.history) and status.node in voters:
-                own_voters.add(status.node)
-                # A restore may leave a voter behind too, so only a majority outweighs one of their own addresses.
-                if foreign not in voters.values() or len(own_voters) > len(voters) / 2:
-                    return True
+                self._waited_for = {a: seconds for a, seconds in self._waited_for.items() if a not in statuses}
+            for status in statuses.values():
+                voters = {member.id: member.grpc_address for member in status.members if member.voter}
+                # A read replica proves nothing, since it outlives a restore.
+                if status.history == str(self.history) and status.node in voters:
+                    own_voters.add(status.node)
+                    # A restore may leave a voter behind too, so only a majority outweighs one of their own addresses.
+                    if foreign not in voters.values() or len(own_voters) > len(voters) / 2:
+                        return True
+            silent = [a for a in addresses if a not in statuses]
+            if silent and waited >= timeout / 2 and not self._have_had_their_time(silent, waited):
+                return True  # the call had too little time left to tell
         return False
 
-    def _has_had_its_time(self, silent: str, waited: float) -> bool:
+    def _witnesses(self, addresses: list[str], timeout: float) -> Steps[dict[str, admin_pb2.NodeStatus]]:
+        """The status of each that answers."""
+        request = admin_pb2.StatusRequest()
+        calls = tuple(Call(a, "/kestrel.v1.Admin/Status", request, self.metadata(), timeout) for a in addresses)
+        try:
+            outcomes = [(yield calls[0])] if len(calls) == 1 else (yield Calls(calls))
+        except (Setback, Invalid):
+            return {}
+        statuses = {}
+        for address, outcome in zip(addresses, outcomes, strict=True):
+            if isinstance(outcome, bytes):
+                statuses[address] = admin_pb2.NodeStatus.FromString(outcome)
+            elif not isinstance(outcome, Setback | Invalid):
+                raise outcome
+        return statuses
+
+    def _have_had_their_time(self, silent: list[str], waited: float) -> bool:
         """The waits of several calls add up, or short ones would never notice a restore beside a lost machine."""
         with self._lock:
-            waited += self._waited_for.pop(silent, 0.0)
-            if waited <= _WITNESS_SECONDS / 2:
-                self._waited_for[silent] = waited
+            totals = {a: self._waited_for.get(a, 0.0) + waited for a in silent}
+            if min(totals.values()) <= _WITNESS_SECONDS / 2:
+                self._waited_for |= totals
                 return False
-            self._silent_at[silent] = time.monotonic()
+            self._waited_for |= dict.fromkeys(silent, 0.0)
+            self._silent_at |= dict.fromkeys(silent, time.monotonic())
             return True
 
     def _status(self, address: str, budget: Budget) -> Steps[admin_pb2.NodeStatus]:

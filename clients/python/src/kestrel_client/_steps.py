@@ -33,6 +33,13 @@ class Call:
 
 
 @dataclass(frozen=True)
+class Calls:
+    """Unary calls that are made at once. Its result lists, for each, the reply's bytes or what it raised."""
+
+    calls: tuple[Call, ...]
+
+
+@dataclass(frozen=True)
 class Subscribe:
     """Opens a stream. Its result can be given to `Receive`, and has a method `cancel`."""
 
@@ -54,7 +61,7 @@ class Sleep:
     seconds: float
 
 
-Step: TypeAlias = Call | Subscribe | Receive | Sleep
+Step: TypeAlias = Call | Calls | Subscribe | Receive | Sleep
 Steps: TypeAlias = Generator[Step, Any, T]
 SUBSCRIBE = "/kestrel.v1.Store/Subscribe"
 

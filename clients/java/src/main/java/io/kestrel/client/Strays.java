@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 final class Strays {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final int KEEP_MILLIS = 1_000;
+    private static final int QUICK_MILLIS = 50;
 
     private final Route route;
     private final Map<Node, CompletableFuture<Boolean>> verdicts = new HashMap<>();
@@ -31,11 +32,34 @@ final class Strays {
     CompletableFuture<Boolean> include(Node foreign) {
         CompletableFuture<Boolean> known = verdicts.get(foreign);
         if (known != null) return known;
-        CompletableFuture<Boolean> verdict = askTheOthers(foreign);
+        CompletableFuture<Boolean> verdict = judge(foreign);
         verdicts.put(foreign, verdict);
-        Runnable forget = () -> verdicts.remove(foreign);
-        verdict.thenRun(() -> route.loop.eventLoop.schedule(forget, KEEP_MILLIS, TimeUnit.MILLISECONDS));
         return verdict;
+    }
+
+    /**
+     * Beside a lost machine it takes longer than a short call lasts to find a restore, and an old finding must not be believed. So
+     * that one is made again and again, until a voter of the client's own is back.
+     */
+    private CompletableFuture<Boolean> judge(Node foreign) {
+        long beganNanos = System.nanoTime();
+        CompletableFuture<Boolean> verdict = askTheOthers(foreign);
+        verdict.thenAccept(stray -> {
+            verdicts.put(foreign, verdict);
+            long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+            if (stray || tookMillis < QUICK_MILLIS) after(KEEP_MILLIS, () -> verdicts.remove(foreign));
+            else after(KEEP_MILLIS - tookMillis, () -> judgeAgain(foreign));
+        });
+        return verdict;
+    }
+
+    private void judgeAgain(Node foreign) {
+        if (route.isClosed() || !route.nodes().contains(foreign)) verdicts.remove(foreign);
+        else judge(foreign);
+    }
+
+    private void after(long millis, Runnable task) {
+        route.loop.eventLoop.schedule(task, Math.max(0, millis), TimeUnit.MILLISECONDS);
     }
 
     private CompletableFuture<Boolean> askTheOthers(Node foreign) {

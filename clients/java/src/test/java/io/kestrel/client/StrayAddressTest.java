@@ -4,7 +4,6 @@ import static io.kestrel.client.FakeCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -82,20 +81,24 @@ class StrayAddressTest {
     }
 
     @Test
-    void shortAndRareCallsNoticeARestoreBesideAMachineThatIsLost() throws InterruptedException {
+    void shortAndRareCallsNoticeARestoreBesideAMachineThatIsLostButOnlyUntilItReturns() throws InterruptedException {
         FakeNode lost = own.nodes.get(0);
         lost.frozen = true;
         try (KestrelClient client = KestrelClient.builder(List.of(stray.address, lost.address))
                 .history(own.history)
                 .timeout(Duration.ofMillis(500))
                 .build()) {
-            if (noticesTheRestore(client)) return;
-            // The first call's verdict on the lost machine comes, and is forgotten.
-            Thread.sleep(3_000);
+            long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+            while (!noticesTheRestore(client)) {
+                assertThat(deadlineNanos - System.nanoTime())
+                        .as("time left to notice")
+                        .isPositive();
+                // Long enough for that call's verdict on the lost machine to come, and to grow old.
+                Thread.sleep(3_500);
+            }
 
-            assumeTrue(
-                    noticesTheRestore(client),
-                    "expected failure: a short call ends by its deadline, and not with OTHER_HISTORY");
+            lost.frozen = false;
+            FakeCluster.await(() -> !noticesTheRestore(client));
         }
     }
 
