@@ -126,4 +126,5 @@ Nothing here is part of the build.
 - [paced-copy](paths/paced-copy/README.md): copying files at a fixed rate, which doubled the time
 - [h2-after-a-crash](paths/h2-after-a-crash): a script that crashes a view on H2 two hundred times, and reads what is left
 - [accept-loss-after-a-reboot](paths/accept-loss-after-a-reboot): the script of L4, for a laggard that keeps a seal
+- [http-backlog](paths/http-backlog/pool.c): a pool of HTTP connections that is offered more than a node can do
 - [one-way-partition](paths/one-way-partition/run.py): a script that repeats a slow recovery of five voters

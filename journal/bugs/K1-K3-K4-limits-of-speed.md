@@ -25,8 +25,8 @@ The nodes work it off at about their peak rate, so it shrinks by whatever they h
 
 It would go sooner if they refused more of it, as they do for unary calls. They refused 3,831 calls in the last run.
 By reading, `LoadShedder` takes any request with fewer than 16 others behind it for a short wait, and a loop that empties its queue
-on each pass always has such requests. So its rule for a standing queue seldom applies. That was not confirmed or changed: it
-would trade answers for latency on every busy node.
+on each pass always has such requests. So its rule for a standing queue seldom applies. That
+[has since been confirmed and changed](K1-http-backlog-was-never-shed.md).
 
 Full cores break other limits too. On two cores that it shared with a build, a restarted node ran for 9 s and waited 27 s for a
 core, and missed the 30 s in which `torture` wants commits to resume (`--edition v5`, seed 505707266). `ShortTortureTest` has the
@@ -34,7 +34,7 @@ same limit after restarts, so it needs cores that no other cluster or build uses
 
 ## Fix
 
-None. What is left needs a faster node.
+None but that. What is left needs a faster node.
 
 ## Test
 

@@ -189,13 +189,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         long unreadNanos = Transport.sinceArrival(channel).toNanos();
         long stamp = lane.shedder().onArrival(nowNanos) - (pipelined ? 0 : unreadNanos);
         boolean spared = isSpared(next.head());
-        if (!spared && !pipelined && lane.shedder().sheds(stamp, lane.othersWaiting())) {
+        boolean favoured = lane.shedder().favoursNext();
+        if (!spared && !pipelined && lane.shedder().sheds(stamp, lane.othersWaiting(), favoured)) {
             // Now, since on starved cores the rest of this pass over the sockets may take seconds.
             serve(next, Duration.ZERO, true);
             return;
         }
         lane.add(() -> {
-            boolean shed = !spared && lane.shedder().sheds(stamp, lane.othersWaiting());
+            boolean shed = !spared && lane.shedder().sheds(stamp, lane.othersWaiting(), favoured);
             if (channel.isActive())
                 serve(next, Duration.ofNanos(spared ? 0 : unreadNanos + System.nanoTime() - nowNanos), shed);
             else next.release();

@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class LoadShedder {
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** With more, a backlog drains too slowly. */
+    private static final int FAVOURED_ONE_IN = 8;
 
     private final long targetNanos;
     private final int modestRequests;
@@ -18,7 +20,9 @@ public final class LoadShedder {
     private long lastArrivalNanos;
     private long clockNanos = BURST_NANOS;
     private long lastShedNanos;
-    private long lastShortWaitNanos = clockNanos;
+    private long lastLongWaitNanos;
+    private long standingSinceNanos;
+    private long requests;
 
     /** For clients that can send their whole backlog. A queue that stands is then only a bulk loader's window. */
     public LoadShedder() {
@@ -33,7 +37,7 @@ public final class LoadShedder {
 
     /**
      * For clients with one request to a connection. Their backlog waits out of sight, for a free connection, and drains only
-     * if answers are quick. So a second in which no wait meets the target is an overload too, and all count as one client.
+     * if answers are quick. So a second of waits beyond the target is an overload too, and all count as one client.
      */
     public static LoadShedder forConnectionPools() {
         return new LoadShedder(TimeUnit.MILLISECONDS.toNanos(20), 16, true);
@@ -58,16 +62,32 @@ public final class LoadShedder {
         return late;
     }
 
+    /**
+     * True of every eighth request. A large pool replaces each request that is refused at once, and one pass of refusals can outlast
+     * the target. Without these, next to nothing would then be served.
+     */
+    public boolean favoursNext() {
+        return requests++ % FAVOURED_ONE_IN == 0;
+    }
+
     /** @param othersWaiting of the same client. One with few is not the cause, and would just send them again. */
     public boolean sheds(long stamp, int othersWaiting) {
+        return sheds(stamp, othersWaiting, false);
+    }
+
+    /** @param favoured whether it may wait as long as a burst, also in an overload */
+    public boolean sheds(long stamp, int othersWaiting, boolean favoured) {
         long waitedNanos = waitedNanos(stamp);
-        if (waitedNanos <= targetNanos || othersWaiting < modestRequests) {
-            lastShortWaitNanos = clockNanos;
-            return false;
-        }
+        if (waitedNanos <= targetNanos || othersWaiting < modestRequests) return false;
+        // A short wait does not show that the queue is gone. A loop that empties its queue at each pass over the
+        // sockets has some
+        // in every pass, while the next requests gather unread. It takes a while in which nothing waited long.
+        if (stamp - lastLongWaitNanos > 2 * targetNanos) standingSinceNanos = clockNanos;
+        lastLongWaitNanos = clockNanos;
+        if (favoured && waitedNanos <= BURST_NANOS) return false;
         boolean overloaded = waitedNanos > BURST_NANOS
                 || hasShedLately()
-                || (shedsStandingQueue && clockNanos - lastShortWaitNanos > BURST_NANOS);
+                || (shedsStandingQueue && clockNanos - standingSinceNanos > BURST_NANOS);
         if (overloaded) lastShedNanos = clockNanos;
         return overloaded;
     }

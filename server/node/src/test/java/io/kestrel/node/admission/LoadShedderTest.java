@@ -66,6 +66,40 @@ class LoadShedderTest {
     }
 
     @Test
+    void aQueueStandsAlsoIfItsLoopEmptiesItAtEveryPass() {
+        shedder = LoadShedder.forConnectionPools();
+
+        passOverSockets(500, 50, 0, 950);
+        assertThat(refused).isZero();
+
+        passOverSockets(500, 50, 0, 500);
+        assertThat(refused).isGreaterThan(1_000);
+    }
+
+    @Test
+    void anEighthOfALargePoolIsServedThoughNearlyAllOfItWaitsTooLong() {
+        shedder = LoadShedder.forConnectionPools();
+
+        passOverSockets(2_000, 800, 0, 4_000);
+        taken = 0;
+        refused = 0;
+        passOverSockets(2_000, 800, 0, 8_000);
+
+        assertThat(refused).isBetween(4 * taken, 7 * taken);
+    }
+
+    @Test
+    void aPoolThatIsServedQuicklyOrThatRestsBetweenItsBurstsIsNotRefused() {
+        shedder = LoadShedder.forConnectionPools();
+
+        passOverSockets(150, 15, 0, 5_000);
+        passOverSockets(500, 50, 50, 5_000);
+        passOverSockets(10, 200, 0, 5_000);
+
+        assertThat(refused).isZero();
+    }
+
+    @Test
     void aClientThatAsksLittleIsNotRefusedHoweverLongOthersKeepItWaiting() {
         for (int second = 0; second < 5; second++) {
             nowMillis += 1_000;
@@ -110,6 +144,26 @@ class LoadShedderTest {
                     left--;
                     lastWaitMillis = nowMillis - oldest.arrivalMillis();
                 }
+            }
+        }
+    }
+
+    /** As over HTTP: requests gather in the sockets during one pass, and the next reads them all and then serves them all. */
+    private void passOverSockets(int connections, int passMillis, int restMillis, int millis) {
+        record Read(long stamp, boolean favoured) {}
+        Queue<Read> read = new ArrayDeque<>();
+        for (long end = nowMillis + millis; nowMillis < end; ) {
+            nowMillis += restMillis + passMillis;
+            for (int i = 1; i <= connections; i++) {
+                long unreadNanos = TimeUnit.MILLISECONDS.toNanos(passMillis) * (connections - i) / connections;
+                long stamp = shedder.onArrival(TimeUnit.MILLISECONDS.toNanos(nowMillis)) - unreadNanos;
+                boolean favoured = shedder.favoursNext();
+                if (shedder.sheds(stamp, read.size(), favoured)) refused++;
+                else read.add(new Read(stamp, favoured));
+            }
+            while (read.poll() instanceof Read oldest) {
+                if (shedder.sheds(oldest.stamp(), read.size(), oldest.favoured())) refused++;
+                else taken++;
             }
         }
     }
