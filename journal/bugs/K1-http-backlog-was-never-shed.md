@@ -49,7 +49,7 @@ driver, whose cores were shared. It has not been run on a quiet machine.
 ## Cost
 
 Sales are refused that would have been served late. For the smallest appends a refusal costs a node over half as much as
-a commit, so in the rush above it committed about a quarter of what it did before. Near capacity, refusals go on after the
-backlog is gone: about a fifth of the calls in these runs.
+a commit, so in the rush above it committed about a quarter of what it did before. Near capacity, refusals go on after
+the backlog is gone: about a fifth of the calls in these runs.
 
 A pool that is too small to make a node wait 20 ms still gets no refusals. Nothing tells it from a bulk loader.

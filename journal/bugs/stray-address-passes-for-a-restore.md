@@ -37,4 +37,5 @@ else is taken from it. `FakeNode.subscribe` only gained the two refusals that a 
 no call could wait long enough for that machine. The waits of several calls now add up.
 `test_short_calls_notice_a_restore_beside_a_machine_that_is_lost` failed until then.
 
-Calls that were both short and rare still never noticed. That [has been fixed](rare-short-calls-never-noticed-a-restore.md).
+Calls that were both short and rare still never noticed. That
+[has been fixed](rare-short-calls-never-noticed-a-restore.md).
