@@ -1,11 +1,13 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.core.Misgivings;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -31,7 +33,9 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                 return "it gets no heartbeats from the leader: %s follows %s, but this node does not hear from it."
                         .formatted(peer.id(), peer.leader());
         }
-        if (couldElect(this::worthOf)) return "an election is due. No action is needed.";
+        boolean electable = couldElect(this::worthOf);
+        if (forLaterVoters(electable, address) instanceof String wait) return wait;
+        if (electable) return "an election is due. No action is needed.";
 
         List<String> away = those(voter -> standingOf(voter) == null);
         List<String> lost = those(voter -> standingOf(voter) == Standing.LOST_DATA);
@@ -57,6 +61,35 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                 .toList();
         return "%s The voters that run may lack acknowledged events%s. No safe command ends this wait. %s"
                 .formatted(missing, causes.isEmpty() ? "" : ", since " + String.join(" and ", causes), LAST_RESORT);
+    }
+
+    /** Null unless the voters may have changed since the longest log among these ended. */
+    private @Nullable String forLaterVoters(boolean electable, String address) {
+        List<PeerStatus> present =
+                those(statuses::containsKey).stream().map(statuses::get).toList();
+        PeerStatus best = present.stream()
+                .max(Comparator.comparing(PeerStatus::lastEntry))
+                .orElse(null);
+        if (best == null) return null;
+        String vouching =
+                "each node has the very disk that it last ran on, run `kestrel member vouch --all --connect %s`."
+                        .formatted(address);
+        for (PeerStatus voter : present) {
+            Misgivings.LaterLog later = voter.misgivings().later();
+            if (later.hasGoneOnFrom(best))
+                return ("%s has a later log, by which %s vote, so the disks here may be old copies. Start those voters, and see "
+                                + "what %1$s waits for. Only if it is gone for good, and %s")
+                        .formatted(later.holder(), names(later.voters()), vouching);
+        }
+        List<String> unheard = present.stream()
+                .flatMap(voter -> voter.misgivings().unheardOutside(best).stream())
+                .distinct()
+                .sorted()
+                .toList();
+        if (!electable || unheard.isEmpty()) return null;
+        return ("--voters names %s, which cannot be reached and may hold a later log, so the disks here may be old copies. "
+                        + "Start those nodes, or take them out of --voters if they were removed. If %s")
+                .formatted(names(unheard), vouching);
     }
 
     /** Null unless that would end the wait. */

@@ -19,6 +19,13 @@ final class NotReadyMessages {
                 .formatted(self.id(), self.id(), self.peerAddress());
     }
 
+    static String forgottenVoter(PeerStatus leader) {
+        return ("%s leads %s with a log from before this node was added, as happens when old disks elect a leader. Acknowledged events "
+                        + "may be on this node alone, and their positions used again. If this lasts, stop every voter, and keep this folder. "
+                        + "See docs/membership.md.")
+                .formatted(leader.id(), String.join(", ", leader.voters().all()));
+    }
+
     static String mayNotBeAlone(Member self, List<String> awaited) {
         return ("its log names it as the only voter, but this could be an old copy of its disk, since %s may hold a later log. "
                         + "Start those nodes, or take them out of --voters if they were removed. If this is the very disk that it "

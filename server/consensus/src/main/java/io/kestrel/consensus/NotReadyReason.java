@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,8 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
         if (context.self().lostCommit() instanceof Witness commit) return NotReadyMessages.lostCommit(commit);
         String diskTrouble = context.self().diskTrouble();
         if (diskTrouble != null) return diskTrouble;
+        if (voter.leader() == null && peerThatNeverHadThisVoter() instanceof PeerStatus peer)
+            return NotReadyMessages.forgottenVoter(peer);
         boolean caughtUp = context.self().standing() == Standing.CONFIRMED;
         if (ticker.driver().isRemoved() || (caughtUp && !voter.isVoter()))
             return NotReadyMessages.notAVoter(context.network().self());
@@ -52,6 +55,25 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
         if (caughtUp) return null;
         if (leader.id().equals(context.id())) return "it is applying its own log. No action is needed.";
         return "it is catching up with " + leader.id() + ". No action is needed.";
+    }
+
+    /** A removal leaves the barrier that once confirmed this node in the others' logs. Only old disks lose it. */
+    private @Nullable PeerStatus peerThatNeverHadThisVoter() {
+        PeerStatus own = ticker.driver().status();
+        Predicate<PeerStatus> knowsOfIt =
+                node -> node.profile().seals().lastStartOf(own.id()).isAfter(LogPoint.START);
+        boolean wasConfirmed = own.standing() == Standing.CONFIRMED || own.standing() == Standing.SEALED;
+        if (!wasConfirmed
+                || !knowsOfIt.test(own)
+                || own.voters().isChanging()
+                || !own.voters().contains(own.id())) return null;
+        return ticker.driver().peers().values().stream()
+                .filter(peer -> Objects.equals(peer.history(), own.history())
+                        && peer.id().equals(peer.leader()))
+                .filter(peer -> peer.standing() == Standing.CONFIRMED)
+                .filter(peer -> !peer.voters().contains(own.id()) && !knowsOfIt.test(peer))
+                .findFirst()
+                .orElse(null);
     }
 
     private ClusterWait clusterWait(Voters voters) {

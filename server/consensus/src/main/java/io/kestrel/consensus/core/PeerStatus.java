@@ -27,7 +27,21 @@ public record PeerStatus(
         Voters voters,
         String leader,
         boolean wantsLeader,
-        Health health) {
+        Health health,
+        Misgivings misgivings) {
+    public PeerStatus(
+            String id,
+            Incarnation incarnation,
+            Profile profile,
+            long term,
+            LogPoint lastEntry,
+            Voters voters,
+            String leader,
+            boolean wantsLeader,
+            Health health) {
+        this(id, incarnation, profile, term, lastEntry, voters, leader, wantsLeader, health, Misgivings.NONE);
+    }
+
     /**
      * @param startedMillis when its process began, by its own clock. It only breaks ties, and all voters see the same number.
      * @param quorum as its settings have it
@@ -81,7 +95,7 @@ public record PeerStatus(
         out.number(term).number(lastEntry.index()).number(lastEntry.term());
         voters.writeTo(out).text(leader).flag(wantsLeader).choice(health);
         // Last, where an earlier release does not look.
-        return profile.seals.forgotten().writeTo(out).toBytes();
+        return misgivings.writeTo(profile.seals.forgotten().writeTo(out)).toBytes();
     }
 
     public static PeerStatus parse(byte[] bytes) {
@@ -101,7 +115,12 @@ public record PeerStatus(
                 in.text(),
                 in.flag(),
                 in.choice(Health.values()));
-        return in.hasMore() ? status.havingForgotten(LogPoint.readFrom(in)) : status;
+        if (in.hasMore()) status = status.havingForgotten(LogPoint.readFrom(in));
+        return in.hasMore() ? status.with(Misgivings.readFrom(in)) : status;
+    }
+
+    PeerStatus with(Misgivings held) {
+        return new PeerStatus(id, incarnation, profile, term, lastEntry, voters, leader, wantsLeader, health, held);
     }
 
     private PeerStatus havingForgotten(LogPoint entry) {

@@ -118,7 +118,9 @@ final class PreVote {
         // A voter may store an entry and never hear that it has committed. Then its seal gives it no floor.
         Predicate<String> neverHeldMore = id ->
                 all.get(id) instanceof PeerStatus voter && votes.apply(id) != null && !voter.mayHaveHeldMoreThan(last);
-        return quorum.elects(candidate.id(), candidate.voters(), votes)
+        Function<String, @Nullable Standing> firmVotes = id ->
+                all.get(id) instanceof PeerStatus voter && voter.misgivings().allow(candidate) ? votes.apply(id) : null;
+        return quorum.elects(candidate.id(), candidate.voters(), firmVotes)
                 && !highestFloor.isAfter(last)
                 && candidate.voters().everyMajorityHasOneOf(neverHeldMore);
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SoleVoter {
     /** Twice as long as a voter rests between its questions to the others. */
-    private static final long LISTEN_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long LISTEN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Environment env;
     private final PeerPoller poller;

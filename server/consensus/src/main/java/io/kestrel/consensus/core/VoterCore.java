@@ -20,6 +20,7 @@ public final class VoterCore {
     private final Fitness fitness;
     private final LeaderSearch search;
     private final SoleVoter soleVoter;
+    private final LaterVoterWatch laterVoters;
     private final MembershipChanges changes;
     private final CallWatch callWatch;
     private final StallTimer applying = new StallTimer();
@@ -42,6 +43,7 @@ public final class VoterCore {
         changes = new MembershipChanges(env);
         callWatch = new CallWatch(env);
         soleVoter = new SoleVoter(env, poller);
+        laterVoters = new LaterVoterWatch(env, poller);
     }
 
     /** Call it every few milliseconds. */
@@ -137,7 +139,7 @@ public final class VoterCore {
 
     public PeerStatus status() {
         Replication raft = env.raft();
-        return new PeerStatus(
+        var status = new PeerStatus(
                 env.id(),
                 env.rejoin().incarnation(),
                 env.node().profile(),
@@ -148,6 +150,7 @@ public final class VoterCore {
                 // A vote would queue behind that write, and an election that counted on it would fail.
                 wantsLeader() && !fitness.isWritingSlowly(),
                 fitness.health());
+        return status.with(laterVoters.review(status));
     }
 
     public SoleVoter soleVoter() {

@@ -42,6 +42,13 @@
  *       have gone on alone. So its vote counts only if it is trusted.
  * </ol>
  *
+ * <p>And a log may be from before any other change of voters, whose discount is then too small:
+ *
+ * <ol start="12">
+ *   <li><b>Later voters.</b> A node that is not trusted first listens for other nodes. It backs no candidate whose log lacks a
+ *       node on its command line, until that one has answered. Nor one whose log is behind a peer's that has further voters.
+ * </ol>
+ *
  * <p>{@link Rejoin} applies them for one process.
  */
 package io.kestrel.consensus.rejoin;

@@ -10,6 +10,7 @@ import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Encoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ class MessagesTest {
         var barrier = new Barrier(Set.of(1L, 2L), List.of("n1"), Map.of("n4", "a:4"), 0).withFormat(2);
 
         assertThat(PeerStatus.parse(status.toBytes())).isEqualTo(status);
+        PeerStatus wary = status.with(new Misgivings(
+                true, List.of("n4"), new Misgivings.LaterLog("n5", new LogPoint(7, 3), List.of("n5", "n6"))));
+        assertThat(PeerStatus.parse(wary.toBytes())).isEqualTo(wary);
         assertThat(Heartbeat.parse(heartbeat.toBytes())).isEqualTo(heartbeat);
         assertThat(HeartbeatResponse.parse(response.toBytes())).isEqualTo(response);
         assertThat(Barrier.parse(barrier.toBytes())).isEqualTo(barrier);
@@ -53,7 +57,9 @@ class MessagesTest {
     void soDoesItsStatusWhichNamesNoForgottenEntry() {
         byte[] bytes = PeerStatus.withoutLog("n9", PROCESS, PROFILE, Health.FIT).toBytes();
 
-        PeerStatus earlier = PeerStatus.parse(Arrays.copyOf(bytes, bytes.length - LogPoint.BYTES));
+        int addedSince = LogPoint.BYTES + Misgivings.NONE.writeTo(new Encoder()).toBytes().length;
+
+        PeerStatus earlier = PeerStatus.parse(Arrays.copyOf(bytes, bytes.length - addedSince));
 
         assertThat(earlier.profile().seals()).isEqualTo(PROFILE.seals().havingForgotten(LogPoint.START));
     }
