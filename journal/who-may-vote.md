@@ -74,6 +74,7 @@ In each case, the nodes that decide hold and hear exactly what they would after 
 | Too many disks are old, or old and empty, and no running voter's seal shows it | A power cut at the moment of the snapshots |
 | The same, but a minority's seals name a last entry that they never heard was committed, and the other voters answer without it | The leader sent that entry, and lost its power before it had synced it. Only the tolerated disks went back. |
 | A sole voter's old disk, with no seal that shows it, no other node on its command line, and no caller | A cluster of one that has restarted |
+| Every voter of an earlier membership has missed or forgotten its end, their command lines are as old, and no later voter calls ([more](bugs/old-disks-revive-earlier-voters.md)) | A power cut before that change |
 | Old disks are vouched for while the voter whose seal would prove the loss is away. It can only say so afterwards. | The same word, given for current disks, while that voter is dead |
 | The same, and that voter's disk is emptied before it returns | It was a fork, which an operator has given up by emptying it. It must heal. |
 | A sole voter's foreign log with no owner and the right terms, beside a checkpoint of an earlier release and an index that has no event in its files | The node's own log, with events that came after those were written |

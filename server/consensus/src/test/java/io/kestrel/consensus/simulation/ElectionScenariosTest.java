@@ -55,16 +55,26 @@ class ElectionScenariosTest {
         assertThat(one.running().core.knownLeader()).isEqualTo(leader.id);
     }
 
-    /** Each has lost the leader, but not at the same time. */
+    /**
+     * Each has lost the leader, but not at the same time. The leader may hand over by itself, if the call that the first cut
+     * lost holds commits up for long enough.
+     */
     @Test
     void anOldDoubtIsNoSupport() {
-        cluster.network.cutOneWay(leader, one);
-        cluster.runFor(1500);
-        cluster.network.mend();
-        cluster.network.cutOneWay(leader, other);
-        cluster.runFor(1500);
+        Seeds.of(50).forEach(seed -> {
+            var seeded = SimulatedCluster.of(seed, 3);
+            Machine first = seeded.leader();
+            List<Machine> followers = seeded.followers();
+            seeded.network.cutOneWay(first, followers.getFirst());
+            seeded.runFor(1500);
+            seeded.network.mend();
+            seeded.network.cutOneWay(first, followers.getLast());
 
-        assertThat(cluster.countNotes("stands")).isOne();
+            seeded.time.runUntil(
+                    () -> seeded.countNotes("appends wait and none commits") > 0, 1500 * Scheduler.MILLISECOND);
+
+            assertThat(seeded.countNotes("stands")).isOne();
+        });
     }
 
     @Test
