@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,8 +34,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EarlierReleasesTest extends RealProcessTest {
     private static final String CLUSTER = "local-30dc2615";
 
+    /** Two copies of one cluster's folders have the same history and nodes, so they would share their seals. */
+    private static final String SEALS = "the seals of the unpacked clusters";
+
     @ParameterizedTest
     @ValueSource(strings = {"4f49d9d", "a69ddc4f"})
+    @ResourceLock(SEALS)
     void itsDataFoldersOpenAndMoveToTheNewestFormat(String release) throws IOException {
         start(unpackedCluster(release));
 
@@ -48,6 +53,7 @@ class EarlierReleasesTest extends RealProcessTest {
     }
 
     @Test
+    @ResourceLock(SEALS)
     void itsIndexHasNoDigestAndIsRestoredFromAnArchiveAllTheSame() throws IOException {
         String archive = Files.createDirectory(dir.resolve("archive")).toString();
         start(ArchiveFixture.archivingTo(archive, unpackedCluster("4f49d9d")));
