@@ -14,7 +14,7 @@ enum Bug {
             // It syncs only when a segment is full.
             new Preceded("log.write.ActiveSegmentFile", "switchTo", "cutAtEnd"),
             // Without these four the store notices the loss and stops, which is a slower thing to wait for.
-            new Gutted("log.write.SyncMark", "raiseTo"),
+            new Gutted("log.write.SyncMark", "raiseTo", 1),
             new Gutted("consensus.folder.DataFolder", "saveCheckpoint"),
             new Gutted("consensus.folder.Witness", "isIn", 1),
             new Gutted("consensus.rejoin.Rejoin", "raiseFloor")),
