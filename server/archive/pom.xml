@@ -42,5 +42,10 @@
       <artifactId>url-connection-client</artifactId>
       <version>${aws.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-disks</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,6 +1,7 @@
 package io.kestrel.archive.store;
 
 import io.kestrel.log.compress.ByteSource;
+import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.PrivateFolder;
 import java.io.EOFException;
@@ -62,7 +63,12 @@ final class FolderStore implements ObjectStore {
     @Override
     public byte[] read(String key, long offset, int length) throws IOException {
         try (var file = FileChannel.open(root.resolve(key))) {
-            return ByteSource.of(file).read(offset, length);
+            try {
+                return ByteSource.of(file).read(offset, length);
+            } catch (IOException e) {
+                // The file did open, so the store is there. Waiting for it would only hide the blocks that are intact.
+                throw Disk.isUnreadable(e) ? new DamagedBlockException(e) : e;
+            }
         }
     }
 

@@ -9,4 +9,12 @@ public final class DamagedBlockException extends IOException {
     DamagedBlockException(String part) {
         super(part + " of a compressed file is damaged");
     }
+
+    /** For a sector that the disk cannot read. */
+    public DamagedBlockException(IOException cause) {
+        super(
+                "a part of it cannot be read (" + cause.getMessage()
+                        + "; if that may pass, as on a network share, try again first)",
+                cause);
+    }
 }
