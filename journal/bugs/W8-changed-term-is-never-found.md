@@ -32,17 +32,12 @@ could not either, since beside an emptied voter there is no majority.
 If a changed membership was applied for lack of a digest, the scrubber now compares although the node takes itself for
 removed. It then sets the log aside from that entry, so that Raft and the checkpoints forget it too.
 
-One case is open: an entry that changes while it has no row can still be passed on before the scrubber compares it. That
-takes a second fault on the same disk, or the first pass after an upgrade. In the last segment nothing else on the disk
-can show it. In a finished one the offset index disagrees, but to believe it would turn one flipped bit there into a
-lost entry of a sole voter.
+An entry that changes while it has no row has [a file of its own](W8-changed-entry-without-a-digest.md).
 
 ## Test
 
-`ChangedRecordTest` changes every entry of a log in turn. `ChangedEntryTest` has both late cases on whole nodes, and
-deletes the digests in those that test the comparison with the voters. The open case is
-`ChangedRecordTest.oneWhoseDigestIsLostTooIsNotHandedOn` and the script
-`disk-changed-term-without-a-digest-spreads`, which are expected to fail.
+`ChangedRecordTest` changes every entry of a log in turn. `ChangedEntryTest` has both late cases on whole nodes. In
+those that test the comparison with the voters, nothing on the node's own disk shows the change.
 
 ## Cost
 

@@ -21,15 +21,17 @@ At a start, `StaleDigests` distrusts the whole file if an earlier release wrote 
 within the mark is of another chain. It is then emptied, and the scrubber fills it again. `kestrel verify --data` judges
 alike. A missing file is not created only to be cut.
 
-The digests of another log that has had no event yet still pass, and condemn this log's first entries until a peer
-supplies them. `StaleDigestsTest.evenIfThatLogHasHadNoEvent` shows it, and is expected to fail.
+That left the digests of another log that has had no event, whose chain is every log's first. If they contradict an entry
+and this log has had events, they are now dropped too, since its own would go on to those. If neither log has had one,
+nothing on the disk says whether the entry or its digest is wrong. The entry is then only
+[a suspect](W8-changed-entry-without-a-digest.md): a peer's copy replaces it, and with no peer it is kept.
 
 ## Test
 
-`StaleDigestsTest`, whose four cases failed before. Three real voters also went to `a69ddc4f` and back, one at a time.
+`StaleDigestsTest`, whose cases each failed before their fix. Three real voters also went to `a69ddc4f` and back, one at a time.
 Each dropped its digests once, and `kestrel verify` filled them again.
 
 ## Cost
 
 A start after a power cut may read one segment twice. After a step back and forth, the digests are missing for one pass
-of the scrubber, as after any upgrade.
+of the scrubber, as after any upgrade. A log that has had no event is read twice at each start.

@@ -85,6 +85,7 @@ public final class SegmentLog implements AutoCloseable {
         int readersInOrder = Math.clamp(options.openFiles() / 8, 1, MOST_READERS_IN_ORDER);
         catalog = new SegmentCatalog(
                 directory, Math.max(2, options.openFiles() - readersInOrder), tail.segments, tail.table, tail.tip);
+        for (long index : tail.suspects) damage.suspect(catalog.ofIndex(index).segment(), index);
         sequentialReads = new SequentialReadDetector(catalog, readersInOrder);
         reader = new LogReader(catalog, sequentialReads, damage, options.origin());
         reader.digestResolver.confirmTheFile();
@@ -154,6 +155,7 @@ public final class SegmentLog implements AutoCloseable {
     /** Drops entries that were never committed. */
     public void truncateAfter(long index) {
         writer.truncateAfter(index, false);
+        damage.suspects.forget(index + 1, Long.MAX_VALUE);
     }
 
     /** Drops entries that may have been acknowledged: their bytes are kept aside, and they count as a loss. */
@@ -161,6 +163,7 @@ public final class SegmentLog implements AutoCloseable {
         if (index >= lastIndex()) return;
         writer.truncateAfter(index, true);
         damage.forgetBreakAfter(index);
+        damage.suspects.forget(index + 1, Long.MAX_VALUE);
         recovery = new RecoveryResult(new DataLossMarker(catalog.directory).read(), recovery.tornBytes());
     }
 

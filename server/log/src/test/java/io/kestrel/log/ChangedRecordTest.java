@@ -62,13 +62,65 @@ class ChangedRecordTest {
 
     @Test
     void oneWhoseDigestIsLostTooIsNotHandedOn() throws IOException {
-        overwriteWith(changesOf(expected.entry(2)).getFirst());
+        long lastOfTheSegment =
+                SegmentCatalog.list(folder, ChainHead.EMPTY).get(1).firstIndex() - 1;
+        assertThat(lastOfTheSegment).isGreaterThan(2);
+        for (long index = 1; index < lastOfTheSegment; index++) {
+            LogEntry right = expected.entry(index);
+            for (LogEntry changed : changesOf(right)) {
+                if (changed.kind() == right.kind()) assertWithheldAndRepaired(changed);
+            }
+        }
+    }
+
+    /** That has no offset index. */
+    @Test
+    void norInTheLastSegmentIfItsTermIsOutOfOrder() throws IOException {
+        assertThat(lastSegment().firstIndex()).isLessThan(ENTRIES - 2);
+        for (long index = lastSegment().firstIndex() + 1; index < ENTRIES - 1; index++) {
+            LogEntry right = expected.entry(index);
+            for (long term : List.of(
+                    expected.entry(index - 1).term() - 1,
+                    expected.entry(index + 1).term() + 1))
+                assertWithheldAndRepaired(new LogEntry(index, term, right.kind(), right.payload()));
+        }
+    }
+
+    @Test
+    void norIfNothingOnTheDiskShowsIt() throws IOException {
+        long term = expected.entry(ENTRIES).term();
+        try (var log = open()) {
+            log.append(List.of(
+                    new LogEntry(ENTRIES + 1, term, Kind.BARRIER, new byte[] {1}),
+                    new LogEntry(ENTRIES + 2, term, Kind.NO_OP, new byte[0])));
+        }
+        overwriteWith(new LogEntry(ENTRIES + 1, term, Kind.BARRIER, new byte[] {2}));
         Files.delete(folder.resolve("digests"));
 
         try (var log = open()) {
-            List<LogEntry> given = log.repair().entriesFor(2, 2, log.fingerprintAt(ENTRIES), 1);
-            assumeTrue(given.isEmpty(), "expected failure: a changed term that has no digest is handed on");
+            List<LogEntry> given = log.repair().entriesFor(ENTRIES + 1, ENTRIES + 1, log.fingerprintAt(ENTRIES + 2), 1);
+            assumeTrue(given.isEmpty(), "expected failure: a changed barrier that has no digest is handed on");
         }
+    }
+
+    /** The fault may as well be the offset index's, which can be worked out again. */
+    @Test
+    void oneThatNobodyCanSupplyIsKeptForGood() throws IOException {
+        disk.tamper(new Segment(1, 1).offsetIndex(folder), bytes -> {
+            bytes[bytes.length - 13] ^= (byte) 0xff;
+            return bytes;
+        });
+        Files.delete(folder.resolve("digests"));
+
+        try (var log = open()) {
+            assertThat(log.repair().repair(1, (_, _, _) -> List.of()).firstUnreadableIndex())
+                    .isPositive();
+            assertThat(log.repair().keepSuspects()).isEqualTo(1);
+            assertThat(log.repair().repair(1, (_, _, _) -> List.of()).firstUnreadableIndex())
+                    .isZero();
+            expected.assertHeldBy(log);
+        }
+        scrub();
     }
 
     /** As in the folder of an earlier release. */
@@ -157,6 +209,34 @@ class ChangedRecordTest {
             expected.assertHeldBy(log);
             assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
         }
+    }
+
+    private void assertWithheldAndRepaired(LogEntry changed) throws IOException {
+        long index = changed.index();
+        overwriteWith(changed);
+        Files.delete(folder.resolve("digests"));
+        for (int start = 0; start < 2; start++) {
+            try (var log = open()) {
+                assertThat(log.repair().entriesFor(index, index, log.fingerprintAt(ENTRIES), 1))
+                        .as("%s", changed)
+                        .isEmpty();
+                assertThatThrownBy(() -> log.entry(index)).isInstanceOf(DamagedLogException.class);
+                assertThatThrownBy(() -> log.termAt(index)).isInstanceOf(DamagedLogException.class);
+                assertThatThrownBy(() -> log.piece(index, 0, 1)).isInstanceOf(DamagedLogException.class);
+                assertThat(log.repair().scrub(index, _ -> {}).damagedEntries()).isPositive();
+            }
+        }
+        try (var log = open()) {
+            assertThat(log.repair().repair(index, expected.asPeer()).firstUnreadableIndex())
+                    .isZero();
+            expected.assertHeldBy(log);
+            assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
+        }
+        scrub();
+    }
+
+    private Segment lastSegment() throws IOException {
+        return SegmentCatalog.list(folder, ChainHead.EMPTY).getLast();
     }
 
     private static List<LogEntry> changesOf(LogEntry entry) {

@@ -1,12 +1,13 @@
 package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.LogEntry.Kind;
 import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.repair.LogCheck;
 import io.kestrel.log.repair.RecoveryResult;
 import io.kestrel.log.segment.LogOptions;
@@ -67,9 +68,34 @@ class StaleDigestsTest {
         byte[] foreign = Files.readAllBytes(disk.path("/other/digests"));
         disk.tamper(folder.resolve("digests"), _ -> foreign);
 
-        assumeTrue(
-                LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems().isEmpty(),
-                "expected failure: the digests of a log without events condemn a sound entry");
+        assertHolds(entriesOf(1, ENTRIES));
+    }
+
+    /** Then it may as well be the entries that have changed. So they wait for a peer's word, but none is given up. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void orNeitherHas(boolean aPeerHasThem) throws IOException {
+        List<LogEntry> own = List.of(noOp(1, 1), noOp(2, 2), noOp(3, 3));
+        write(folder, own);
+        write(disk.path("/other"), List.of(noOp(1, 2), noOp(2, 2), noOp(3, 2), noOp(4, 2)));
+        byte[] foreign = Files.readAllBytes(disk.path("/other/digests"));
+        disk.tamper(folder.resolve("digests"), _ -> foreign);
+
+        for (int start = 0; start < 2; start++) {
+            try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+                assertThat(log.recovery()).isEqualTo(new RecoveryResult(0, 0));
+                log.repair().repair(1, (_, _, _) -> List.of());
+                assertThat(log.repair().damagedSegments()).containsExactly(1L);
+                assertThatThrownBy(() -> log.entry(1)).isInstanceOf(DamagedLogException.class);
+            }
+        }
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            if (!aPeerHasThem) log.repair().keepSuspects();
+            log.repair()
+                    .repair(1, (first, last, _) -> aPeerHasThem ? own.subList((int) first - 1, (int) last) : List.of());
+            assertThat(log.repair().damagedSegments()).isEmpty();
+        }
+        assertHolds(own);
     }
 
     /** As at the first start after an upgrade. */

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
@@ -22,17 +24,23 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On one voter a committed term or membership changes, with right checksums. The hash chain does not cover that. */
 class ChangedEntryTest {
     @TempDir
     Path root;
 
-    @Test
-    void aChangedTermDoesNotReachAVoterThatLostItsDiskMeanwhile() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"4, 0, true", "4, 0, false", "15, 1, false"})
+    void aChangedTermDoesNotReachAVoterThatLostItsDiskMeanwhile(int sales, int segment, boolean hasDigests)
+            throws IOException {
         try (var voters = new InProcessVoters(root, 3)) {
-            voters.sell(4);
-            Fingerprint right = stopAndLowerATerm(voters, "n2", 4, 0);
+            voters.sell(sales);
+            Fingerprint right = stopAndLowerATerm(voters, "n2", sales, segment);
+            if (!hasDigests) deleteDigests(voters, "n2");
             await(() -> holds(voters, "n1", right));
             // No majority is left that could outvote the changed entry.
             voters.stop("n3");
@@ -42,6 +50,31 @@ class ChangedEntryTest {
             await(() -> holds(voters, "n2", right));
             voters.start("n3");
             await(() -> holds(voters, "n3", right));
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    /** As if it had spread under an earlier release. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void oneThatNoVoterHasADigestOfOrABetterCopyStopsNothing(int count) throws IOException {
+        try (var voters = new InProcessVoters(root, count)) {
+            voters.sell(4);
+            List<String> ids = List.of("n1", "n2", "n3").subList(0, count);
+            for (String id : ids) await(() -> voters.status(id).head().value() == 4);
+            for (String id : ids) voters.stop(id);
+            for (String id : ids) {
+                lowerATerm(voters, id, 0);
+                deleteDigests(voters, id);
+            }
+            for (String id : ids) voters.start(id);
+
+            for (String id : ids)
+                await(() ->
+                        voters.status(id).ready() && voters.status(id).head().value() == 4);
+            for (String id : ids)
+                await(() ->
+                        voters.node(id).state().log().repair().damagedSegments().isEmpty());
             assertThat(voters.fatal).isEmpty();
         }
     }
@@ -118,11 +151,18 @@ class ChangedEntryTest {
         }
     }
 
-    /** The digests of its entries are gone too, so that only the other voters can tell. */
+    /** Its digests and offset index come to vouch for the change, so that only the other voters can tell. */
     private static Fingerprint restartWithALowerTerm(InProcessVoters voters, String id, long head, int number)
             throws IOException {
         Fingerprint right = stopAndLowerATerm(voters, id, head, number);
-        Files.delete(voters.folder(id).resolve("log/digests"));
+        deleteDigests(voters, id);
+        try (var log = SegmentLog.open(voters.folder(id).resolve("log"), LogOptions.tiny())) {
+            log.repair().scrub(right.index(), _ -> {});
+            log.repair().keepSuspects();
+            assertThat(log.repair().scrub(right.index(), _ -> {}).damagedEntries())
+                    .isZero();
+            assertThat(log.fingerprintAt(right.index())).isNotEqualTo(right);
+        }
         voters.start(id);
         return right;
     }
@@ -131,6 +171,14 @@ class ChangedEntryTest {
     private static Fingerprint stopAndLowerATerm(InProcessVoters voters, String id, long head, int number)
             throws IOException {
         stopAt(voters, id, head);
+        return lowerATerm(voters, id, number);
+    }
+
+    private static void deleteDigests(InProcessVoters voters, String id) throws IOException {
+        Files.delete(voters.folder(id).resolve("log/digests"));
+    }
+
+    private static Fingerprint lowerATerm(InProcessVoters voters, String id, int number) throws IOException {
         Path log = voters.folder(id).resolve("log");
         Segment segment = SegmentCatalog.list(log, ChainHead.EMPTY).get(number);
         byte[] bytes = Files.readAllBytes(segment.file(log));

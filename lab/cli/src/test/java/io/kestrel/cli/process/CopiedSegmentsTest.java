@@ -270,6 +270,7 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
         }
         Files.write(file, bytes, StandardOpenOption.WRITE);
         // Or the node might put it right before it is copied.
+        Files.delete(new Segment(1, 1).offsetIndex(node.dataDir().resolve("log")));
         Files.delete(file.resolveSibling("digests"));
     }
 

@@ -100,7 +100,7 @@ public final class LogReader {
     public long term(long index) {
         if (index < 1 || index > catalog.tip().index()) return 0;
         SegmentTable table = catalog.tableInMemory(catalog.ofIndex(index).segment());
-        long term = table == null || !table.isProven() ? 0 : table.term(index);
+        long term = table == null || !table.isProven() || damage.suspects.isWithheld(index) ? 0 : table.term(index);
         if (table == null && sequentialReads.header(index) instanceof RecordHeader next && isOwn(next))
             return next.fingerprint().term();
         try {
@@ -145,7 +145,7 @@ public final class LogReader {
         return read(By.INDEX, index, proof, (records, offsets) -> {
             int recordAt = offsets.entry(index);
             RecordHeader header = headerAt(records, recordAt, index);
-            if (header == null || !offsets.vouchesFor(header)) return null;
+            if (header == null || !isVouchedFor(header, offsets)) return null;
             return PieceReader.read(records, recordAt, header, offset, mostBytes);
         });
     }
@@ -224,8 +224,12 @@ public final class LogReader {
 
     /** The offsets say nothing of an entry's kind, and only for a batch of the chain is that beyond doubt. */
     private boolean isAsWritten(RecordHeader header, Offsets offsets) throws IOException {
-        return offsets.vouchesFor(header)
+        return isVouchedFor(header, offsets)
                 && (header.isChainedBatch() || !EntryDigests.contradict(catalog.directory, header));
+    }
+
+    private boolean isVouchedFor(RecordHeader header, Offsets offsets) throws IOException {
+        return offsets.vouchesFor(header) && !damage.suspects.isWithheld(header.index());
     }
 
     private static byte @Nullable [] eventAt(SegmentFile records, Offsets.Extent extent, long position)
@@ -309,15 +313,20 @@ public final class LogReader {
     }
 
     private void rebuildOffsets(SegmentCatalog.Span span) throws IOException {
-        var scan = SegmentScan.of(catalog, span.segment(), catalog.lastIndexOf(span), null, _ -> {}, _ -> {});
-        catalog.remember(scan.table());
+        var scan = SegmentScan.of(
+                catalog, damage.suspects, span.segment(), catalog.lastIndexOf(span), null, _ -> {}, _ -> {});
+        // First, since the table vouches for the scan's suspects too.
         damage.note(scan);
+        catalog.remember(scan.table());
         repairOffsetIndex(scan);
     }
 
     public void repairOffsetIndex(SegmentScan scan) throws IOException {
         Segment segment = scan.table().segment();
-        if (scan.holes().isEmpty() && scan.table().isProven() && !scan.matchesOffsetIndex(catalog.directory)) {
+        if (scan.holes().isEmpty()
+                && scan.table().isProven()
+                && !damage.hasSuspectsIn(scan)
+                && !scan.matchesOffsetIndex(catalog.directory)) {
             // A new file also leaves any bad sector behind.
             Path old = segment.offsetIndex(catalog.directory);
             if (Files.exists(old)) Disk.unlessFull(() -> new Quarantine(catalog.directory).move(old));

@@ -57,6 +57,10 @@ final class HolePatch implements Closeable {
         this.offset = hole.offset();
     }
 
+    long firstIndex() {
+        return hole.firstIndex();
+    }
+
     long nextIndex() {
         return last.index() + 1;
     }

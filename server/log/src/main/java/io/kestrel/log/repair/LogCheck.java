@@ -59,6 +59,9 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
                     .formatted(directory, tail.tip.index() + 1, tail.syncedThrough));
         }
         if (tail.contradictsTheMark) problems.add(directory + ": its last entries are not those that had been synced");
+        if (!tail.suspects.isEmpty())
+            problems.add("%s: entries %s may have changed, and no digest vouches for them"
+                    .formatted(directory, tail.suspects));
         if (new DataLossMarker(directory).read() != 0)
             notes.add("this node lost synced entries, and has not been confirmed since");
         return new LogCheck(tail.segments.size(), tail.tip, List.copyOf(problems), List.copyOf(notes));

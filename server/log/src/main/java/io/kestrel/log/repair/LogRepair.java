@@ -21,10 +21,12 @@ import io.kestrel.log.segment.SegmentDigests;
 import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.segment.SegmentTable;
+import io.kestrel.log.segment.Suspects;
 import io.kestrel.log.write.LogWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -87,6 +89,18 @@ public final class LogRepair {
         return damage.brokenAtIndex();
     }
 
+    /** The first of the {@link Suspects} that is withheld, or 0. */
+    public long firstSuspect() {
+        return damage.suspects.withheldIn(1, Long.MAX_VALUE).stream()
+                .findFirst()
+                .orElse(0L);
+    }
+
+    /** Takes them as they are, and returns how many they were. For when no peer can supply them. */
+    public int keepSuspects() {
+        return damage.suspects.keepAll();
+    }
+
     /** How often entries have been written into a segment. That leaves it plain, if it was compressed. */
     public long repairedSegments() {
         return repairedSegments.get();
@@ -109,7 +123,7 @@ public final class LogRepair {
     /** @param onRecord hears of the intact records in order, and from the first again if a truncation gets in between */
     public Scrubbed scrub(long index, LongConsumer onBytesRead, Consumer<LogRecord> onRecord) {
         Inspection found = inspect(index, onBytesRead, onRecord);
-        long damaged = found.scan().holes().stream()
+        long damaged = found.holes().stream()
                 .mapToLong(hole -> hole.lastIndex() - hole.firstIndex() + 1)
                 .sum();
         return new Scrubbed(
@@ -125,7 +139,7 @@ public final class LogRepair {
         damage.remove(index);
         Inspection before = inspect(index);
         long repaired = 0;
-        for (Hole found : before.scan().holes()) {
+        for (Hole found : before.holes()) {
             Fit fit = fitOf(before.segment(), found, source);
             boolean foreign = fit instanceof Fit.Foreign;
             Hole hole = foreign ? Hole.allOf(before.segment(), before.lastIndex()) : found;
@@ -138,7 +152,7 @@ public final class LogRepair {
         }
 
         boolean onlyTheHeader =
-                before.scan().fileHeaderIsDamaged() && before.scan().holes().isEmpty();
+                before.scan().fileHeaderIsDamaged() && before.holes().isEmpty();
         if (onlyTheHeader) makePlain(before);
         if (repaired > 0 || onlyTheHeader) {
             repairedSegments.incrementAndGet();
@@ -150,9 +164,8 @@ public final class LogRepair {
         for (long next = before.segment().firstIndex();
                 next <= Math.min(before.lastIndex(), catalog.tip().index()); ) {
             Inspection after = repaired == 0 ? before : inspect(next);
-            if (after.scan().holes().isEmpty()) damage.remove(after.segment().firstIndex());
-            else if (unreadable == 0)
-                unreadable = after.scan().holes().getFirst().firstIndex();
+            if (after.holes().isEmpty()) damage.remove(after.segment().firstIndex());
+            else if (unreadable == 0) unreadable = after.holes().getFirst().firstIndex();
             next = after.lastIndex() + 1;
         }
         return new Outcome(repaired, unreadable);
@@ -252,7 +265,8 @@ public final class LogRepair {
         throw new UncheckedIOException(dying.getMessage(), dying);
     }
 
-    private record Inspection(Segment segment, long lastIndex, SegmentScan scan, long truncations) {}
+    /** @param holes the scan's, and those that its suspects leave */
+    private record Inspection(Segment segment, long lastIndex, SegmentScan scan, List<Hole> holes, long truncations) {}
 
     private Inspection inspect(long index) {
         return inspect(index, _ -> {}, _ -> {});
@@ -271,15 +285,19 @@ public final class LogRepair {
                         fingerprint(segment.firstIndex() - 1, Proof.REQUIRED).orElse(null);
                 if (proven != null && strays.setAsideAfter(proven, truncations)) continue;
                 ChainHead before = proven == null ? null : proven.chain();
-                var scan = SegmentScan.of(catalog, segment, lastIndex, before, onBytesRead, onRecord);
+                var scan = SegmentScan.of(catalog, damage.suspects, segment, lastIndex, before, onBytesRead, onRecord);
                 catalog.rewriting.lock();
                 try {
                     if (catalog.truncations() != truncations) continue;
                     damage.note(scan);
                     if (span.next() != null && span.equals(catalog.ofIndex(index))) adoptOffsets(scan);
                     else if (span.next() == null) fillInTheTail(scan);
-                    if (scan.fillsGapsInDigests()) EntryDigestWriter.replace(catalog.directory, scan);
-                    return new Inspection(segment, lastIndex, scan, truncations);
+                    if (scan.fillsGapsInDigests() && !damage.hasSuspectsIn(scan))
+                        EntryDigestWriter.replace(catalog.directory, scan);
+                    List<Hole> holes = new ArrayList<>(scan.holes());
+                    holes.addAll(scan.asHoles(damage.suspects.withheldIn(segment.firstIndex(), lastIndex)));
+                    holes.sort(Comparator.comparingLong(Hole::firstIndex));
+                    return new Inspection(segment, lastIndex, scan, holes, truncations);
                 } finally {
                     catalog.rewriting.unlock();
                 }
@@ -397,6 +415,7 @@ public final class LogRepair {
             if (catalog.truncations() != inspection.truncations() || entries.isEmpty()) return false;
             writer.beforeRepairOf(inspection.segment());
             if (!patch.write(entries)) return false;
+            damage.suspects.forget(patch.firstIndex(), patch.firstIndex() + patch.repairedEntries() - 1);
             writer.reopenTail();
             return true;
         } finally {

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +56,8 @@ public final class TailRecovery {
     public final List<Segment> segments;
     final List<Segment> dropped = new ArrayList<>();
     final StrayEnd strayEnd;
-    /** Null if they are stale. */
+    private final StaleDigests stale;
+    /** Null if they may be stale. */
     final @Nullable EntryDigests digests;
     /** Files that hold no entry that is known to have been synced, and cannot be read well enough to be copied. */
     private final List<Segment> unreadable = new ArrayList<>();
@@ -67,6 +69,7 @@ public final class TailRecovery {
     private final long claimedThrough;
     public final boolean hasHoles;
     public final long brokenAtIndex;
+    public final List<Long> suspects;
 
     /** If so, the last file stays as it is, and the next entry must begin a new one. */
     public final boolean leavesItsEnd;
@@ -85,7 +88,8 @@ public final class TailRecovery {
         segments = SegmentCatalog.list(directory, origin);
         marked = SyncMark.read(directory);
         long synced = marked == null ? 0 : marked.index();
-        digests = StaleDigests.areIn(directory, segments, marked) ? null : EntryDigests.in(directory);
+        stale = StaleDigests.in(directory, origin, segments, marked);
+        digests = stale.possibly() ? null : EntryDigests.in(directory);
         strayEnd = StrayEnd.among(segments, directory, marked);
         segments.removeAll(strayEnd.strays());
         SegmentScan scan;
@@ -111,6 +115,10 @@ public final class TailRecovery {
         table = scan.table();
         table.truncateAfter(keep);
         brokenAtIndex = scan.brokenAtIndex() <= keep ? scan.brokenAtIndex() : 0;
+        suspects = Stream.concat(stale.disputed().stream(), scan.suspects().stream())
+                .filter(index -> index <= table.lastIndex())
+                .distinct()
+                .toList();
 
         RecordHeader header = keep < table.segment().firstIndex() ? null : headerOf(keep);
         contradictsTheMark = marked != null && marked.entry() instanceof Fingerprint entry && contradicts(entry);
@@ -187,7 +195,7 @@ public final class TailRecovery {
 
     public RecoveryResult carryOut(SyncMark mark, DiskReserve reserve) throws IOException {
         // Before the mark is written, which may be all that shows it.
-        if (digests == null) {
+        if (stale.certainly()) {
             LOG.warn("The digests in {} may be of other entries, and will be worked out again", directory);
             EntryDigestWriter.dropAfter(directory, 0);
         }

@@ -14,12 +14,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a whole segment and checks all of it: checksums, hashes and the chain. It steps over damage. */
@@ -42,7 +44,13 @@ public final class SegmentScan {
     private @Nullable EntryDigests digests;
 
     private final ByteArrayOutputStream digestRows = new ByteArrayOutputStream();
-    private boolean lacksDigests;
+    /** By their places in the segment. */
+    private final BitSet withoutDigests = new BitSet();
+
+    /** Their digests are in dispute, if they have any. */
+    private Suspects suspectedBefore = new Suspects();
+
+    private List<Long> unlikeTheOffsetIndex = List.of();
 
     private Consumer<LogRecord> onRecord = _ -> {};
     private NavigableSet<Long> badSectors = new TreeSet<>();
@@ -126,6 +134,7 @@ public final class SegmentScan {
     /** Also holds the file against what the running log knows of it. Another log's is one long hole. */
     public static SegmentScan of(
             SegmentCatalog catalog,
+            Suspects suspects,
             Segment segment,
             long lastIndex,
             @Nullable ChainHead before,
@@ -135,6 +144,7 @@ public final class SegmentScan {
         var scan = new SegmentScan(segment, before);
         scan.onRecord = onRecord;
         scan.digests = EntryDigests.in(catalog.directory);
+        scan.suspectedBefore = suspects;
         SegmentTable tail = catalog.tail();
         if (tail.segment().equals(segment)) scan.written = tail;
         scan.readThrough(lastIndex, segment.file(catalog.directory), onBytesRead);
@@ -145,6 +155,9 @@ public final class SegmentScan {
                 && catalog.segmentDigests.at(scan.table.lastIndex()) instanceof Long segmentDigest) {
             foreign |= SegmentDigests.of(end) != segmentDigest;
             if (!scan.chainIsInterrupted && scan.brokenAtIndex == 0) scan.table.proven();
+            if (!foreign && scan.holes.isEmpty() && !scan.withoutDigests.isEmpty())
+                scan.unlikeTheOffsetIndex =
+                        scan.table.entriesThatDifferFrom(scan.storedOffsetIndex(catalog.directory), segmentDigest);
         }
         if (!foreign) return scan;
         var nothing = new SegmentScan(segment, null);
@@ -213,17 +226,58 @@ public final class SegmentScan {
 
     /** For a finished segment without holes. */
     public boolean matchesOffsetIndex(Path directory) throws IOException {
+        return Arrays.equals(toOffsetIndex(), storedOffsetIndex(directory));
+    }
+
+    /** Empty if it cannot be read. */
+    private byte[] storedOffsetIndex(Path directory) throws IOException {
         try {
-            return Arrays.equals(toOffsetIndex(), Files.readAllBytes(segment.offsetIndex(directory)));
+            return Files.readAllBytes(segment.offsetIndex(directory));
         } catch (IOException e) {
-            if (e instanceof NoSuchFileException || Disk.isUnreadable(e)) return false;
+            if (e instanceof NoSuchFileException || Disk.isUnreadable(e)) return new byte[0];
             throw e;
         }
     }
 
+    /** The {@link Suspects} among the table's entries. A break in the chain is for the other replicas to judge. */
+    public List<Long> suspects() {
+        if (withoutDigests.isEmpty() || brokenAtIndex != 0) return List.of();
+        return Stream.concat(table.entriesWhereTermsFall().stream(), unlikeTheOffsetIndex.stream())
+                .filter(index -> withoutDigests.get(placeOf(index)))
+                .toList();
+    }
+
+    /** The holes that these entries would leave, but for those that were not found. They must be in order. */
+    public List<Hole> asHoles(List<Long> indexes) {
+        List<Hole> runs = new ArrayList<>();
+        for (long index : indexes) {
+            if (table.entry(index) == Offsets.UNKNOWN) continue;
+            var hole = new Hole(index, index, table.entry(index), endOf(index));
+            Hole first = !runs.isEmpty() && runs.getLast().lastIndex() == index - 1 ? runs.removeLast() : hole;
+            runs.add(new Hole(first.firstIndex(), index, first.offset(), hole.endOffset()));
+        }
+        return runs;
+    }
+
+    private long endOf(long index) {
+        if (table.entry(index + 1) != Offsets.UNKNOWN) return table.entry(index + 1);
+        return holes.stream()
+                .filter(hole -> hole.firstIndex() == index + 1)
+                .mapToLong(Hole::offset)
+                .findFirst()
+                .orElse(offset);
+    }
+
+    private int placeOf(long index) {
+        return Math.toIntExact(index - segment.firstIndex());
+    }
+
     /** Whether the log's {@link EntryDigests} should be written from this scan, which shows nothing against the segment. */
     public boolean fillsGapsInDigests() {
-        return lacksDigests && holes.isEmpty() && brokenAtIndex == 0 && (written != null || table.isProven());
+        return !withoutDigests.isEmpty()
+                && holes.isEmpty()
+                && brokenAtIndex == 0
+                && (written != null || table.isProven());
     }
 
     byte[] digestRows() {
@@ -283,7 +337,7 @@ public final class SegmentScan {
         if (record != null && brokenAtIndex == 0) onRecord.accept(record);
         table.put(header, offset, record == null ? null : record.batch());
         digestRows.write(EntryDigests.rowOf(header));
-        lacksDigests |= findingOn(header) != Finding.SAME;
+        if (!isKnown(header)) withoutDigests.set(placeOf(header.index()));
         chain = header.chain();
         position = chain.position();
         offset += header.recordBytes();
@@ -374,6 +428,7 @@ public final class SegmentScan {
     }
 
     private Finding findingOn(RecordHeader header) throws IOException {
-        return digests == null ? Finding.UNKNOWN : digests.on(header);
+        Finding finding = digests == null ? Finding.UNKNOWN : digests.on(header);
+        return finding == Finding.CHANGED && suspectedBefore.includes(header.index()) ? Finding.UNKNOWN : finding;
     }
 }

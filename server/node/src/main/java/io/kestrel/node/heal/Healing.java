@@ -111,13 +111,13 @@ public final class Healing implements AutoCloseable {
      */
     public <T> T onceReadable(Supplier<T> step) {
         while (true) {
-            long repairedBefore = incidents.repairedEntries.get();
+            long recoveredBefore = repairer.recoveredEntries();
             try {
                 return step.get();
             } catch (DamagedLogException damage) {
                 if (voters.roll().others().isEmpty()) {
                     repairer.mendAll(true);
-                    if (incidents.repairedEntries.get() > repairedBefore) continue;
+                    if (repairer.recoveredEntries() > recoveredBefore) continue;
                     throw new StartupException(
                             damage.getMessage() + ". No other voter has a copy: restore a backup.", damage);
                 }
