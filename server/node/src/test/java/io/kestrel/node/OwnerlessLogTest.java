@@ -90,6 +90,8 @@ class OwnerlessLogTest {
             List<String> ids = List.of("n1", "n2", "n3");
             voters.sell(2);
             awaitSales(voters, ids, 2);
+            // A node may apply an entry before its own disk has it.
+            await(() -> voters.node("n1").state().log().head().position() == 2);
             ChainHead sold = voters.node("n1").state().log().head();
             for (String id : ids) stopAsEarlierRelease(voters, id);
             mountForeignLog(voters.folder("n1"), true);
