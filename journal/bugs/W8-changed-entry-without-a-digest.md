@@ -46,8 +46,10 @@ whether an entry has a digest. That has not been tried.
 `ChangedRecordTest.oneWhoseDigestIsLostTooIsNotHandedOn` and `norInTheLastSegmentIfItsTermIsOutOfOrder` change each entry
 in turn. `ChangedEntryTest.aChangedTermDoesNotReachAVoterThatLostItsDiskMeanwhile` has two new cases with no digests. All
 fail without the fix. `oneThatNoVoterHasADigestOfOrABetterCopyStopsNothing` guards the other side, for one voter and
-three. `ChangedRecordTest.norIfNothingOnTheDiskShowsIt` is expected to fail. The script of the first case passed, and
-has left.
+three. `ChangedRecordTest.norIfNothingOnTheDiskShowsIt` is expected to fail.
+
+The script of the first case has left. It demanded that the wrong term still be there once the node is ready, and by then
+it is now repaired. With that demand moved before the start, it passed twice on real processes.
 
 Tests of the comparison with the voters deleted the digests to reach it, which is no longer enough. `ChangedEntryTest`
 now has the disk vouch for the change, and `CopiedSegmentsTest` deletes the offset index too. They assert what they did.
