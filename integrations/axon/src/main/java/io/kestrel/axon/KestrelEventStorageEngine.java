@@ -102,7 +102,12 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     }
 
     private CompletableFuture<Position> positionOf(@Nullable TrackingToken token) {
-        if (TrackingToken.LATEST.equals(token)) return head();
+        if (TrackingToken.LATEST.equals(token)) {
+            // It waits, or the head could include what the caller appends next. A failure goes to the stream.
+            CompletableFuture<Position> head = head();
+            head.exceptionally(failure -> Position.START).join();
+            return head;
+        }
         long position = token == null ? 0 : token.position().orElse(0);
         Position after = Position.of(Math.max(0, position));
         if (token == null || !(WrappedToken.unwrapLowerBound(token) instanceof KestrelTrackingToken own))

@@ -15,6 +15,8 @@ final class PagedStream implements MessageStream<EventMessage> {
     private Runnable callback = () -> {};
     private @Nullable Throwable failure;
     private boolean ended;
+    private boolean announcing;
+    private boolean unannounced;
 
     private PagedStream(Pages pages) {
         this.pages = pages;
@@ -59,7 +61,7 @@ final class PagedStream implements MessageStream<EventMessage> {
             callback = onChange;
             if (waiting.isEmpty() && !ended) return;
         }
-        onChange.run();
+        announce();
     }
 
     @Override
@@ -77,7 +79,6 @@ final class PagedStream implements MessageStream<EventMessage> {
     }
 
     private void receive(Pages.@Nullable Page page, @Nullable Throwable error) {
-        Runnable onChange;
         synchronized (this) {
             if (ended) return;
             ended = page == null || page.last();
@@ -87,8 +88,26 @@ final class PagedStream implements MessageStream<EventMessage> {
                 fetch();
                 return;
             }
+        }
+        announce();
+    }
+
+    /** Callbacks never overlap. The streams that Axon wraps around this one would lose an entry between two threads. */
+    private void announce() {
+        Runnable onChange;
+        synchronized (this) {
+            unannounced = announcing;
+            if (announcing) return;
+            announcing = true;
             onChange = callback;
         }
-        onChange.run();
+        try {
+            onChange.run();
+        } finally {
+            synchronized (this) {
+                announcing = false;
+                if (unannounced) KestrelEventStorageEngine.HANDLERS.execute(this::announce);
+            }
+        }
     }
 }

@@ -88,6 +88,25 @@ class EngineTest {
     }
 
     @Test
+    void aStreamFromTheLatestEventHasTheOneThatIsAppendedNext() {
+        for (int i = 0; i < 300; i++) {
+            MessageStream<EventMessage> stream =
+                    engine.stream(StreamingCondition.conditionFor(TrackingToken.LATEST, ofSeat), null);
+
+            append(AppendCondition.none(), List.of(event("Held", seat)));
+            append(AppendCondition.none(), List.of(event("Sold", seat)));
+
+            assertThat(all(FluxUtils.of(stream).take(1))
+                            .getFirst()
+                            .message()
+                            .type()
+                            .name())
+                    .isEqualTo("Held");
+            stream.close();
+        }
+    }
+
+    @Test
     void theGuidesConfigurationStoresInKestrel() throws IOException {
         String example = Files.readString(Path.of("../../docs/integrations.md"))
                 .split("```java\n")[2]
