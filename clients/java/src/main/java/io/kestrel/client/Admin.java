@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.kestrel.model.BatchPage;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator can ask of a cluster. Each call blocks. Except for rules it is made once, to the first node that answers. It fails
- * with an {@link UnavailableException} if trying again may help, and otherwise an {@link InvalidRequestException}.
+ * with an {@link UnavailableException} if trying again may help, and otherwise an {@link InvalidRequestException}. A client's calls are
+ * served only within its history, like its appends. Those of a {@link NodeHandle} go to that node, whatever its history.
  */
 public final class Admin {
     private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -200,6 +202,7 @@ public final class Admin {
     /** For calls that are safe to repeat. A {@link NodeHandle} still makes only one attempt. */
     private <Q extends MessageLite, A> A askUntilTimeout(MethodDescriptor<Q, A> method, Q request) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        boolean inDoubt = false;
         while (true) {
             Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
             try {
@@ -207,9 +210,15 @@ public final class Admin {
                     Node node = route.nodeForAppends();
                     if (node == null) throw Failures.unavailable("no node can be reached");
                     boolean hasAlternatives = nodes.size() > 1 && left.compareTo(timeout.dividedBy(2)) > 0;
-                    return Unary.call(route, node, method, request, hasAlternatives ? timeout.dividedBy(2) : left);
+                    return oncePinned(node, method, request, hasAlternatives ? timeout.dividedBy(2) : left);
                 }));
+            } catch (InvalidRequestException e) {
+                // This node's word does not hold for a copy that went to another.
+                if (inDoubt && Failures.isOtherHistory(e))
+                    throw Failures.unavailable("an earlier attempt was not answered, and now: " + e.getMessage());
+                throw e;
             } catch (UnavailableException e) {
+                inDoubt = method.equals(AdminGrpc.getChangeRuleMethod());
                 long pauseNanos = Math.max(e.retryAfter().toNanos(), LEAST_PAUSE_NANOS);
                 if (!route.triesAgain() || deadlineNanos - System.nanoTime() <= pauseNanos) throw e;
                 LockSupport.parkNanos(pauseNanos);
@@ -217,16 +226,36 @@ public final class Admin {
         }
     }
 
+    /** Otherwise a client's first rule could go to one cluster, and its first append to another. */
+    private <Q extends MessageLite, A> CompletableFuture<A> oncePinned(
+            Node node, MethodDescriptor<Q, A> method, Q request, Duration within) {
+        if (route.history() != null || !route.pinsAHistory()) return Unary.call(route, node, method, request, within);
+        long deadlineNanos = System.nanoTime() + within.toNanos();
+        return Unary.ownStatus(route, node, within).thenCompose(status -> {
+            if (route.history() != null)
+                return Unary.call(route, node, method, request, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+            route.avoid(node);
+            throw Failures.unavailable(status.node() + " is not ready: " + status.waitingFor());
+        });
+    }
+
     private CompletableFuture<Answering> firstToAnswer(List<Node> nodes) {
         Duration share = timeout.dividedBy(nodes.size());
         CompletableFuture<Answering> first = statusOf(nodes.get(0), share);
         for (Node node : nodes.subList(1, nodes.size()))
-            first = first.exceptionallyCompose(failure -> statusOf(node, share));
+            first = first.exceptionallyCompose(failure -> insteadOf(failure, statusOf(node, share)));
         return first;
     }
 
+    /** That the cluster was restored says more than that a later address is dead. */
+    private static CompletableFuture<Answering> insteadOf(Throwable failure, CompletableFuture<Answering> next) {
+        return Failures.isOtherHistory(failure)
+                ? next.exceptionallyCompose(later -> CompletableFuture.failedFuture(failure))
+                : next;
+    }
+
     private CompletableFuture<Answering> statusOf(Node node, Duration within) {
-        return Unary.status(route, node, within).thenApply(status -> new Answering(node, status));
+        return Unary.ownStatus(route, node, within).thenApply(status -> new Answering(node, status));
     }
 
     private <T> CompletableFuture<T> onLoop(Function<List<Node>, CompletableFuture<T>> call) {

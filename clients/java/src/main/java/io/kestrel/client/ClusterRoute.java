@@ -217,7 +217,8 @@ final class ClusterRoute extends Route {
         retry(call);
     }
 
-    private void avoid(Node node) {
+    @Override
+    void avoid(Node node) {
         node.shun(Node.SHUN_TICKS);
         if (node.equals(members.forReads())) members.reconsiderReader();
     }
@@ -253,6 +254,11 @@ final class ClusterRoute extends Route {
     @Nullable
     UUID history() {
         return history;
+    }
+
+    @Override
+    boolean pinsAHistory() {
+        return true;
     }
 
     @Override

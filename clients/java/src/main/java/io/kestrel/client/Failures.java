@@ -2,6 +2,8 @@ package io.kestrel.client;
 
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Causes;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.CallErrors;
@@ -28,6 +30,11 @@ final class Failures {
                 InvalidRequestException.malformed("request", describe(status));
             default -> unavailable(node.address + ": " + describe(status));
         };
+    }
+
+    static boolean isOtherHistory(Throwable failure) {
+        return Causes.unwrap(failure) instanceof InvalidRequestException invalid
+                && invalid.answer().kind() == AppendResult.Invalid.Kind.OTHER_HISTORY;
     }
 
     static UnavailableException ofAStray(Node node) {

@@ -7,6 +7,7 @@ import io.kestrel.client.transport.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +44,20 @@ final class Node {
         throw new IllegalArgumentException("'" + address + "' is not a node's address; write host:port");
     }
 
+    /** For a stream, whose own messages name the history. */
     Stream call(MethodDescriptor<?, ?> method, @Nullable Duration timeout, Stream.Listener listener) {
+        return call(method, null, timeout, listener);
+    }
+
+    Stream call(
+            MethodDescriptor<?, ?> method,
+            @Nullable UUID history,
+            @Nullable Duration timeout,
+            Stream.Listener listener) {
         if (connection != null && (!connection.takesCalls() || connection.isFull())) retireConnection();
         if (connection == null)
             connection = new Dialer(route.loop.eventLoop, route.loop.socketType, route.credentials.tls, address).dial();
-        return connection.call(method.getFullMethodName(), route.credentials.token, timeout, listener);
+        return connection.call(method.getFullMethodName(), route.credentials.token, history, timeout, listener);
     }
 
     /** The calls that it has carry on, and the next gets a new one. */

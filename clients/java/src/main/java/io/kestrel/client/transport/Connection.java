@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,15 +58,26 @@ public final class Connection {
         return greeted && open.size() + waiting.size() >= Math.max(1, mostOpen);
     }
 
+    public Stream call(
+            String method, @Nullable Supplier<String> token, @Nullable Duration timeout, Stream.Listener listener) {
+        return call(method, token, null, timeout, listener);
+    }
+
     /**
      * @param method the service's full name, a slash, and the method's
+     * @param history if it is set, a node that has another turns the call away
      * @param timeout only passed on; the caller cancels the call when it runs out
      */
     public Stream call(
-            String method, @Nullable Supplier<String> token, @Nullable Duration timeout, Stream.Listener listener) {
+            String method,
+            @Nullable Supplier<String> token,
+            @Nullable UUID history,
+            @Nullable Duration timeout,
+            Stream.Listener listener) {
         if (!takesCalls()) throw new IllegalStateException("this connection takes no more calls");
         calls++;
         Http2Headers request = GrpcHeaders.request(scheme, authority, method, timeout);
+        if (history != null) GrpcHeaders.pin(request, history);
         Stream stream = new Stream(this, request, listener);
         try {
             if (token != null) GrpcHeaders.authorize(request, token.get());

@@ -2,6 +2,7 @@ package io.kestrel.client.transport;
 
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.kestrel.protocol.CallErrors;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.net.URLDecoder;
@@ -9,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What gRPC says in HTTP headers. Malformed ones cause an {@link IllegalArgumentException}. */
@@ -35,6 +37,10 @@ final class GrpcHeaders {
                             : Math.min(timeout.toSeconds(), LONGEST_TIMEOUT_NUMBER) + "S");
         }
         return headers;
+    }
+
+    static void pin(Http2Headers request, UUID history) {
+        request.add(CallErrors.HISTORY.name(), history.toString());
     }
 
     static void authorize(Http2Headers request, String token) {

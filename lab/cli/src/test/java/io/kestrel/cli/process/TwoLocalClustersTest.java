@@ -1,6 +1,7 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterFile;
@@ -8,24 +9,27 @@ import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.client.Admin;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Rule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
-/** {@code --dir} reaches the cluster in that folder, or none. */
+/** {@code --dir} reaches the cluster in that folder, or none. So do a client's admin calls, and the commands for members. */
 class TwoLocalClustersTest extends RealProcessTest {
     @Test
     void aStrangerOnTheSamePortsIsNeverAsked() {
         start(3);
         kestrel("append", "SeatSold", "--tag", "seat:A1").succeeded();
-        LocalNode first = cluster.node("n1");
-        first.kill();
-        LocalCluster stranger = closedAfterwards(LocalCluster.start(ClusterOptions.in(dir.resolve("stranger"))
-                .nodes(1)
-                .light()
-                .customise(spec -> listeningAt(first.spec().grpc(), spec))));
-        cluster.leader();
+        LocalNode stranger = strangerInPlaceOf(cluster.node("n1"));
 
         kestrel("append", "SeatSold", "--unless", "tag=seat:A1", "--timeout", "120")
                 .endedWith(ExitCode.CONFLICT);
@@ -37,7 +41,83 @@ class TwoLocalClustersTest extends RealProcessTest {
                 .contains("is not running");
         kestrel("backup", dir.resolve("backup").toString()).endedWith(ExitCode.UNAVAILABLE);
         kestrel("status").endedWith(ExitCode.UNAVAILABLE);
-        assertThat(stranger.leader().awaitReady().head().value()).isZero();
+        assertThat(stranger.awaitReady().head().value()).isZero();
+    }
+
+    @Test
+    void aClientsRulesAndQuestionsGoOnlyToItsOwnCluster() {
+        start(3);
+        UUID history = Objects.requireNonNull(cluster.leader().awaitReady().history());
+        LocalNode stranger = strangerInPlaceOf(cluster.node("n1"));
+        String stray = stranger.spec().grpc();
+
+        for (int i = 0; i < 12; i++) {
+            try (KestrelClient client = pinnedTo(history, cluster.grpcAddresses())) {
+                client.admin().setRule(Rule.onTag("rule-" + i, "seat:" + i, 1, "SeatSold"));
+                assertThat(client.admin().rules()).hasSize(i + 1);
+                assertThat(client.status().history()).isEqualTo(history);
+            }
+        }
+
+        // With none of its own voters in sight, this is how a restore looks.
+        Rule rule = Rule.onTag("astray", "seat:A1", 1, "SeatSold");
+        try (KestrelClient lost = pinnedTo(history, List.of(stray))) {
+            Admin admin = lost.admin();
+            List<ThrowingCallable> calls = List.of(
+                    () -> admin.setRule(rule),
+                    () -> admin.removeRule(rule.name()),
+                    () -> admin.checkRule(rule, ""),
+                    () -> admin.addVoter("n4", "127.0.0.1:1"),
+                    () -> admin.removeVoter("n1"),
+                    () -> admin.transferLeadership("n1"),
+                    admin::rules,
+                    admin::vouch,
+                    admin::verify,
+                    lost::status);
+            for (ThrowingCallable call : calls) {
+                assertThatThrownBy(call)
+                        .isInstanceOfSatisfying(
+                                InvalidRequestException.class,
+                                invalid -> assertThat(invalid.answer().kind()).isEqualTo(Invalid.Kind.OTHER_HISTORY));
+            }
+        }
+        try (KestrelClient theirs = KestrelClient.connect(stray)) {
+            assertThat(theirs.withTimeout(PATIENCE).admin().rules()).isEmpty();
+            assertThat(theirs.history()).contains(stranger.awaitReady().history());
+        }
+    }
+
+    @Test
+    void commandsTakeNoStrangerForTheMemberWhoseAddressItHas() {
+        start(3);
+        String own = cluster.node("n2").spec().grpc();
+        await(
+                "n2 to know every address",
+                () -> cluster.node("n2").awaitReady().members().stream()
+                        .noneMatch(member -> member.grpcAddress().isEmpty()));
+        String stray = strangerInPlaceOf(cluster.node("n1")).spec().grpc();
+        // The stranger is now the only leader, so its word would count most.
+        cluster.node("n3").kill();
+        await(
+                "n2 to be without a leader",
+                () -> CommandRun.of("member", "list", "--connect", own)
+                        .out()
+                        .matches("(?s).*n1 +unreachable.*n2 +(not ready|follower|candidate).*"));
+
+        await(
+                "the status to say so",
+                () -> CommandRun.of("status", "--connect", own).exitCode() == ExitCode.UNAVAILABLE);
+        assertThat(CommandRun.of("status", "--connect", own).err()).contains("different histories");
+        CommandRun.of("member", "transfer-leader", "n1", "--connect", own, "--timeout", "5")
+                .endedWith(ExitCode.UNAVAILABLE);
+        assertThat(CommandRun.of("member", "vouch", "n1", "--connect", own)
+                        .endedWith(ExitCode.UNAVAILABLE)
+                        .err())
+                .contains("n1 does not answer");
+        assertThat(CommandRun.of("member", "remove", "n1", "--connect", own + "," + stray)
+                        .endedWith(ExitCode.INVALID)
+                        .err())
+                .contains("different histories");
     }
 
     @Test
@@ -53,6 +133,23 @@ class TwoLocalClustersTest extends RealProcessTest {
 
         CommandRun.of("append", "SeatSold", "--dir", link.toString()).succeeded();
         assertThat(logOfEveryNode()).hasSize(1);
+    }
+
+    private LocalNode strangerInPlaceOf(LocalNode node) {
+        node.kill();
+        LocalCluster stranger = closedAfterwards(LocalCluster.start(ClusterOptions.in(dir.resolve("stranger"))
+                .nodes(1)
+                .light()
+                .customise(spec -> listeningAt(node.spec().grpc(), spec))));
+        cluster.leader();
+        return stranger.leader();
+    }
+
+    private static KestrelClient pinnedTo(UUID history, List<String> addresses) {
+        return KestrelClient.builder(addresses)
+                .history(history)
+                .timeout(PATIENCE)
+                .build();
     }
 
     private static NodeSpec listeningAt(String grpc, NodeSpec spec) {

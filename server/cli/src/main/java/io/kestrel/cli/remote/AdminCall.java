@@ -30,7 +30,7 @@ final class AdminCall {
     }
 
     void askAnyNode(String what, Consumer<Admin> request) {
-        ClusterProbe probe = ClusterProbe.of(connection);
+        ClusterProbe probe = ClusterProbe.ofOneCluster(connection);
         ask(probe, probe.bestInformed().orElseThrow().node(), what, request);
     }
 
@@ -40,7 +40,7 @@ final class AdminCall {
                 System.nanoTime() + connection.timeoutOr(DEFAULT_TIMEOUT).toNanos();
         var budget = new RetryBudget(connection.timeout());
         for (long beganNanos = System.nanoTime(); ; LockSupport.parkNanos(BETWEEN_TRIES.toNanos())) {
-            ClusterProbe survey = ClusterProbe.of(connection);
+            ClusterProbe survey = ClusterProbe.ofOneCluster(connection);
             NodeStatus asked = survey.bestInformed().orElseThrow();
             try {
                 ask(survey, asked.node(), what, request);

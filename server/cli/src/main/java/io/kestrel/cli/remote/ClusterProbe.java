@@ -11,12 +11,15 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -24,15 +27,16 @@ import java.util.stream.Collectors;
  * What each node says about itself: those at the given addresses, and the members that they know.
  *
  * @param answers by gRPC address; empty for a node that did not answer
+ * @param given the addresses that the operator named
  */
-record ClusterProbe(Map<String, Optional<NodeStatus>> answers) {
+record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> given) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final int MOST_AT_ONCE = 64;
 
     static ClusterProbe of(ConnectOptions connection) {
         Duration timeout = connection.timeoutOr(TIMEOUT);
         Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
-        var probe = new ClusterProbe(answers);
+        var probe = new ClusterProbe(answers, connection.addresses());
         Credentials credentials = connection.credentials();
         Set<String> vacated = connection.vacated();
         List<String> first = new ArrayList<>(connection.addresses());
@@ -50,6 +54,64 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers) {
                             + ". Start a cluster with 'kestrel up', or give a node's gRPC address with --connect.");
         }
         return probe;
+    }
+
+    /** For a command that must know which cluster is meant. */
+    static ClusterProbe ofOneCluster(ConnectOptions connection) {
+        ClusterProbe probe = of(connection);
+        return probe.withoutStrangers()
+                .orElseThrow(() -> CommandFailure.invalid(
+                        probe.histories() + " Give --connect only addresses of the cluster that you mean."));
+    }
+
+    /**
+     * A node of another cluster may have the address of a member that is down, and its id too. It counts as no answer. Empty
+     * if the given addresses leave it open which cluster is meant.
+     */
+    Optional<ClusterProbe> withoutStrangers() {
+        List<NodeStatus> named = founded(given);
+        List<NodeStatus> witnesses = named.isEmpty() ? founded(answers.keySet()) : named;
+        if (witnesses.isEmpty()) return Optional.of(this);
+        return witnesses.stream()
+                .map(status -> Objects.requireNonNull(status.history()))
+                .filter(history -> prevails(history, witnesses))
+                .findAny()
+                .map(this::within);
+    }
+
+    /** A restore may leave some nodes behind, but those are not ready. */
+    private static boolean prevails(UUID history, List<NodeStatus> witnesses) {
+        List<NodeStatus> others = witnesses.stream()
+                .filter(status -> !history.equals(status.history()))
+                .toList();
+        return 2 * others.size() < witnesses.size() && others.stream().noneMatch(NodeStatus::ready);
+    }
+
+    private ClusterProbe within(UUID history) {
+        Map<String, Optional<NodeStatus>> own = new LinkedHashMap<>(answers);
+        own.replaceAll(
+                (_, answer) -> answer.filter(status -> status.history() == null || history.equals(status.history())));
+        return new ClusterProbe(own, given);
+    }
+
+    private List<NodeStatus> founded(Collection<String> addresses) {
+        return addresses.stream()
+                .distinct()
+                .flatMap(address -> answers.getOrDefault(address, Optional.empty()).stream())
+                .filter(status -> status.history() != null)
+                .toList();
+    }
+
+    /** Who has which history, or nothing if all have the same. */
+    String histories() {
+        Map<UUID, List<String>> holders = new LinkedHashMap<>();
+        answers.forEach((address, answer) -> answer.map(NodeStatus::history)
+                .ifPresent(history ->
+                        holders.computeIfAbsent(history, _ -> new ArrayList<>()).add(address)));
+        if (holders.size() < 2) return "";
+        return holders.entrySet().stream()
+                .map(holder -> holder.getKey() + " at " + String.join(", ", holder.getValue()))
+                .collect(Collectors.joining("; ", "The nodes have different histories: ", "."));
     }
 
     /** No node knows all read replicas, so they are found by walking down their tree. */

@@ -43,7 +43,7 @@ public final class MemberCommand {
             sortOptions = false,
             description = "Show the voters, and each read replica's parent, depth and lag in events.")
     void list(@Mixin ConnectOptions connection, @Mixin Output output) {
-        ClusterProbe probe = ClusterProbe.of(connection);
+        ClusterProbe probe = ClusterProbe.ofOneCluster(connection);
         output.result(() -> describe(probe), () -> toJson(probe));
     }
 
@@ -81,7 +81,7 @@ public final class MemberCommand {
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
         if (oldId.equals(newId)) throw CommandFailure.invalid("The new node needs an id of its own.");
-        List<Member> members = ClusterProbe.of(connection).voters();
+        List<Member> members = ClusterProbe.ofOneCluster(connection).voters();
         // With the new voter in and the old one gone, this is a repeat. The leader still refuses an id that never was a
         // voter.
         if (members.stream()
@@ -130,7 +130,7 @@ public final class MemberCommand {
             @Mixin Output output) {
         if (all && (named != null || acceptLoss))
             throw CommandFailure.invalid("--all takes no ID, and a loss is accepted for one node at a time.");
-        ClusterProbe probe = ClusterProbe.of(connection);
+        ClusterProbe probe = ClusterProbe.ofOneCluster(connection);
         if (all) {
             done(output, vouchForAll(probe, new AdminCall(connection, output)));
             return;

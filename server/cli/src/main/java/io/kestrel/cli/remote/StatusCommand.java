@@ -42,8 +42,12 @@ public final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         ClusterProbe probe = ClusterProbe.of(connection);
-        output.result(() -> describe(probe), () -> toJson(probe));
-        return probe.hasLeader() ? ExitCode.OK : ExitCode.UNAVAILABLE;
+        // Every node that answers is shown, but another cluster's leader is not this one's.
+        ClusterProbe own = probe.withoutStrangers().orElse(probe);
+        output.result(
+                () -> describe(probe), () -> toJson(probe, own.bestInformed().orElseThrow()));
+        if (!probe.histories().isEmpty()) output.note(probe.histories());
+        return own.hasLeader() ? ExitCode.OK : ExitCode.UNAVAILABLE;
     }
 
     private static String describe(ClusterProbe probe) {
@@ -88,9 +92,8 @@ public final class StatusCommand implements Callable<Integer> {
                 : Stream.empty();
     }
 
-    private static JsonNode toJson(ClusterProbe probe) {
+    private static JsonNode toJson(ClusterProbe probe, NodeStatus best) {
         var mapper = new ObjectMapper();
-        NodeStatus best = probe.bestInformed().orElseThrow();
         ObjectNode json = mapper.createObjectNode()
                 .put("leader", best.leader())
                 .put("head", best.head().value())
