@@ -18,8 +18,11 @@ import io.kestrel.node.api.Caller;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -50,6 +53,38 @@ class UmaDbTest extends GatewayTest {
         assertThat(Uma.ErrorResponse.parseFrom(details).getKindValue()).isEqualTo(2);
         assertThat(failure(sale.removeEvents(1))).hasMessageStartingWith("FAILED_PRECONDITION");
         assertThat(store.events()).hasSize(2);
+    }
+
+    @Test
+    void aResendIsRecognisedWhateverTheOrderOfItsMetadata() {
+        for (Uma.AppendRequest.Builder request : List.of(unless(SEAT, 0), Uma.AppendRequest.newBuilder())) {
+            Uma.Event sale = sold().build();
+            Uma.Event first = sold().build();
+            long position = append(request.clone().addEvents(first).addEvents(with(sale, "user", "by", "channel")));
+            assertThat(append(request.clone().addEvents(first).addEvents(with(sale, "channel", "user", "by"))))
+                    .isEqualTo(position);
+            assertThat(append(request.clone().addEvents(first).addEvents(with(sale, "by", "channel", "user"))))
+                    .isEqualTo(position);
+        }
+        assertThat(store.events()).hasSize(4);
+    }
+
+    @Test
+    void aResendIsRecognisedByTheKeyThatAnEarlierBuildMadeFromUnsortedMetadata() throws NoSuchAlgorithmException {
+        Uma.Event sale = with(sold().build(), "user", "by");
+        Uma.AppendRequest.Builder request = Uma.AppendRequest.newBuilder().addEvents(sale);
+        byte[] digest =
+                MessageDigest.getInstance("SHA-256").digest(request.build().toByteArray());
+        String key = "umadb:" + sale.getUuid() + ":" + HexFormat.of().formatHex(digest, 0, 16);
+        assertThat(post(
+                                "/v1/append",
+                                "{'key':'%s','events':[{'type':'Sold','tags':['seat:A1'],'id':'%s','metadata':{'by':'x','user':'x'}}]}"
+                                        .formatted(key, sale.getUuid()))
+                        .status())
+                .isEqualTo(200);
+
+        assertThat(append(request)).isEqualTo(1);
+        assertThat(store.events()).hasSize(1);
     }
 
     @Test
@@ -177,6 +212,13 @@ class UmaDbTest extends GatewayTest {
                 .addTags("seat:A1")
                 .setUuid(UUID.randomUUID().toString())
                 .addMetadata(Uma.Event.Entry.newBuilder().setKey("by").setValue("ada"));
+    }
+
+    private static Uma.Event with(Uma.Event event, String... metadataNames) {
+        Uma.Event.Builder changed = event.toBuilder().clearMetadata();
+        for (String name : metadataNames)
+            changed.addMetadataBuilder().setKey(name).setValue("x");
+        return changed.build();
     }
 
     private static Uma.AppendRequest.Builder unless(Uma.Query query, long after) {

@@ -4,6 +4,7 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -28,6 +29,25 @@ final class ResendKey {
                 ? events.stream().noneMatch(event -> NIL.equals(event.id()))
                 : AnyMatch.among(events, condition.query());
         return once ? "umadb:" + events.getFirst().id() + ":" + digest(request) : null;
+    }
+
+    /**
+     * UmaDB's clients keep metadata in a hash map, so its order changes each time an event is made. The caller chooses every
+     * other order.
+     */
+    static Uma.AppendRequest withSortedMetadata(Uma.AppendRequest request) {
+        Uma.AppendRequest.Builder sorted = null;
+        for (int i = 0; i < request.getEventsCount(); i++) {
+            Uma.Event event = request.getEvents(i);
+            if (event.getMetadataCount() < 2) continue;
+            List<Uma.Event.Entry> entries = event.getMetadataList().stream()
+                    .sorted(Comparator.comparing(Uma.Event.Entry::getKey))
+                    .toList();
+            if (entries.equals(event.getMetadataList())) continue;
+            if (sorted == null) sorted = request.toBuilder();
+            sorted.setEvents(i, event.toBuilder().clearMetadata().addAllMetadata(entries));
+        }
+        return sorted == null ? request : sorted.build();
     }
 
     private static String digest(Uma.AppendRequest request) {

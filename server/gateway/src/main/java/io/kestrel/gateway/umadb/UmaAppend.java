@@ -44,7 +44,16 @@ final class UmaAppend {
         this.condition = request.hasCondition() ? UmaWire.clause(request.getCondition()) : null;
         // Before anything is done with them whose cost only the limits bound.
         if (!events.isEmpty()) Limits.validate(Append.of(events));
-        this.key = Objects.requireNonNullElseGet(ResendKey.of(request, events, condition), Keys::next);
+        this.key = keyFor(request);
+    }
+
+    private String keyFor(Uma.AppendRequest request) {
+        String asSent = ResendKey.of(request, events, condition);
+        if (asSent == null) return Keys.next();
+        Uma.AppendRequest sorted = ResendKey.withSortedMetadata(request);
+        // Earlier builds made the key from the request as it was sent, and a key holds for the life of the log.
+        if (sorted.equals(request) || isSettled(asSent, Consistency.FRESH)) return asSent;
+        return Objects.requireNonNull(ResendKey.of(sorted, events, condition));
     }
 
     /** The position of the last event, or 0 if there are none. */
@@ -75,7 +84,7 @@ final class UmaAppend {
         var view = new UmaView(call);
         Tracking latest = view.tracked(tracking.source());
         // What stands in the way may be this very append's earlier success. The store answers for a key that it knows.
-        if (latest != null && !tracking.isAfter(latest) && !isSettled(view.head())) {
+        if (latest != null && !tracking.isAfter(latest) && !isSettled(key, Consistency.atLeast(view.head()))) {
             throw UmaWire.integrityError(
                     "non-increasing tracking position: this source is at " + Long.toUnsignedString(latest.position()));
         }
@@ -83,8 +92,8 @@ final class UmaAppend {
         return new Append(tracking.stamp(events), new Condition(clauses), key, false);
     }
 
-    private boolean isSettled(Position head) {
-        KeyLookup known = call.lookUp(key, Consistency.atLeast(head));
+    private boolean isSettled(String candidate, Consistency consistency) {
+        KeyLookup known = call.lookUp(candidate, consistency);
         return known.committed() != null || known.declined() != null;
     }
 
