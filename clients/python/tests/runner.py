@@ -60,6 +60,10 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
             def number(facts: k.Facts) -> Any:
                 if facts[count] < c.get("needs", 0):
                     return None
+                if facts[count] == c.get("throwsAt"):
+                    raise ValueError("the series is full")
+                if facts[count] == c.get("invalidAt"):
+                    return k.Event("", [c["series"]])
                 return k.Event("Numbered", [c["series"], c["owner"]], str(facts[count] + 1))
 
             return client.decide([count], number, key=key, timeout=timeout)

@@ -63,12 +63,22 @@ export class Decision<F extends Facts, R> {
         return { kind: "refused", key, message: this.deadline.reason };
       }
 
-      const verdict = await this.#verdictOn(found.matches);
+      let verdict;
+      try {
+        verdict = await this.#verdictOn(found.matches);
+      } catch (fault) {
+        const earlier = await this.#earlierOutcome();
+        if (earlier) return earlier;
+        throw fault;
+      }
       if (!verdict.events) return this.#reject(verdict.reason);
 
       const condition = selections.map(({ query }) => create(wire.ClauseSchema, { query, after: found.head }));
       const answer = await append(this.cluster, { key, condition, ...verdict }, this.deadline);
       if (answer.kind === "invalid" && answer.code === "KEY_REUSED") return this.#replay();
+      if (answer.kind === "invalid" && ["MALFORMED", "TOO_LARGE"].includes(answer.code)) {
+        return (await this.#earlierOutcome()) ?? answer;
+      }
       if (answer.kind !== "conflict") return answer;
       this.deadline.reason = `rivals changed the facts ${conflicts + 1} times`;
       await this.deadline.backOff(conflicts);
@@ -96,6 +106,20 @@ export class Decision<F extends Facts, R> {
     const answer = await abandon(this.cluster, this.#key, this.deadline);
     if (answer.kind === "declined") return { kind: "rejected", reason };
     return answer.kind === "committed" ? this.#replay() : answer;
+  }
+
+  /** Undefined if the key has not committed. A repeat sees its own events, which its logic may not expect. */
+  async #earlierOutcome(): Promise<Outcome<R> | undefined> {
+    const key = this.callersKey;
+    if (key === undefined) return undefined;
+    try {
+      if (!(await ask(this.cluster, wire.Store.method.lookUp, { key }, this.deadline)).committed) return undefined;
+    } catch (error) {
+      if (error instanceof InvalidError) return invalid(key, error);
+      const message = `the decision failed, and its key could not be looked up: ${this.deadline.reason}`;
+      return { kind: "unknown", key, message };
+    }
+    return this.#replay();
   }
 
   /**

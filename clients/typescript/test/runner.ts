@@ -42,13 +42,16 @@ function buy({ seat, fan, key, timeoutMillis: timeout }: Json): Promise<Outcome<
   return kestrel.decide(facts, ({ sold }) => (sold ? { reject: "taken" } : sale), { key, timeout });
 }
 
-function number({ series, owner, needs = 0, key, timeoutMillis: timeout }: Json): Promise<Outcome<string>> {
+function number(command: Json): Promise<Outcome<string>> {
+  const { series, owner, needs = 0, throwsAt, invalidAt, key, timeoutMillis: timeout } = command;
   return kestrel.decide(
     { issued: Fact.count({ types: ["Numbered"], tags: [series] }) },
-    ({ issued }) =>
-      issued < needs
-        ? (null as never)
-        : { append: { type: "Numbered", tags: [series, owner], data: String(issued + 1) } },
+    ({ issued }) => {
+      if (issued < needs) return null as never;
+      if (issued === throwsAt) throw new Error("the series is full");
+      if (issued === invalidAt) return { append: { type: "", tags: [series] } };
+      return { append: { type: "Numbered", tags: [series, owner], data: String(issued + 1) } };
+    },
     { key, timeout },
   );
 }

@@ -5,7 +5,7 @@ from typing import Any
 
 from . import _calls, _wire
 from ._cluster import Cluster
-from ._errors import Conflict, KeyReused, Refused, Rejected, Unknown
+from ._errors import Conflict, Invalid, KeyReused, Refused, Rejected, Unknown
 from ._facts import Fact, Facts, Limits, Logic
 from ._model import Committed, Event
 from ._proto import store_pb2 as pb
@@ -24,10 +24,11 @@ def decide(
         found = pb.ReadResult()
         if facts:
             found = yield from _calls.select(cluster, [fact._selection for fact in facts], None, budget)
-        values = Facts(dict(zip(facts, found.matches, strict=True)))
+        condition = [pb.Clause(query=fact._selection.query, after=found.head) for fact in facts]
         try:
+            values = Facts(dict(zip(facts, found.matches, strict=True)))
             events = _wire.listed(logic(values))
-            bounds = list(limits(values)) if callable(limits) else limits
+            request = _wire.append(events, condition, limits(values) if callable(limits) else limits, key)
         except Rejected:
             # Each attempt with a key of our own has had a Conflict, after which no copy of it can commit.
             # A caller's key may be on its way from an earlier call, or have committed already.
@@ -35,14 +36,21 @@ def decide(
             if earlier is None:
                 raise
             break
-        condition = [pb.Clause(query=fact._selection.query, after=found.head) for fact in facts]
+        except Exception as fault:
+            earlier = yield from _committed_in_spite_of(fault, cluster, own_key, budget)
+            break
         try:
-            return (yield from _calls.settle(cluster, _wire.append(events, condition, bounds, key), budget))
+            return (yield from _calls.settle(cluster, request, budget))
         except Conflict:
             yield budget.pause()
         except KeyReused:
             # The events may differ only because the facts do now, as the next invoice number does.
             earlier = None
+            break
+        except Invalid as invalid:
+            if invalid.kind not in ("MALFORMED", "TOO_LARGE"):
+                raise
+            earlier = yield from _committed_in_spite_of(invalid, cluster, own_key, budget)
             break
     try:
         earlier = earlier or (yield from _calls.look_up(cluster, key, budget))
@@ -51,6 +59,19 @@ def decide(
     except Refused as refused:
         raise Unknown(key, f"the key has committed, but its events could not be read: {refused}") from refused
     raise KeyReused("KEY_REUSED", "key", f"{key!r} has committed events that this decision does not append")
+
+
+def _committed_in_spite_of(fault: Exception, cluster: Cluster, own_key: str | None, budget: Budget) -> Steps[Committed]:
+    """Raises the fault unless the key has committed. A repeat sees its own events, which its logic may not expect."""
+    if own_key is None:
+        raise fault
+    try:
+        earlier = yield from _calls.look_up(cluster, own_key, budget)
+    except Refused as refused:
+        raise Unknown(own_key, f"the decision failed, and its key could not be looked up: {refused}") from fault
+    if earlier is None:
+        raise fault
+    return earlier
 
 
 def _committed_by_this_decision(

@@ -209,7 +209,7 @@ final class Lane {
             ending = head -> call.onNo(((Verdict.No<R>) verdict).reason(), head);
         } catch (Throwable fromItsCode) {
             // Checked ones too: code in Kotlin or Scala throws them undeclared.
-            ending = head -> call.rethrow(fromItsCode);
+            ending = head -> call.onThrow(fromItsCode);
         }
         // A "no" or an exception appends nothing, so no condition guards it. It stands only on a fresh read of
         // committed events.

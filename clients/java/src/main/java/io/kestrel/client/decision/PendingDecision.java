@@ -110,7 +110,31 @@ public final class PendingDecision<R> extends Task {
         if (answer instanceof Committed committed) finish(new Outcome.Accepted<>(committed, conflicts));
         else if (answer instanceof Declined declined) onDeclined(declined);
         else if (answer instanceof Invalid invalid && invalid.kind() == Invalid.Kind.KEY_REUSED) onKeyReused(invalid);
+        else if (answer instanceof Invalid invalid && isAboutItsVerdict(invalid)) unlessCommitted(() -> fail(answer));
         else fail(answer);
+    }
+
+    /** Its logic, or one of its limits, threw on a fresh read. */
+    void onThrow(Throwable fromItsCode) {
+        unlessCommitted(() -> rethrow(fromItsCode));
+    }
+
+    private static boolean isAboutItsVerdict(Invalid invalid) {
+        return invalid.kind() == Invalid.Kind.MALFORMED || invalid.kind() == Invalid.Kind.TOO_LARGE;
+    }
+
+    /** A repeat sees its own events among the facts, and its logic need not be made for that. */
+    private void unlessCommitted(Runnable failure) {
+        if (decision.key == null) {
+            failure.run();
+            return;
+        }
+        settlingItsKey = true;
+        decider.store.lookUp(decision.key, deadlineNanos).whenComplete((found, unanswered) -> {
+            if (unanswered != null) fail(unanswered);
+            else if (found.committed() == null) failure.run();
+            else finishAs(Replay.of(this, found.committed(), decider.store));
+        });
     }
 
     /** Ends it because a read failed, or its own code threw. */
@@ -121,7 +145,7 @@ public final class PendingDecision<R> extends Task {
         else rethrow(cause);
     }
 
-    void rethrow(Throwable fromItsCode) {
+    private void rethrow(Throwable fromItsCode) {
         end();
         outcome.completeExceptionally(fromItsCode);
     }

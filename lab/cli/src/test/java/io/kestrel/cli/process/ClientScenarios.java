@@ -166,6 +166,39 @@ abstract class ClientScenarios extends ClientScenarioFixture {
     }
 
     @Scenario
+    void recognisesItsOwnDecisionThoughItsLogicNowThrows() {
+        repeatsADecisionThatFailsOnItsOwnEvent("throwsAt", "error");
+    }
+
+    @Scenario
+    void recognisesItsOwnDecisionThoughItsVerdictIsNowInvalid() {
+        repeatsADecisionThatFailsOnItsOwnEvent("invalidAt", "invalid");
+    }
+
+    private void repeatsADecisionThatFailsOnItsOwnEvent(String fault, String failure) {
+        connect();
+        String series = tag("series");
+        long position = client.number(series, fan)
+                .with(fault, 1)
+                .key(key)
+                .expect("accepted")
+                .number("first");
+        client.number(series, fan)
+                .with(fault, 1)
+                .key(key)
+                .expect("accepted")
+                .has("first", position)
+                .has("duplicate", true);
+        client.number(series, tag("fan:bo")).with(fault, 1).key(key).expect("keyReused");
+
+        // A fault is no outcome, so it leaves its key open.
+        client.number(series, fan).with(fault, 1).expect(failure);
+        client.number(series, fan).with(fault, 1).key(tag("second")).expect(failure);
+        client.number(series, fan).key(tag("second")).expect("accepted").has("duplicate", false);
+        assertThat(cluster.log(Query.tagged(series))).hasSize(2);
+    }
+
+    @Scenario
     void findsTheLeaderFromOneAddress() {
         connectTo(cluster.nodes.followers().getFirst());
         await("an append that goes straight to the leader", () -> {

@@ -64,13 +64,7 @@ final class JavaRunner implements Runner {
                 decide(
                         command,
                         buy(command.get("seat").asText(), command.get("fan").asText()));
-            case "number" ->
-                decide(
-                        command,
-                        number(
-                                command.get("series").asText(),
-                                command.get("owner").asText(),
-                                command.path("needs").asLong()));
+            case "number" -> decide(command, number(command));
             case "subscribe" -> subscribe(command, replies);
             case "state" ->
                 answer("state")
@@ -124,12 +118,17 @@ final class JavaRunner implements Runner {
     }
 
     @SuppressWarnings("NullAway")
-    private static Decision<String> number(String series, String owner, long needs) {
+    private static Decision<String> number(JsonNode command) {
+        String series = command.get("series").asText();
+        String owner = command.get("owner").asText();
         Fact<Long> count = Fact.count(Query.typeAndTags("Numbered", series));
-        return Decision.given(count)
-                .then(facts -> facts.get(count) < needs
-                        ? null
-                        : Verdict.append(Event.of("Numbered", series, owner).withData("" + (facts.get(count) + 1))));
+        return Decision.given(count).then(facts -> {
+            long issued = facts.get(count);
+            if (issued < command.path("needs").asLong()) return null;
+            if (issued == command.path("throwsAt").asLong(-1)) throw new IllegalStateException("the series is full");
+            if (issued == command.path("invalidAt").asLong(-1)) return Verdict.append(Event.of("", series));
+            return Verdict.append(Event.of("Numbered", series, owner).withData("" + (issued + 1)));
+        });
     }
 
     private JsonNode decide(JsonNode command, Decision<String> decision) {
