@@ -3,6 +3,7 @@ package io.kestrel.views;
 import io.kestrel.model.Position;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -14,12 +15,23 @@ import org.jspecify.annotations.Nullable;
  * <p>This row is the whole of the safety argument. A transaction that applies events locks it first, checks that it is as
  * expected, and moves it last. So two instances that both believe they own a partition cannot both apply an event, whatever
  * their leases and clocks say.
+ *
+ * <p>That takes the transaction to be one, but it can end under a handler: H2 rolls all of it back after a deadlock, and commits it
+ * for DDL. So it {@linkplain #mark marks} the row, and advances only from its own mark. A rollback takes the mark away, and
+ * a commit leaves it there for all to see.
  */
 record Checkpoints(String view, int version) {
     private static final String SELECT = """
             SELECT partition_number, log_position, history_id, owner_id, failure FROM kestrel_view_checkpoints
             WHERE view_name = ? AND view_version = ?""";
     private static final String ONE = " WHERE view_name = ? AND view_version = ? AND partition_number = ?";
+
+    /** It is kept as the partition's failure, which it is if it ever commits. The id of the transaction follows. */
+    private static final String MARK =
+            "The handler has committed a part of its transaction, as DDL does on H2, so events"
+                    + " could take effect twice. Correct the handler, and raise the version to rebuild the view. Transaction ";
+
+    private static final String UNMARKED = " AND (failure IS NULL OR failure NOT LIKE '" + MARK + "%')";
 
     /** @param history null until the partition is first claimed, and never changed after that */
     record Row(
@@ -81,18 +93,31 @@ record Checkpoints(String view, int version) {
         return row;
     }
 
+    /** Comes after {@link #lock}, and before anything that {@link #advance} is to cover. */
+    void mark(Sql sql, Dialect dialect, int partition) throws SQLException {
+        String text = "UPDATE kestrel_view_checkpoints SET failure = " + markOf(dialect) + ONE + UNMARKED;
+        if (sql.update(text, view, version, partition) == 0)
+            throw new BlockedException("the handler has committed a part of an earlier transaction");
+    }
+
     /**
      * The last statement before the commit. It also fails if the handler has swallowed an error that doomed the transaction,
      * which PostgreSQL would otherwise roll back without a word.
      */
-    void advance(Sql sql, int partition, Position to) throws SQLException {
-        String text = "UPDATE kestrel_view_checkpoints SET log_position = ?, failure = NULL" + ONE;
-        sql.update(text, to.value(), view, version, partition);
+    void advance(Sql sql, Dialect dialect, int partition, Position to) throws SQLException {
+        String text = "UPDATE kestrel_view_checkpoints SET log_position = ?, failure = NULL" + ONE + " AND failure = "
+                + markOf(dialect);
+        if (sql.update(text, to.value(), view, version, partition) == 0)
+            throw new SQLTransactionRollbackException("the transaction has ended under its handler", "40000");
     }
 
     void recordFailure(Sql sql, int partition, String owner, String failure) throws SQLException {
-        String text = "UPDATE kestrel_view_checkpoints SET failure = ?" + ONE + " AND owner_id = ?";
+        String text = "UPDATE kestrel_view_checkpoints SET failure = ?" + ONE + " AND owner_id = ?" + UNMARKED;
         sql.update(text, Sql.storable(failure), view, version, partition, owner);
+    }
+
+    private static String markOf(Dialect dialect) {
+        return "'" + MARK + "' || " + dialect.transactionId();
     }
 
     void retire(Sql sql) throws SQLException {

@@ -5,7 +5,7 @@ import java.sql.SQLException;
 import java.util.Set;
 import java.util.function.IntPredicate;
 
-/** The little that standard SQL cannot do. Exactly-once updates need none of it. */
+/** The little that standard SQL cannot do. Exactly-once updates need none of it, if handlers leave their transactions open. */
 interface Dialect {
     Dialect STANDARD = new Dialect() {};
 
@@ -21,6 +21,11 @@ interface Dialect {
 
     /** Comes before each piece of work, and throws if the instance must no longer touch the database. */
     default void requireSound(Sql sql) throws SQLException {}
+
+    /** An expression of text that differs between the transactions of a session, once they have locked a row. */
+    default String transactionId() {
+        return "'unknown'";
+    }
 
     /** Comes after a transaction's last statement. */
     default void beforeCommit(Sql sql) throws SQLException {}

@@ -4,6 +4,11 @@ import io.kestrel.model.Position;
 
 /** H2, which does not tell what snapshots its sessions hold. */
 class H2Dialect implements Dialect {
+    @Override
+    public String transactionId() {
+        return "TRANSACTION_ID()";
+    }
+
     /**
      * A plain condition is tried only on the rows that are found, so a missing row would pass. But a bound on the row id is
      * worked out before any index is searched. But for the random number, H2 would keep the answer of an old snapshot for the

@@ -47,9 +47,10 @@ final class PartitionWriter {
     boolean apply(Position from, List<StoredEvent> events, Position to, Attempt attempt) throws Exception {
         Database.Work<Boolean> work = sql -> {
             if (!holdsCheckpointAt(sql, from)) return false;
+            checkpoints.mark(sql, database.dialect(), partition);
             List<StoredEvent> due = mayHaveParked && !events.isEmpty() ? parkThoseHeldUp(sql, events) : events;
             handle(view, sql, due);
-            checkpoints.advance(sql, partition, to);
+            checkpoints.advance(sql, database.dialect(), partition, to);
             return true;
         };
         return database.transaction(sql -> attempt.run(sql, work));
@@ -60,9 +61,10 @@ final class PartitionWriter {
         mayHaveParked = true;
         return database.transaction(sql -> {
             if (!holdsCheckpointAt(sql, from)) return false;
+            checkpoints.mark(sql, database.dialect(), partition);
             requireRoom(parking.tags(sql, partition).size());
             parking.add(sql, partition, event, failure);
-            checkpoints.advance(sql, partition, event.position());
+            checkpoints.advance(sql, database.dialect(), partition, event.position());
             return true;
         });
     }

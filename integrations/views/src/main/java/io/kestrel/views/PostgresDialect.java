@@ -32,6 +32,11 @@ final class PostgresDialect implements Dialect {
     private record Session(int number, String instance) {}
 
     @Override
+    public String transactionId() {
+        return "txid_current()";
+    }
+
+    @Override
     public int begin(Sql sql, String view, String instance) throws SQLException {
         String settings = "SELECT pg_backend_pid(), set_config('application_name', " + LABEL_OF_VIEW
                 + " || ?, true), set_config('lock_timeout', '2s', true)";

@@ -84,7 +84,7 @@ public final class ViewTransaction {
     }
 
     /**
-     * For any JDBC library. Closing it does nothing, and it refuses to commit or roll back: throw instead. Once it has been
+     * For any JDBC library. Closing it does nothing, and it refuses to commit, roll back or change the isolation level. Once it has been
      * used, each {@link #update} of this transaction is sent at once.
      */
     public Connection connection() {
@@ -98,7 +98,11 @@ public final class ViewTransaction {
         String name = method.getName();
         if (name.equals("equals")) return proxy == arguments[0];
         if (name.equals("close")) return null;
+        // H2 commits there, even if the level stays the same.
+        boolean setsIsolation = name.equals("setTransactionIsolation");
+        if (setsIsolation && arguments[0].equals(connection.getTransactionIsolation())) return null;
         boolean endsTransaction = name.equals("commit")
+                || setsIsolation
                 || (name.equals("rollback") && arguments.length == 0)
                 || (name.equals("setAutoCommit") && arguments[0].equals(true));
         if (endsTransaction)

@@ -3,6 +3,7 @@ package io.kestrel.views;
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
@@ -153,6 +154,76 @@ abstract class ViewFailureBehaviour extends ViewFixture {
         }));
         awaitRows(view, append("A:1", "A:2", "B:3"), "A:1", "B:3");
         assertThat(view.parked()).hasSize(1);
+    }
+
+    /** So does H2 to the loser of a deadlock, whose handler may catch the error and go on. */
+    @Test
+    void aTransactionThatIsRolledBackUnderItsHandlerIsMadeAgain() throws Exception {
+        AtomicInteger rollbacks = new AtomicInteger(1);
+        Position last = append("A:1", "A:2", "A:3");
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            if (data(event).equals("2") && rollbacks.getAndDecrement() > 0) execute(sql, "ROLLBACK");
+            apply(event, sql);
+        }));
+        awaitRows(view, last, "A:123");
+    }
+
+    @Test
+    void aRetryThatIsRolledBackUnderItsHandlerLeavesItsEventParked() throws Exception {
+        AtomicInteger rollbacks = new AtomicInteger();
+        poison.add("1");
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            if (rollbacks.getAndDecrement() > 0) execute(sql, "ROLLBACK");
+            apply(event, sql);
+        }));
+        awaitRows(view, append("A:1"));
+        poison.clear();
+
+        rollbacks.set(1);
+        assertThatThrownBy(view::retryParked).hasStackTraceContaining("ended under its handler");
+        assertThat(view.retryParked()).isEqualTo(1);
+        assertThat(rows()).containsExactly("A:1");
+    }
+
+    @Test
+    void settingTheIsolationLevelCommitsNothing() throws Exception {
+        AtomicInteger failures = new AtomicInteger(1);
+        Position last = append("A:1", "A:2", "A:3");
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            sql.connection().setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+            assertThatThrownBy(() -> sql.connection().setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE))
+                    .isInstanceOf(SQLException.class);
+            apply(event, sql);
+            if (data(event).equals("3") && failures.getAndDecrement() > 0) throw new IOException("not yet");
+        }));
+        awaitRows(view, last, "A:123");
+    }
+
+    @Test
+    void aViewWhoseHandlerHasCommittedStopsUntilItIsRebuilt() throws Exception {
+        AtomicInteger commits = new AtomicInteger(1);
+        Position last = append("A:1", "A:2");
+        View committing = seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            apply(event, sql);
+            if (commits.getAndDecrement() > 0) execute(sql, "COMMIT");
+        });
+        for (int starts = 0; starts < 2; starts++) {
+            RunningView view = start(committing);
+            eventually().until(() -> view.status().state() == State.STOPPED);
+            assertThat(view.await(last, MOMENT)).isFalse();
+            assertThat(view.status().problem()).contains("has committed", "version");
+            assertThat(view.parked()).isEmpty();
+            assertThat(database.select("SELECT steps FROM seats_v1")).containsExactly("1");
+            view.close();
+        }
+
+        RunningView rebuilt = start(seats().version(2).onEvent(this::apply));
+        eventually().until(() -> rebuilt.status().state() == State.LIVE);
+        awaitRows(rebuilt, last, "A:12");
+    }
+
+    private static void execute(ViewTransaction sql, String statement) throws SQLException {
+        new Sql(sql.connection()).execute(statement);
     }
 
     @Test
