@@ -32,3 +32,4 @@ What `a69ddc4f` stored is still known only by a repeat in the same order. While 
 ones, the two make different keys for unsorted metadata. A repeat that goes from a new node to an old one, or overtakes
 a copy that an old one has sent, is then a new request, even if its bytes are the same. No node can give one append two
 keys, and closing the old key would make the old node call a sale declined.
+`aResendWithUnsortedMetadataThroughAnEarlierBuildIsStoredOnce` shows this, and is expected to fail.
