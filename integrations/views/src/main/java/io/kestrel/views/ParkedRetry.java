@@ -10,6 +10,7 @@ import io.kestrel.model.StoredEvent;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -34,9 +35,18 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
         return applied;
     }
 
-    /** Returns false if no event is parked there. */
+    /**
+     * Returns false if no event is parked there. It waits for the owner, who may be parking others behind it. A retry
+     * that follows would miss those, and they would hold up their tag.
+     */
     boolean discard(Position position) throws Exception {
-        return database.autoCommitted(sql -> new Parking(view).remove(sql, position));
+        Parking parking = new Parking(view);
+        return database.transaction(sql -> {
+            Optional<ParkedEvent> parked = parking.at(sql, position);
+            if (parked.isEmpty()) return false;
+            Checkpoints.of(view).lock(sql, parked.get().partition());
+            return parking.remove(sql, position);
+        });
     }
 
     /** Adds the tags of those that fail to {@code stillHeldUp}. */

@@ -5,9 +5,10 @@ import io.kestrel.model.StoredEvent;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The parked events of one version. Whoever adds or applies one holds its partition's checkpoint locked. */
+/** The parked events of one version. Whoever adds or removes one holds its partition's checkpoint locked. */
 record Parking(View view) {
     private static final String OF_VERSION = " FROM kestrel_view_parked WHERE view_name = ? AND view_version = ?";
     private static final String SELECT = "SELECT log_position, partition_number, order_tag, failure" + OF_VERSION;
@@ -45,6 +46,12 @@ record Parking(View view) {
                 view.name(),
                 view.version(),
                 position.value());
+    }
+
+    Optional<ParkedEvent> at(Sql sql, Position position) throws SQLException {
+        String text = SELECT + " AND log_position = ?";
+        return sql.query(text, Parking::row, view.name(), view.version(), position.value()).stream()
+                .findFirst();
     }
 
     /** Oldest first. */

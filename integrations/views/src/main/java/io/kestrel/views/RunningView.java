@@ -164,7 +164,7 @@ public final class RunningView implements AutoCloseable {
 
     /**
      * Gives up a parked event for good. Those behind it stay parked until {@link #retryParked}. Returns false if none is parked
-     * at that position.
+     * at that position. Like a retry, it throws if the partition stays busy for two seconds, and may then be repeated.
      */
     public boolean discardParked(Position position) {
         return attempt("discard an event of " + view, () -> new ParkedRetry(view, client, database).discard(position));

@@ -2,6 +2,7 @@ package io.kestrel.views;
 
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -123,6 +124,42 @@ abstract class ViewFailureBehaviour extends ViewFixture {
         assertThat(retry.retryAll()).isEqualTo(3);
         assertThat(view.parked()).isEmpty();
         awaitRows(view, append("A:4"), "A:1234");
+    }
+
+    @Test
+    void aDiscardAndARetryFreeATagBehindWhichAnEventIsJustBeingParked() throws Exception {
+        poison.add("1");
+        var entered = new CompletableFuture<Boolean>();
+        var mayGoOn = new CompletableFuture<Boolean>();
+        RunningView view = start(seats().partitionedBy("seat:", 1)
+                .lease(PATIENCE)
+                .onFailure(QUICK_PARK)
+                .onEvent((event, sql) -> {
+                    if (data(event).equals("3")) {
+                        entered.complete(true);
+                        mayGoOn.get(PATIENCE.toSeconds(), SECONDS);
+                    }
+                    apply(event, sql);
+                }));
+        Position failed = append("A:1");
+        awaitRows(view, failed);
+        // After a failure, a batch has one event until one succeeds.
+        awaitRows(view, append("B:2"), "B:2");
+        // The owner's transaction has parked the first of these, and not yet committed.
+        append("A:2", "B:3");
+        entered.get(PATIENCE.toSeconds(), SECONDS);
+
+        try {
+            view.discardParked(failed);
+        } catch (ViewException _) {
+            // It has waited for the owner in vain.
+            mayGoOn.complete(true);
+            eventually().ignoreExceptions().until(() -> view.discardParked(failed));
+        }
+        view.retryParked();
+        mayGoOn.complete(true);
+
+        awaitRows(view, append("A:4"), "A:24", "B:23");
     }
 
     @Test
