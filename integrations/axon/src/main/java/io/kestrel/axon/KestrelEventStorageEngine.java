@@ -76,20 +76,19 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
 
     @Override
     public CompletableFuture<TrackingToken> firstToken(@Nullable ProcessingContext context) {
-        return head().thenApplyAsync(head -> translation.token(Position.START), HANDLERS);
+        return head().thenApplyAsync(head -> translation.firstToken(), HANDLERS);
     }
 
     @Override
     public CompletableFuture<TrackingToken> latestToken(@Nullable ProcessingContext context) {
-        return head().thenApplyAsync(translation::token, HANDLERS);
+        return tokenOf(head());
     }
 
     /** Goes by the time of commit, which never decreases along the log as the times in Axon's messages may. */
     @Override
     public CompletableFuture<TrackingToken> tokenAt(Instant at, @Nullable ProcessingContext context) {
         Instant moment = at.truncatedTo(ChronoUnit.MILLIS);
-        return head().thenCompose(head -> lastBefore(moment, 0, head.value()))
-                .thenApplyAsync(translation::token, HANDLERS);
+        return tokenOf(head().thenCompose(head -> lastBefore(moment, 0, head.value())));
     }
 
     @Override
@@ -99,6 +98,17 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
 
     private CompletableFuture<Position> head() {
         return client.read(Read.of()).thenApply(ReadResult::head);
+    }
+
+    /** It reads the event there, for its time of commit. */
+    private CompletableFuture<TrackingToken> tokenOf(CompletableFuture<Position> position) {
+        return position.thenCompose(at ->
+                        client.read(Read.of(Selection.latest(Query.ALL).before(Position.of(at.value() + 1)))
+                                .with(Consistency.atLeast(at))))
+                .thenApply(result -> result.first().events())
+                .thenApplyAsync(
+                        events -> events.isEmpty() ? translation.firstToken() : translation.token(events.getFirst()),
+                        HANDLERS);
     }
 
     private CompletableFuture<Position> positionOf(@Nullable TrackingToken token) {

@@ -4,25 +4,48 @@ import java.beans.ConstructorProperties;
 import java.util.Objects;
 import java.util.UUID;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.GlobalSequenceTrackingToken;
+import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The position of the last event seen, and the history in which it means that. After a restore the same position may
  * hold another event, so the engine refuses to stream from a token of the earlier history.
  *
- * <p>Tokens are ordered by position alone, because Axon compares old tokens with new ones when a processor is reset.
+ * <p>When a processor is reset, Axon compares its old token with the new ones, to tell replays from new events. Across
+ * histories that goes by the time of commit: a restore keeps the times of its events, and whatever follows is later.
  */
 public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
     private final UUID history;
+    private final @Nullable Long committedMillis;
 
-    @ConstructorProperties({"history", "globalIndex"})
     public KestrelTrackingToken(UUID history, long globalIndex) {
+        this(history, globalIndex, null);
+    }
+
+    /** @param committedMillis when the event at that position was committed, if that is known */
+    @ConstructorProperties({"history", "globalIndex", "committedMillis"})
+    public KestrelTrackingToken(UUID history, long globalIndex, @Nullable Long committedMillis) {
         super(globalIndex);
         this.history = Objects.requireNonNull(history);
+        this.committedMillis = committedMillis;
+    }
+
+    public @Nullable Long getCommittedMillis() {
+        return committedMillis;
     }
 
     public UUID getHistory() {
         return history;
+    }
+
+    @Override
+    public boolean covers(@Nullable TrackingToken other) {
+        if (other instanceof KestrelTrackingToken token
+                && !token.history.equals(history)
+                && committedMillis != null
+                && token.committedMillis != null
+                && !committedMillis.equals(token.committedMillis)) return committedMillis > token.committedMillis;
+        return super.covers(other);
     }
 
     @Override

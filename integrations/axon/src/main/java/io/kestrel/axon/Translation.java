@@ -3,7 +3,6 @@ package io.kestrel.axon;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
-import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import java.time.DateTimeException;
@@ -78,12 +77,19 @@ final class Translation {
                 event.data().toByteArray(),
                 metadata,
                 timeOr(time, stored.timestamp()));
-        return new SimpleEntry<>(message, Context.with(TrackingToken.RESOURCE_KEY, token(stored.position())));
+        return new SimpleEntry<>(message, Context.with(TrackingToken.RESOURCE_KEY, token(stored)));
     }
 
-    /** For a position that a node has answered with, by when the client knows the history. */
-    TrackingToken token(Position lastSeen) {
-        return new KestrelTrackingToken(client.history().orElseThrow(), lastSeen.value());
+    TrackingToken token(StoredEvent lastSeen) {
+        return new KestrelTrackingToken(
+                client.history().orElseThrow(),
+                lastSeen.position().value(),
+                lastSeen.timestamp().toEpochMilli());
+    }
+
+    /** Once a node has answered, by when the client knows the history. */
+    TrackingToken firstToken() {
+        return new KestrelTrackingToken(client.history().orElseThrow(), 0);
     }
 
     /** Throws unless the token belongs to the history that a node has answered from. The start is the same in all. */

@@ -1,5 +1,6 @@
 package io.kestrel.axon;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,12 +16,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.axonframework.common.AxonNonTransientException;
@@ -39,7 +42,9 @@ import org.axonframework.messaging.core.MessageType;
 import org.axonframework.messaging.eventhandling.EventMessage;
 import org.axonframework.messaging.eventhandling.GenericEventMessage;
 import org.axonframework.messaging.eventhandling.conversion.EventConverter;
+import org.axonframework.messaging.eventhandling.processing.streaming.token.ReplayToken;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
+import org.axonframework.messaging.eventhandling.processing.streaming.token.WrappedToken;
 import org.axonframework.messaging.eventstreaming.EventCriteria;
 import org.axonframework.messaging.eventstreaming.StreamingCondition;
 import org.axonframework.messaging.eventstreaming.Tag;
@@ -201,6 +206,42 @@ class EngineTest {
         }
     }
 
+    /** The other cluster stands for a restored one, which gives the positions that were lost to new events. */
+    @Test
+    void aResetAfterARestoreReplaysOnlyWhatWasCommittedBeforeItsToken() throws IOException {
+        try (ThreeNodes restored = ThreeNodes.start()) {
+            restored.client().append(Append.of(Event.of("Kept", "seat:" + seat.value())));
+            Awaitility.await().until(aLaterMillisecond());
+            append(AppendCondition.none(), Collections.nCopies(5, event("Lost", seat)));
+            TrackingToken streamed = tokensOf(engine, 5).getLast();
+            TrackingToken latest = engine.latestToken(null).join();
+            Awaitility.await().until(aLaterMillisecond());
+            restored.client().append(Append.of(Collections.nCopies(2, Event.of("New", "seat:" + seat.value()))));
+
+            var converter = new JacksonConverter();
+            for (TrackingToken seen : List.of(streamed, latest)) {
+                TrackingToken token = ReplayToken.createReplayToken(
+                        converter.convert(converter.convert(seen, byte[].class), seen.getClass()),
+                        restored.engine().firstToken(null).join());
+                List<Boolean> replays = new ArrayList<>();
+                for (TrackingToken next : tokensOf(restored.engine(), 3)) {
+                    token = WrappedToken.advance(token, next);
+                    replays.add(ReplayToken.isReplay(token));
+                }
+                assertThat(replays).containsExactly(true, false, false);
+            }
+        }
+    }
+
+    @Test
+    void aTokenThatWasStoredWithoutItsTimeStillResumes() {
+        UUID history = UUID.randomUUID();
+        String stored = "{\"history\":\"%s\",\"globalIndex\":7}".formatted(history);
+
+        assertThat(new JacksonConverter().convert(stored.getBytes(UTF_8), KestrelTrackingToken.class))
+                .isEqualTo(new KestrelTrackingToken(history, 7));
+    }
+
     @Test
     void aRuleOfTheStoreFailsTheCommitByNameAndIsNoConflict() {
         nodes.client().admin().setRule(Rule.onTag("one-holder", "seat:" + seat.value(), 1, "Held"));
@@ -264,6 +305,19 @@ class EngineTest {
                             AppendCondition.withCriteria(everything).withMarker(marker), List.of(event("Sold", seat))))
                     .hasCauseInstanceOf(AppendEventsTransactionRejectedException.class);
         }
+    }
+
+    private List<TrackingToken> tokensOf(EventStorageEngine source, int count) {
+        StreamingCondition fromTheStart =
+                StreamingCondition.conditionFor(source.firstToken(null).join(), ofSeat);
+        return all(FluxUtils.of(source.stream(fromTheStart, null)).take(count)).stream()
+                .map(entry -> Objects.requireNonNull(entry.getResource(TrackingToken.RESOURCE_KEY)))
+                .toList();
+    }
+
+    private static Callable<Boolean> aLaterMillisecond() {
+        long nowMillis = System.currentTimeMillis();
+        return () -> System.currentTimeMillis() > nowMillis;
     }
 
     private List<String> typesOf(EventCriteria criteria) {
