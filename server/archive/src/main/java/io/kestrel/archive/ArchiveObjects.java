@@ -5,6 +5,7 @@ import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.compress.CompressedFile;
 import io.kestrel.log.compress.CompressedFileWriter;
 import io.kestrel.log.compress.DamagedBlockException;
+import io.kestrel.log.compress.HeaderRecovery;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
@@ -18,6 +19,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The objects under one folder of a store. Each is a {@link CompressedFile}, so whatever is read has been checked. A call that
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param patience for how long a store that fails is tried again
  */
 record ArchiveObjects(ObjectStore store, String root, Duration patience) {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveObjects.class);
     /** Bytes that are damaged so often in a row were not damaged on their way. */
     private static final int MOST_DAMAGED_READS = 10;
 
@@ -60,8 +64,24 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience) {
     /** The content of that object, for any number of threads. */
     ByteSource open(String name) throws IOException {
         ByteSource stored = (offset, length) -> store.read(root + name, offset, length);
-        ByteSource content = retrying(() -> CompressedFile.open(stored)).contentIn(stored);
+        ByteSource content = headerOf(name, stored).contentIn(stored);
         return (offset, length) -> retrying(() -> content.read(offset, length));
+    }
+
+    private CompressedFile headerOf(String name, ByteSource stored) throws IOException {
+        try {
+            return retrying(() -> CompressedFile.open(stored));
+        } catch (DamagedBlockException damage) {
+            CompressedFile recovered = retrying(() -> {
+                if (HeaderRecovery.byItsTable(stored) instanceof CompressedFile file) return file;
+                throw damage;
+            });
+            LOG.warn(
+                    "The header of {}{} is damaged, and was worked out from the rest. Check the disk or bucket.",
+                    root,
+                    name);
+            return recovered;
+        }
     }
 
     void delete(String name) throws IOException {

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.compress.CompressedFile;
+import io.kestrel.log.compress.DamagedBlockException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive or a backup that lacks something, or a log that does: what is mended, what is saved, and what is left alone. */
 class IncompleteArchiveTest {
@@ -150,6 +154,38 @@ class IncompleteArchiveTest {
         // Every record is longer than 64 bytes, so a block of 16 KiB has parts of 256 at most.
         assertThat(read).hasSizeGreaterThan(log.heads().size() - 256);
         assertThat(log.heads()).startsWith(read.toArray(ChainHead[]::new));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 2_000})
+    void aFlippedBitInTheHeaderOfASegmentCostsNoEntry(int entries) throws IOException {
+        catchUp(new LogUploader(cluster(), log, 1 << 30), log.grow(entries));
+        byte[] bytes = store.objects.lastEntry().getValue();
+
+        for (int at = 0; at < CompressedFile.HEADER_BYTES; at++) {
+            bytes[at] ^= 1;
+            read.clear();
+            readAll(cluster());
+            assertThat(read).isEqualTo(log.heads());
+            bytes[at] ^= 1;
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 2_000})
+    void aDamagedHeaderHidesNoOtherDamage(int entries) throws IOException {
+        catchUp(new LogUploader(cluster(), log, 1 << 30), log.grow(entries));
+        ArchivedSegment segment = cluster().after(0).chain().getLast();
+        byte[] bytes = store.objects.lastEntry().getValue();
+        bytes[0] ^= 1;
+
+        for (int at = CompressedFile.HEADER_BYTES; at < bytes.length; at += at < 200 ? 1 : bytes.length / 50) {
+            bytes[at] ^= (byte) 0x80;
+            assertThatThrownBy(() -> cluster().open(segment).read(0, (int) segment.bytes()))
+                    .as("byte %d", at)
+                    .isInstanceOf(DamagedBlockException.class);
+            bytes[at] ^= (byte) 0x80;
+        }
     }
 
     private Archive archive(Archive.Kind kind) throws IOException {

@@ -35,17 +35,40 @@ public final class HeaderRecovery {
      */
     public static @Nullable CompressedFile of(ByteSource stored, long storedBytes) throws IOException {
         var recovery = new HeaderRecovery(stored, storedBytes);
-        long blocks = recovery.countBlocks();
-        if (blocks == 0 || !(recovery.contentChecksum(blocks) instanceof Integer checksum)) return null;
-        long contentBytes = (blocks - 1) * BLOCK_BYTES + recovery.contentBytesOf(blocks - 1);
+        return recovery.header(recovery.countBlocks());
+    }
+
+    /**
+     * The same for a file whose length is not known, if its table is intact. The first row says where the table ends, and
+     * that is with the length.
+     */
+    public static @Nullable CompressedFile byItsTable(ByteSource stored) throws IOException {
+        long blocks = (longAt(stored, rowOffset(0)) - Long.BYTES - HEADER_BYTES) / ROW_BYTES;
+        if (blocks < 1 || blocks > Integer.MAX_VALUE) return null;
+        long storedBytes = longAt(stored, rowOffset(blocks));
+        CompressedFile file = new HeaderRecovery(stored, storedBytes).header(blocks);
+        if (file == null || blocks > 1) return file;
+        // A lone block has no other to agree with, but the checksum that it gave must be that of its content.
+        byte[] content = file.contentIn(stored).read(0, BLOCK_BYTES);
+        return Bytes.checksum(content, 0, content.length) == file.contentChecksum() ? file : null;
+    }
+
+    private @Nullable CompressedFile header(long blocks) throws IOException {
+        if (blocks == 0 || !(contentChecksum(blocks) instanceof Integer checksum)) return null;
+        long contentBytes = (blocks - 1) * BLOCK_BYTES + contentBytesOf(blocks - 1);
         return new CompressedFile(BLOCK_BYTES, checksum, contentBytes, storedBytes);
+    }
+
+    /** 0 beyond the end. */
+    private static long longAt(ByteSource stored, long offset) throws IOException {
+        byte[] bytes = stored.read(offset, Long.BYTES);
+        return bytes.length == Long.BYTES ? Bytes.getLong(bytes, 0) : 0;
     }
 
     /** The table ends with the length of the file. What took the header may have taken its whole sector. 0 if there is no table. */
     private long countBlocks() throws IOException {
         for (long blocks = 1; rowOffset(blocks) < storedBytes; blocks++) {
-            byte[] row = stored.read(rowOffset(blocks), Long.BYTES);
-            long offset = row.length == Long.BYTES ? Bytes.getLong(row, 0) : 0;
+            long offset = longAt(stored, rowOffset(blocks));
             if (offset == storedBytes) return blocks;
             if (rowOffset(blocks) >= BadSectors.BYTES && (offset <= rowOffset(blocks) || offset > storedBytes)) break;
         }
