@@ -5,10 +5,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 import org.slf4j.Logger;
@@ -22,6 +24,8 @@ final class NativeLibrary {
     private static final Logger LOG = LoggerFactory.getLogger(NativeLibrary.class);
     private static final String FOLDER_PREFIX = "kestrel-rocksdb-";
     private static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
+    private static final String RESOURCE = "/" + Environment.getJniLibraryFileName("rocksdb");
+    private static final int MOST_TRIES = 5;
 
     private static boolean loaded;
 
@@ -29,10 +33,9 @@ final class NativeLibrary {
 
     static synchronized void load() {
         if (loaded) return;
-        try (InputStream library =
-                RocksDB.class.getResourceAsStream("/" + Environment.getJniLibraryFileName("rocksdb"))) {
-            if (library == null || Environment.isWindows()) RocksDB.loadLibrary();
-            else loadCopyOf(library);
+        try {
+            if (RocksDB.class.getResource(RESOURCE) == null || Environment.isWindows()) RocksDB.loadLibrary();
+            else loadCopy(folder -> RocksDB.loadLibrary(List.of(folder.toString())));
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "cannot unpack RocksDB; point -Djava.io.tmpdir at a folder with 20 MB free", e);
@@ -40,15 +43,25 @@ final class NativeLibrary {
         loaded = true;
     }
 
-    private static void loadCopyOf(InputStream library) throws IOException {
-        Path folder = Files.createTempDirectory(FOLDER_PREFIX);
-        try {
-            Files.copy(library, copyIn(folder));
-            RocksDB.loadLibrary(List.of(folder.toString()));
-        } finally {
-            delete(folder);
+    /**
+     * The temporary folder is shared, so a copy may be deleted before it is loaded. After a long pause or a step of the
+     * clock, it looks abandoned to another node.
+     */
+    static void loadCopy(Consumer<Path> loadFromFolder) throws IOException {
+        for (int tries = 1; ; tries++) {
+            Path folder = Files.createTempDirectory(FOLDER_PREFIX);
+            try (InputStream library = RocksDB.class.getResourceAsStream(RESOURCE)) {
+                Files.copy(library, copyIn(folder));
+                loadFromFolder.accept(folder);
+                deleteAbandoned(folder.resolveSibling("."));
+                return;
+            } catch (NoSuchFileException | UnsatisfiedLinkError e) {
+                if (tries == MOST_TRIES || Files.exists(copyIn(folder))) throw e;
+                LOG.info("The copy of RocksDB in {} was deleted, so it is unpacked again.", folder);
+            } finally {
+                delete(folder);
+            }
         }
-        deleteAbandoned(folder.resolveSibling("."));
     }
 
     /** A process killed during the tenth of a second above does leave its copy. */
