@@ -20,11 +20,15 @@ final class PrivateFiles {
     private PrivateFiles() {}
 
     static void write(Path file, String text) throws IOException {
+        write(file, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    static void write(Path file, byte[] content) throws IOException {
         Path dir = createFolderOf(file);
         // A temporary file is private from the start.
         Path draft = Files.createTempFile(dir, ".draft", "");
         try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-            ByteBuffer bytes = StandardCharsets.UTF_8.encode(text);
+            ByteBuffer bytes = ByteBuffer.wrap(content);
             while (bytes.hasRemaining()) channel.write(bytes);
             if (Files.exists(file)) copyAccess(file, draft);
             channel.force(true);

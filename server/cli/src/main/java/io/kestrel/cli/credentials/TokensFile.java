@@ -5,6 +5,8 @@ import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Token;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,10 +22,12 @@ import java.util.stream.Collectors;
 public record TokensFile(Path path) {
     /** A lock on a file keeps out only other processes. */
     private static final Object THIS_PROCESS = new Object();
+    /** As a node reads it. A stray byte in one line must not prevent a revocation. */
+    private static final Charset ANY_BYTES = StandardCharsets.ISO_8859_1;
 
     public List<Token> list() {
         try {
-            return Files.readAllLines(path).stream()
+            return Files.readAllLines(path, ANY_BYTES).stream()
                     .flatMap(line -> Token.parse(line).stream())
                     .toList();
         } catch (IOException e) {
@@ -57,10 +61,15 @@ public record TokensFile(Path path) {
                 // A node may be watching the file through another link.
                 Path file = Files.exists(path) ? path.toRealPath() : path;
                 try (FileChannel _ = PrivateFiles.lock(file)) {
-                    List<String> lines = new ArrayList<>(Files.notExists(file) ? List.of() : Files.readAllLines(file));
+                    List<String> lines =
+                            new ArrayList<>(Files.notExists(file) ? List.of() : Files.readAllLines(file, ANY_BYTES));
                     if (!change.test(lines)) return false;
                     PrivateFiles.write(
-                            file, lines.stream().map(line -> line + "\n").collect(Collectors.joining()));
+                            file,
+                            lines.stream()
+                                    .map(line -> line + "\n")
+                                    .collect(Collectors.joining())
+                                    .getBytes(ANY_BYTES));
                     return true;
                 }
             } catch (IOException e) {

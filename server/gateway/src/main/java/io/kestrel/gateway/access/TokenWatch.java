@@ -51,8 +51,9 @@ public final class TokenWatch implements AutoCloseable {
         }
         lastSeen = applied;
         Parsed parsed = Parsed.from(applied);
-        if (!parsed.badLines.isEmpty()) throw new StartupException(complaintAbout(parsed));
-        tokens.replace(parsed.tokens);
+        // Such a file is most likely the wrong one, and the node could serve nobody.
+        if (parsed.tokens.isEmpty() && !parsed.badLines.isEmpty()) throw new StartupException(complaintAbout(parsed));
+        apply(parsed);
     }
 
     public Tokens tokens() {
@@ -82,11 +83,9 @@ public final class TokenWatch implements AutoCloseable {
         }
         if (!lastSeen.equals(before) || lastSeen.equals(applied)) return;
 
-        // The good lines apply even beside bad ones: a slip of the keyboard must not keep a revoked token alive.
         applied = lastSeen;
         Parsed parsed = Parsed.from(applied);
-        tokens.replace(parsed.tokens);
-        if (!parsed.badLines.isEmpty()) LOG.warn("{} They grant nothing.", complaintAbout(parsed));
+        apply(parsed);
         LOG.info(
                 "The tokens have changed, and are now {}.",
                 parsed.tokens.stream()
@@ -97,6 +96,12 @@ public final class TokenWatch implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+    }
+
+    /** A slip of the keyboard must neither keep a revoked token alive, nor keep a node from starting again. */
+    private void apply(Parsed parsed) {
+        tokens.replace(parsed.tokens);
+        if (!parsed.badLines.isEmpty()) LOG.warn("{} They grant nothing.", complaintAbout(parsed));
     }
 
     private List<String> read() throws IOException {
