@@ -4,3 +4,4 @@ from bench_lib import *
 figures = bench("storm --scale 0.009 --rate 500 --warm-up 8")
 require(figures["bystanderSlowdown"] is not None, "no other append was timed")
 expect(figures["bystanderSlowdown"] <= 2, f"the crowd made other appends {figures['bystanderSlowdown']} times as slow")
+require_calm(figures["p99Ms"]["bystanderBefore"])
