@@ -38,9 +38,8 @@ once and beside smaller ones, and none died.
 
 Some legal appends still count more than a node with 512 MiB lets through, as they did before, and get that advice.
 One was 8 MB of data given as a JSON array of digits, which [has been fixed](data-as-json-was-charged-as-fields.md).
-Another is the most tags under two rules at once, whose balances alone count 225 MiB. The script
-`gate-most-tags-under-two-rules` shows it, and is expected to fail. No fix for that was tried: balances would have to be
-smaller. By arithmetic, a smaller heap also refuses the widest appends above.
+Another is the most tags under two rules at once, whose balances alone count 225 MiB. That
+[now commits, but not under three](many-balances-never-fit.md). By arithmetic, a smaller heap also refuses the widest appends above.
 
 ## Review
 

@@ -7,6 +7,7 @@ import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A balance that an append would change, under one of its limits or under a rule. The index and the window each give a part. */
 abstract sealed class Balance extends RunningCount {
@@ -45,6 +46,9 @@ abstract sealed class Balance extends RunningCount {
 
         final Rule rule;
         final String tag;
+        /** The balance of the same tag under another rule. */
+        @Nullable
+        OfRule sameTag;
 
         OfRule(Rule rule, String tag) {
             this.rule = rule;

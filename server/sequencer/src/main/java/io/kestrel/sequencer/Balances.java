@@ -19,7 +19,7 @@ final class Balances {
     private final Append append;
     private final List<Balance> all = new ArrayList<>(4);
     private final int ofLimits;
-    private @Nullable Map<String, List<Balance>> byTag;
+    private @Nullable Map<String, Balance.OfRule> byTag;
 
     Balances(Append append, RuleSet rules) {
         this.append = append;
@@ -82,21 +82,32 @@ final class Balances {
 
     private Balance balanceOf(Rule rule, String tag) {
         if (byTag == null && all.size() - ofLimits > FEW) {
-            Map<String, List<Balance>> map = new HashMap<>();
-            for (Balance balance : all.subList(ofLimits, all.size()))
-                map.computeIfAbsent(((Balance.OfRule) balance).tag, _ -> new ArrayList<>(1))
-                        .add(balance);
+            Map<String, Balance.OfRule> map = new HashMap<>();
+            for (Balance balance : all.subList(ofLimits, all.size())) link((Balance.OfRule) balance, map);
             byTag = map;
         }
-        List<Balance> candidates = byTag == null ? all : byTag.computeIfAbsent(tag, _ -> new ArrayList<>(1));
-        for (int i = 0; i < candidates.size(); i++) {
-            if (candidates.get(i) instanceof Balance.OfRule known
+        if (find(rule, tag) instanceof Balance known) return known;
+        var added = new Balance.OfRule(rule, tag);
+        all.add(added);
+        if (byTag != null) link(added, byTag);
+        return added;
+    }
+
+    private @Nullable Balance find(Rule rule, String tag) {
+        if (byTag != null) {
+            Balance.OfRule known = byTag.get(tag);
+            while (known != null && !known.rule.name().equals(rule.name())) known = known.sameTag;
+            return known;
+        }
+        for (int i = ofLimits; i < all.size(); i++) {
+            if (all.get(i) instanceof Balance.OfRule known
                     && known.tag.equals(tag)
                     && known.rule.name().equals(rule.name())) return known;
         }
-        Balance added = new Balance.OfRule(rule, tag);
-        all.add(added);
-        if (byTag != null) candidates.add(added);
-        return added;
+        return null;
+    }
+
+    private static void link(Balance.OfRule balance, Map<String, Balance.OfRule> byTag) {
+        balance.sameTag = byTag.put(balance.tag, balance);
     }
 }

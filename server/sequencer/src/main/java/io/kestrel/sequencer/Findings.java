@@ -34,6 +34,7 @@ public final class Findings {
     private Balances @Nullable [] balances;
 
     private @Nullable RuleSet rules;
+    private boolean mayCopyBalances = true;
     private boolean hasBrokenClause;
     private Footprint @Nullable [] footprints;
 
@@ -129,9 +130,17 @@ public final class Findings {
         return this;
     }
 
+    /**
+     * For a group whose balances fit in memory only once. They are then no part of its {@link #progress}, and are counted
+     * anew if the rules on its tags change.
+     */
+    public void neverCopyBalances() {
+        mayCopyBalances = false;
+    }
+
     /** Also after {@link #advance} has thrown. */
     public CheckProgress progress() {
-        return CheckProgress.of(counts());
+        return CheckProgress.of(mayCopyBalances ? counts() : tallies());
     }
 
     /**
@@ -143,9 +152,14 @@ public final class Findings {
         earlier.passTo(counts());
     }
 
-    private List<RunningCount> counts() {
+    private List<RunningCount> tallies() {
         List<RunningCount> counts = new ArrayList<>(List.of(shared));
         for (Tally[] tallies : own) Collections.addAll(counts, tallies);
+        return counts;
+    }
+
+    private List<RunningCount> counts() {
+        List<RunningCount> counts = tallies();
         if (balances == null) return counts;
         for (Balances member : balances) {
             for (int i = 0; i < member.size(); i++) counts.add(member.get(i));
@@ -182,6 +196,10 @@ public final class Findings {
     }
 
     private Balances[] balancesUnder(RuleSet wanted) {
+        if (!mayCopyBalances && rules instanceof RuleSet before && !before.equals(wanted)) {
+            if (areCoveredAlike(before, wanted)) rules = wanted;
+            else balances = null;
+        }
         if (balances == null) {
             Balances[] made = new Balances[earlier.length];
             for (int member = 0; member < made.length; member++)

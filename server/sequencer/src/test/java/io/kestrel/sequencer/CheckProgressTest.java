@@ -71,6 +71,23 @@ class CheckProgressTest {
     }
 
     @Test
+    void balancesThatAreNeverCopiedLeaveNoProgressAndStillFollowTheRules() {
+        History whole = log.asOf(log.head());
+        Findings findings = new Findings(Group.of(SALE));
+        findings.neverCopyBalances();
+        rules = RuleSet.EMPTY.with(Rule.onPrefix("roomy", "show:", 2 * SOLD, "Sold"));
+        assertThat(findings.advance(whole, rules).progress().size()).isZero();
+
+        rules = rules.with(Rule.onPrefix("elsewhere", "fan:", 1, "Sold"));
+        assertThat(findings.cover(rules)).isTrue();
+        rules = rules.with(Rule.onPrefix("full", "show:", SOLD, "Sold"));
+        assertThat(findings.cover(rules)).isFalse();
+
+        assertThat(((Declined) judge(whole, findings.advance(whole, rules))).reason())
+                .isEqualTo(new BrokenRule("full", "show:1", SOLD, SOLD));
+    }
+
+    @Test
     void anotherRequestWithTheSameKeyTakesOverNothing() {
         resend(SALE.onlyIf(Clause.noneEver(Query.tagged("show:2"))));
 

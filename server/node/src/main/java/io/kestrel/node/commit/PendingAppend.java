@@ -35,8 +35,12 @@ final class PendingAppend implements Deadlines.Watched {
     private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     static final int OVERHEAD_BYTES = 1024;
-    /** While the balances are derived, each is also in a map. */
-    private static final int BALANCE_BYTES = 184;
+    /** With its slot in a list that grows. */
+    private static final int BALANCE_BYTES = 88;
+    /** While the balances are derived, each of their tags is in a map. */
+    private static final int RULED_TAG_BYTES = 40;
+    /** Later they are copied, for a resend to go on from or when the rules change. */
+    private static final int COPIED_BALANCE_BYTES = 96;
     /** Their balances take less than the rest of a request does. */
     private static final int FEW_TAGS = 16;
 
@@ -73,7 +77,7 @@ final class PendingAppend implements Deadlines.Watched {
 
     private volatile @Nullable List<AppendResult> settled;
     private List<EncodedAppend> encoded = List.of();
-    private long balancesCharged;
+    private long balanceBytes;
     private long reasonBytes;
     /** Only the thread that sets it can find itself here, so it need not be volatile. */
     private @Nullable Thread turnThread;
@@ -143,10 +147,15 @@ final class PendingAppend implements Deadlines.Watched {
                 }
             }
         }
-        long moreBytes = BALANCE_BYTES * (balances - balancesCharged);
+        long bytes = (BALANCE_BYTES + COPIED_BALANCE_BYTES) * balances;
+        if (!caller.charge().couldGrow(bytes - balanceBytes)) {
+            findings.neverCopyBalances();
+            bytes = BALANCE_BYTES * balances + RULED_TAG_BYTES * Math.min(balances, tags());
+        }
+        long moreBytes = bytes - balanceBytes;
         if (!caller.charge().tryGrow(moreBytes))
             throw HeapLimits.refusalOf(caller.charge(), moreBytes, Unavailable.overloaded());
-        balancesCharged = Math.max(balances, balancesCharged);
+        balanceBytes = Math.max(bytes, balanceBytes);
     }
 
     /**

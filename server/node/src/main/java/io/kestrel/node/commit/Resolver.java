@@ -11,6 +11,7 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.RuleSet;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.node.read.ReadIndex;
@@ -105,8 +106,22 @@ final class Resolver {
 
     private Findings advance(PendingAppend pending, History history, IndexView view) {
         RuleSet rules = commitLoop.rules(view);
-        pending.chargeForBalances(rules);
+        if (!chargeUnlessRepeat(pending, history, rules)) return pending.findings.advance(history);
         return pending.findings.advance(history, rules);
+    }
+
+    /**
+     * Returns false for a repeat whose balances find no room. It needs none, and may have committed under fewer rules or
+     * on a larger leader, so to refuse it would leave it unsettled for ever.
+     */
+    private static boolean chargeUnlessRepeat(PendingAppend pending, History history, RuleSet rules) {
+        try {
+            pending.chargeForBalances(rules);
+            return true;
+        } catch (UnavailableException noRoom) {
+            if (history.lookUp(pending.key()) == null) throw noRoom;
+            return false;
+        }
     }
 
     private void passOn(PendingAppend pending, Findings findings, boolean headIsConfirmed) {
@@ -163,7 +178,8 @@ final class Resolver {
         IndexView view = indexed.view();
         if (indexed.generation() != generation) throw Unavailable.notReady();
         RuleSet rules = commitLoop.rules(view);
-        pending.chargeForBalances(rules);
+        History history = new IndexHistory(view);
+        if (!chargeUnlessRepeat(pending, history, rules)) return pending.findings.advance(history);
         if (earlier != null) {
             pending.findings.continueFrom(earlier, rules);
             pending.answer.thenAccept(answers -> forgetIfSettled(pending, answers.getFirst()));
@@ -171,7 +187,7 @@ final class Resolver {
         boolean inTime = false;
         pending.isBeingCounted = true;
         try {
-            pending.findings.advance(new IndexHistory(view), rules);
+            pending.findings.advance(history, rules);
             inTime = !pending.isAnswered();
             return pending.findings;
         } finally {
