@@ -140,6 +140,15 @@ public interface Consensus extends AutoCloseable {
      */
     default void withdraw() {}
 
+    /**
+     * Like {@link #withdraw}, where the archive proves that this node's log is not the history's. Its floor may then name an entry
+     * which only that log has, and must not keep the right logs from being elected.
+     */
+    default void withdrawWithItsFloor() {}
+
+    /** For a node that is about to withdraw. Its seal would bind the right disk, once that is back, to the wrong one's entries. */
+    default void discardSeal() {}
+
     /** Before {@link #start}, in a process that agreed to the history which it has just entered, and has no seal for it. */
     default void countFromBase() {}
 

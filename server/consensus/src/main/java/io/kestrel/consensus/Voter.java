@@ -226,6 +226,16 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
+    public void withdrawWithItsFloor() {
+        context.self().rejoin().withdrawWithItsFloor();
+    }
+
+    @Override
+    public void discardSeal() {
+        context.sealer().discard();
+    }
+
+    @Override
     public NodeStatus.Role role() {
         Raft raft = ticker.raft();
         if (ticker.leadingTerm() != 0) return NodeStatus.Role.LEADER;

@@ -3,6 +3,7 @@ package io.kestrel.node;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.CatchUpPromise;
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.index.api.DamagedIndexException;
@@ -101,12 +102,17 @@ final class NodeRuntime implements AutoCloseable {
         ArchiveOptions archiving = config.archive();
         ObjectStore archive =
                 archiving == null ? null : own(archiving.location().open());
-        healing = own(new Healing(config, log, network, archive, incidents, resync));
+        // Before any peer is answered.
+        var verdict = new ArchiveVerdict(
+                config,
+                DataFolder.inspect(config.folder(), config.peer().cluster(), config.id())
+                        .history());
+        healing = own(new Healing(config, log, network, archive, verdict::lostEnd, incidents, resync));
         consensus = own(healing.onceReadable(() -> follows
                 ? new ReadReplica(config, log, network, incidents, resync)
                 : ordering.open(config.consensus(), log, network, config.onFatal())));
-        var verdict = new ArchiveVerdict(config, consensus.history());
-        if (verdict.provesALoss()) consensus.withdraw();
+        if (verdict.lostEnd() != null) consensus.withdrawWithItsFloor();
+        else if (verdict.provesALoss()) consensus.withdraw();
         if (trusted) consensus.countFromBase();
         if (cause instanceof Restart.SegmentsCopied copied && copied.promise() instanceof CatchUpPromise promise)
             consensus.resume(promise);

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Rule;
 import java.io.IOException;
@@ -12,13 +14,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every disk goes back to a snapshot, and only the archive knows what came after it. */
 class BehindTheArchiveTest extends ArchiveFixture {
+    private static final int SALES = 12;
+
     @Test
     void aVoterThatHasLostOnlyARuleAndAClosedKeyServesNothingUntilTheLossIsAccepted() throws IOException {
         start(archivingTo(archiveFolder().toString(), options(1)));
@@ -138,6 +146,143 @@ class BehindTheArchiveTest extends ArchiveFixture {
         Files.delete(noteOf(node));
         node.start();
         node.awaitReady();
+    }
+
+    /** The machines do not reboot, so the seals of the wrong disks would be found. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void theClusterGoesOnOnceTheRightDisksAreBack(int voters) throws IOException {
+        UUID history = sellAndGoBackToSnapshots(voters);
+        awaitEveryVerdict();
+
+        cluster.killAll();
+        cluster.nodes().forEach(this::putTheRightDiskBack);
+        cluster.startAll();
+
+        assertEverySaleIsKept();
+        assertThat(cluster.leader().awaitReady().history()).isEqualTo(history);
+    }
+
+    @Test
+    void twoRightDisksOfThreeAreEnoughAndGoBackOneAtATime() throws IOException {
+        UUID history = sellAndGoBackToSnapshots(3);
+        awaitEveryVerdict();
+        // As if it had heard of its barrier before it held it.
+        LocalNode wrong = cluster.node("n3");
+        long term = wrong.await("its term", _ -> true).term();
+        wrong.stop();
+        DataFolder folder = DataFolder.inspect(wrong.dataDir(), cluster.name(), wrong.id());
+        folder.saveVote(
+                folder.bootVote().withFloor(new LogPoint(folder.lastCheckpoint().index(), term)));
+        wrong.start();
+
+        restartOnTheRightDisk(cluster.node("n1"));
+        wrong.await("it to give way", status -> setAsideBy(status) == 1);
+        restartOnTheRightDisk(cluster.node("n2"));
+
+        assertEverySaleIsKept();
+        assertThat(cluster.leader().awaitReady().history()).isEqualTo(history);
+    }
+
+    @Test
+    void anAcceptedLossGoesOnFromTheOnlyRightDisk() throws IOException {
+        sellAndGoBackToSnapshots(3);
+        awaitEveryVerdict();
+        LocalNode right = cluster.node("n1");
+
+        restartOnTheRightDisk(right);
+        for (LocalNode wrong : cluster.allBut(right))
+            wrong.await("it to give way", status -> setAsideBy(status) == 1 && hasWithdrawn(status));
+        for (LocalNode node : cluster.nodes())
+            CommandRun.of(
+                    "member",
+                    "vouch",
+                    node.id(),
+                    "--accept-loss",
+                    "--connect",
+                    node.spec().grpc());
+
+        assertEverySaleIsKept();
+        assertThat(setAsideBy(right.awaitReady())).isZero();
+    }
+
+    @Test
+    void neitherSideGivesUpItsSalesByItself() throws IOException {
+        sellAndGoBackToSnapshots(3);
+        committed(client().append(sale("B1", "bo")));
+        for (LocalNode node : cluster.nodes())
+            node.await("that sale", status -> status.head().value() == 1);
+        awaitEveryVerdict();
+
+        restartOnTheRightDisk(cluster.node("n1"));
+
+        // Logs are compared ten times a second.
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
+        for (LocalNode node : cluster.nodes())
+            assertThat(setAsideBy(node.await("its status", _ -> true)))
+                    .as(node.id())
+                    .isZero();
+    }
+
+    /** The archive is away, so the wrong disks elect a leader and commit barriers of a later term. Returns the history. */
+    private UUID sellAndGoBackToSnapshots(int voters) throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(voters)));
+        takeSnapshots();
+        for (int seat = 1; seat <= SALES; seat++) {
+            if (seat == SALES) {
+                awaitArchived();
+                Files.move(archiveFolder(), dir.resolve("away"));
+            }
+            committed(client().append(sale("A" + seat, "fan" + seat)));
+        }
+        for (LocalNode node : cluster.nodes())
+            node.await("every sale", status -> status.head().value() == SALES);
+        long lastTerm = cluster.leader().awaitReady().term();
+        cluster.stopAll();
+        cluster.nodes().forEach(node -> Folders.copy(node.dataDir(), rightDiskOf(node)));
+        rollBack();
+        // Each polite stop of a leader may have begun another term.
+        do {
+            cluster.stopAll();
+            cluster.startAll();
+            cluster.awaitReady();
+        } while (cluster.leader().awaitReady().term() <= lastTerm + voters - 1);
+        return Objects.requireNonNull(cluster.leader().awaitReady().history());
+    }
+
+    private void awaitEveryVerdict() throws IOException {
+        Files.move(dir.resolve("away"), dir.resolve("archive"));
+        for (LocalNode node : cluster.nodes()) node.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
+    }
+
+    private void restartOnTheRightDisk(LocalNode node) {
+        node.kill();
+        node.loseSeal();
+        putTheRightDiskBack(node);
+        node.start();
+        node.await("its history", status -> status.history() != null);
+    }
+
+    private void putTheRightDiskBack(LocalNode node) {
+        Folders.delete(node.dataDir());
+        Folders.copy(rightDiskOf(node), node.dataDir());
+    }
+
+    private void assertEverySaleIsKept() {
+        cluster.awaitReady();
+        for (LocalNode node : cluster.nodes())
+            node.await("every sale", status -> status.head().value() == SALES);
+    }
+
+    private static long setAsideBy(NodeStatus status) {
+        return status.details().get("healing") instanceof Map<?, ?> healing
+                        && healing.get("suffixesSetAside") instanceof Number count
+                ? count.longValue()
+                : -1;
+    }
+
+    private Path rightDiskOf(LocalNode node) {
+        return dir.resolve("right-disk-of-" + node.id());
     }
 
     /** Returns that voter, which is down. */

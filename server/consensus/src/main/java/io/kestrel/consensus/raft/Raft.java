@@ -108,7 +108,7 @@ public final class Raft {
         checkpoint.unsealedStarts().forEach(rejoin::onUnsealedStart);
         storage.readAfter(checkpoint);
         LogPoint sealedAt = raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall);
-        rejoin.raiseFloor(folder.bootVote().floor());
+        rejoin.onFloorRead(folder.bootVote().floor(), raftHost.sealer().forgotten() != null);
         if (sealedAt != null && identity.lostData()) rejoin.onLaggardsSealMatched(sealedAt);
         else if (sealedAt != null) rejoin.onSealMatched(sealedAt);
         rejoin.recall(folder.bootVote().forgotten());

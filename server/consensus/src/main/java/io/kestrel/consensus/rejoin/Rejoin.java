@@ -47,6 +47,7 @@ public final class Rejoin<R> {
     private Standing withoutSeal = Standing.UNCONFIRMED;
 
     private volatile boolean withdrawn;
+    private boolean withoutStoredFloor;
 
     /** @param incarnation with a boot id that no process has had before (rule 1) */
     public Rejoin(String id, Incarnation incarnation, Quorum quorum) {
@@ -71,6 +72,17 @@ public final class Rejoin<R> {
     public synchronized void withdraw() {
         withdrawn = true;
         incarnation = incarnation.withStanding(Standing.LOST_DATA);
+    }
+
+    /** Before its disk is read. It then counts for no more than an empty disk, which has no floor either. */
+    public synchronized void withdrawWithItsFloor() {
+        withdraw();
+        withoutStoredFloor = true;
+    }
+
+    /** @param provedOld a seal has shown that the disk went back, so that floor is from before, and always binds */
+    public synchronized void onFloorRead(LogPoint floor, boolean provedOld) {
+        if (provedOld || !withoutStoredFloor) raiseFloor(floor);
     }
 
     /** For a founder that is older than its history, or a process that {@linkplain #isDueConfirmation is due}. */

@@ -27,6 +27,12 @@ public final class ArchiveVerdict {
         return proof != null;
     }
 
+    /** What the archive has and this log lacks. Null if there is no such proof, or it was damaged. */
+    public @Nullable ArchiveEnd lostEnd() {
+        ArchiveEnd known = proof;
+        return LossNote.UNREADABLE.equals(known) ? null : known;
+    }
+
     /** Null if it allows serving. */
     public @Nullable String waitingFor() {
         if (proof instanceof ArchiveEnd lost) return describe(lost);

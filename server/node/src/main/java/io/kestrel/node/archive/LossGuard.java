@@ -34,6 +34,9 @@ public final class LossGuard implements AutoCloseable {
     private static final Duration SOON = Duration.ofMillis(10);
     private static final Duration BETWEEN_TELLINGS = Duration.ofMillis(500);
 
+    /** Ends a telling whose sender has found that end to be lost. One with a damaged note has only listed it. */
+    private static final byte IS_A_VERDICT = 1;
+
     private final String self;
     private final ArchiveVerdict verdict;
     private final Consensus consensus;
@@ -45,6 +48,7 @@ public final class LossGuard implements AutoCloseable {
     private final boolean startedWithProof;
     private final AtomicReference<@Nullable ArchiveEnd> listed = new AtomicReference<>();
     private final AtomicReference<@Nullable ArchiveEnd> told = new AtomicReference<>();
+    private final AtomicReference<@Nullable ArchiveEnd> othersVerdict = new AtomicReference<>();
     private long withoutHistoryNanos = System.nanoTime();
 
     /** @param restart asks for a new runtime, which votes or not by the verdict that it finds */
@@ -64,7 +68,7 @@ public final class LossGuard implements AutoCloseable {
         this.chainAgreed = chainAgreed;
         this.restart = restart;
         startedWithProof = verdict.provesALoss();
-        judge = new LossJudge(new LogComparison(new CommittedLog(log, consensus, () -> {})), consensus, readIndex);
+        judge = new LossJudge(new LogComparison(new CommittedLog(log, consensus, () -> {})), log, consensus, readIndex);
         loop = new Loop("loss-guard", this::turn, config.onFatal());
     }
 
@@ -102,8 +106,10 @@ public final class LossGuard implements AutoCloseable {
 
     private CompletableFuture<byte[]> onTold(byte[] request) {
         var in = ByteBuffer.wrap(request);
-        if (request.length == LossNote.BYTES && new UUID(in.getLong(), in.getLong()).equals(consensus.history())) {
-            told.set(ArchiveEnd.readFrom(in));
+        if (request.length == LossNote.BYTES + 1 && new UUID(in.getLong(), in.getLong()).equals(consensus.history())) {
+            ArchiveEnd end = ArchiveEnd.readFrom(in);
+            told.set(end);
+            if (in.get() == IS_A_VERDICT) othersVerdict.set(end);
             loop.signal();
         }
         return CompletableFuture.completedFuture(new byte[0]);
@@ -117,6 +123,13 @@ public final class LossGuard implements AutoCloseable {
         if (verdict.proof() instanceof ArchiveEnd proof) {
             actOn(history, proof);
             return BETWEEN_TELLINGS.toNanos();
+        }
+        // Those that withdrew first have left no leader to ask, and this log may have their barriers too.
+        if (othersVerdict.getAndSet(null) instanceof ArchiveEnd lost
+                && consensus.leader() == null
+                && judge.lacks(lost)) {
+            onLossProved(history, lost);
+            return Loop.AGAIN;
         }
         // Until then, this log may hold entries that are not the cluster's, or lack some that are.
         if (consensus.confirmed() && chainAgreed.getAsBoolean()) {
@@ -136,16 +149,26 @@ public final class LossGuard implements AutoCloseable {
     private boolean clears(AtomicReference<@Nullable ArchiveEnd> pending, UUID history) {
         if (!(pending.get() instanceof ArchiveEnd end)) return false;
         Finding finding = judge.judge(end);
-        if (finding == Finding.LOST) verdict.onLossProved(history, end);
+        if (finding == Finding.LOST) onLossProved(history, end);
         if (finding != Finding.NO_PROOF) return false;
         pending.compareAndSet(end, null);
         return true;
     }
 
+    private void onLossProved(UUID history, ArchiveEnd lost) {
+        // First, since an operator who sees the verdict may put the right disk back at once.
+        consensus.discardSeal();
+        verdict.onLossProved(history, lost);
+    }
+
     private void actOn(UUID history, ArchiveEnd proof) {
         // This may be the only voter that reaches the archive, and the others judge what they are shown for themselves.
         ArchiveEnd known = verdict.hasLostItsProof() ? listed.get() : proof;
-        if (known != null) showToTheOthers(LossNote.encode(history, known));
+        if (known != null)
+            showToTheOthers(ByteBuffer.allocate(LossNote.BYTES + 1)
+                    .put(LossNote.encode(history, known))
+                    .put(verdict.hasLostItsProof() ? 0 : IS_A_VERDICT)
+                    .array());
         if (!startedWithProof) {
             restart.run();
         } else if (verdict.hasLostItsProof() ? holdsAllThatIsArchived() : judge.isMadeGood(proof)) {

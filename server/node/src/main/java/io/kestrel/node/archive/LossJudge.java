@@ -4,7 +4,9 @@ import io.kestrel.archive.ArchiveEnd;
 import io.kestrel.archive.ForkedArchiveException;
 import io.kestrel.archive.LogComparison;
 import io.kestrel.consensus.Consensus;
+import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.read.FreshHead;
@@ -17,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * Decides whether an archive proves that the cluster has lost entries. Only committed entries are archived, and all that an
  * archive showed was committed before the cluster is asked here. So the cluster must have it. Calls block.
  */
-record LossJudge(LogComparison comparison, Consensus consensus, ReadIndex readIndex) {
+record LossJudge(LogComparison comparison, SegmentLog log, Consensus consensus, ReadIndex readIndex) {
     private static final Duration TIME_TO_ASK = Duration.ofSeconds(1);
 
     enum Finding {
@@ -38,6 +40,17 @@ record LossJudge(LogComparison comparison, Consensus consensus, ReadIndex readIn
                 .exceptionally(_ -> Finding.NO_LEADER)
                 .completeOnTimeout(Finding.NO_LEADER, TIME_TO_ASK.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
+    }
+
+    /** Whether this log, committed or not, ends before that or has another entry there. Damage there proves nothing. */
+    boolean lacks(ArchiveEnd archived) {
+        Fingerprint listed = archived.lastListed();
+        return archived.index() > log.lastIndex()
+                || (listed.index() > 0
+                        && log.repair()
+                                .readableFingerprint(listed.index())
+                                .filter(own -> !own.equals(listed))
+                                .isPresent());
     }
 
     /** Whether this log has got back all that was found to be lost. */

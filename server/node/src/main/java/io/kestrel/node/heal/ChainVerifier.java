@@ -1,5 +1,6 @@
 package io.kestrel.node.heal;
 
+import io.kestrel.archive.ArchiveEnd;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Fingerprint;
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class ChainVerifier {
     private final SegmentLog log;
     private final Consensus consensus;
     private final RepairPeers voters;
+    private final Supplier<@Nullable ArchiveEnd> lostEnd;
     private final Incidents incidents;
     private final Resync resync;
     private volatile @Nullable Fingerprint agreedAt;
@@ -51,10 +54,17 @@ final class ChainVerifier {
 
     private long agreements;
 
-    ChainVerifier(SegmentLog log, Consensus consensus, RepairPeers voters, Incidents incidents, Resync resync) {
+    ChainVerifier(
+            SegmentLog log,
+            Consensus consensus,
+            RepairPeers voters,
+            Supplier<@Nullable ArchiveEnd> lostEnd,
+            Incidents incidents,
+            Resync resync) {
         this.log = log;
         this.consensus = consensus;
         this.voters = voters;
+        this.lostEnd = lostEnd;
         this.incidents = incidents;
         this.resync = resync;
         mayBeForeign = consensus.isLogUnproved();
@@ -65,7 +75,7 @@ final class ChainVerifier {
     }
 
     boolean isDisputed() {
-        return disputed || condemned || mayBeForeign;
+        return disputed || condemned || mayBeForeign || lostEnd.get() != null;
     }
 
     /** The last entry that was found to be the majority's; null while this replica must not serve. */
@@ -88,6 +98,8 @@ final class ChainVerifier {
         if (!consensus.confirmed()) {
             // Already now, so that a different log is withdrawn before it can win an election and be copied.
             if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS) {
+                if (lostEnd.get() instanceof ArchiveEnd archived) giveWayToAHolderOf(archived);
+                if (condemned) return Loop.UNTIL_SIGNALLED;
                 disputed = compareThrough(log.lastIndex()) == ChainVerdict.DISPUTED;
                 if (mayBeForeign && !disputed && !condemned)
                     mayBeForeign = !isBackedThrough(consensus.bootIndex()) || !hasTheClustersBarriers();
@@ -124,6 +136,53 @@ final class ChainVerifier {
             if (System.nanoTime() - start > ON_DEMAND_LIMIT_NANOS) return null;
             LockSupport.parkNanos(BEFORE_CONFIRMATION_NANOS);
         }
+    }
+
+    /**
+     * A wrong disk has usually gained the barriers of a later term, with which it would outrank the right one, in an election and
+     * when a loss is accepted. The archive backs a voter that holds its end, so no majority is needed. Batches are never given up
+     * on that word alone: they may have been acknowledged too.
+     */
+    private void giveWayToAHolderOf(ArchiveEnd archived) {
+        long lastIndex = log.lastIndex();
+        if (!(log.repair().readableFingerprint(lastIndex).orElse(null) instanceof Fingerprint last)
+                || !(holderOf(archived) instanceof String holder)) return;
+        // Beyond the archive's end, the holder's word is only its own.
+        long compared = Math.min(lastIndex, archived.index());
+        ChainReport theirs = voters.ask(List.of(holder), compared, _ -> false).get(holder);
+        if (theirs == null
+                || theirs.fingerprint() == null
+                || log.repair()
+                        .readableFingerprint(compared)
+                        .filter(own -> !theirs.confirms(own))
+                        .isEmpty()) return;
+        lastCommonIndex(holder, compared).ifPresent(common -> {
+            if (log.repair()
+                    .readableFingerprint(common)
+                    .filter(kept -> kept.chain().equals(last.chain()))
+                    .isEmpty()) return;
+            condemned = true;
+            incidents.report(
+                    "Another voter holds what the archive does, and this node's log differs from it after entry %d. The rest holds no batch, and is set aside in log/damaged."
+                            .formatted(common));
+            resync.refetchAfter(common);
+        });
+    }
+
+    private @Nullable String holderOf(ArchiveEnd archived) {
+        Fingerprint listed = archived.lastListed();
+        List<String> holders =
+                voters.ask(voters.roll().others().values(), listed.index(), _ -> false).entrySet().stream()
+                        .filter(other -> other.getValue().confirms(listed))
+                        .map(Map.Entry::getKey)
+                        .toList();
+        // Its mark may be beyond its last segment.
+        return voters.ask(holders, archived.index(), _ -> false).entrySet().stream()
+                .filter(other ->
+                        other.getValue().fingerprint() instanceof Fingerprint end && end.index() == archived.index())
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
     }
 
     /** A read replica's parent compares hashes with it at every delivery, which spares the voters a fleet's questions. */

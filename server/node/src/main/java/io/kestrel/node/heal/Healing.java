@@ -1,5 +1,6 @@
 package io.kestrel.node.heal;
 
+import io.kestrel.archive.ArchiveEnd;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.Checkpoint;
@@ -48,6 +49,7 @@ public final class Healing implements AutoCloseable {
 
     private final NodeConfig config;
     private final SegmentLog log;
+    private final Supplier<@Nullable ArchiveEnd> lostEnd;
     private final Incidents incidents;
     private final Resync resync;
     private final RepairPeers voters;
@@ -59,15 +61,18 @@ public final class Healing implements AutoCloseable {
     private volatile @Nullable Watchers watchers;
     private volatile boolean stopping;
 
+    /** @param lostEnd gives the archive's end, while that proves this log to be a wrong one */
     public Healing(
             NodeConfig config,
             SegmentLog log,
             PeerNetwork network,
             @Nullable ObjectStore archive,
+            Supplier<@Nullable ArchiveEnd> lostEnd,
             Incidents incidents,
             Resync resync) {
         this.config = config;
         this.log = log;
+        this.lostEnd = lostEnd;
         this.incidents = incidents;
         this.resync = resync;
         // A restored log is no history's until init, so it may neither judge the log of a running cluster nor be judged
@@ -129,7 +134,7 @@ public final class Healing implements AutoCloseable {
 
     public void watch(Consensus consensus, Indexer indexer) {
         voters.follow(consensus::members);
-        var chain = new ChainVerifier(log, consensus, voters, incidents, resync);
+        var chain = new ChainVerifier(log, consensus, voters, lostEnd, incidents, resync);
         var outlines = new OutlineVerifier(log, consensus, chain::isAgreed, voters, repairer, incidents, resync);
         var scrubber = new Scrubber(log, consensus, indexer, outlines, incidents);
         var pace = new ScrubRate(
@@ -276,6 +281,8 @@ public final class Healing implements AutoCloseable {
     }
 
     private ChainReport reportOn(long index) {
+        // A log that is known to be wrong backs no other, and must not make a majority against the right one.
+        if (lostEnd.get() != null) throw Unavailable.notReady();
         Consensus consensus = watchers instanceof Watchers started ? started.consensus() : null;
         // Both before the log is read, so that they hold for what is read.
         long committed = consensus == null ? 0 : consensus.durableIndex();
