@@ -53,10 +53,21 @@ public record Checkpoint(
         return new Checkpoint(in.number(), in.number(), Voters.readFrom(in), in.textMap(), readStarts(in));
     }
 
-    private static Map<String, UnsealedStart> readStarts(Decoder in) {
+    /** Whether these bytes end where the boots would begin. */
+    static boolean isOfAnEarlierRelease(Decoder in) {
+        var _ = new Checkpoint(in.number(), in.number(), Voters.readFrom(in), in.textMap(), readStartsWithoutBoots(in));
+        return !in.hasMore();
+    }
+
+    private static Map<String, UnsealedStart> readStartsWithoutBoots(Decoder in) {
         Map<String, UnsealedStart> starts = new TreeMap<>();
         for (long left = in.hasMore() ? in.number() : 0; left > 0; left--)
             starts.put(in.text(), new UnsealedStart(LogPoint.readFrom(in), null));
+        return starts;
+    }
+
+    private static Map<String, UnsealedStart> readStarts(Decoder in) {
+        Map<String, UnsealedStart> starts = readStartsWithoutBoots(in);
         if (!in.hasMore() || in.number() != BOOTS_VERSION) return starts;
         while (in.hasMore()) {
             String node = in.text();

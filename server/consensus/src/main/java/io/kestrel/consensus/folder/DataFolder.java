@@ -12,6 +12,7 @@ import io.kestrel.log.io.Disk;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,6 +48,9 @@ public final class DataFolder {
     /** In the log's own folder, which may be another volume. Missing if only earlier releases have run on that log. */
     private final StoredFile<Boolean> logOwnerFile;
 
+    /** That file, if it is {@linkplain #isOutdated outdated}. The log then counts as naming no owner. */
+    private final @Nullable Path outdatedOwner;
+
     private final List<String> setAside = new ArrayList<>();
     private volatile @Nullable Identity identity;
     private volatile Checkpoint bootCheckpoint = Checkpoint.START;
@@ -64,7 +68,10 @@ public final class DataFolder {
                 StoredFile.read(directory.resolve("checkpoint-a"), version, Checkpoint::readFrom),
                 StoredFile.read(directory.resolve("checkpoint-b"), version, Checkpoint::readFrom));
         lineageFile = StoredFile.read(directory.resolve("lineage"), version, Lineage::readFrom);
-        logOwnerFile = StoredFile.read(logOwnerIn(directory), version, DataFolder::isMarkedAsOwner);
+        StoredFile<Boolean> found = StoredFile.read(logOwnerIn(directory), version, DataFolder::isMarkedAsOwner);
+        outdatedOwner =
+                found.owner() instanceof Identity owner && isOutdated(owner, directory) ? logOwnerIn(directory) : null;
+        logOwnerFile = outdatedOwner == null ? found : StoredFile.unread(outdatedOwner, version);
         identity = files().map(StoredFile::owner)
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -105,6 +112,27 @@ public final class DataFolder {
 
     private static Path logOwnerIn(Path directory) {
         return directory.resolve("log").resolve("owner");
+    }
+
+    /**
+     * An earlier release does not know the log's owner, and leaves it behind at each accepted loss. Only if that release wrote the
+     * checkpoints of the present history can this be so. Otherwise the log is from a history that was given up.
+     */
+    private boolean isOutdated(Identity owner, Path directory) {
+        if (!(lineageFile.content() instanceof Lineage origin)
+                || origin.history().equals(owner.history())) return false;
+        List<StoredFile<Boolean>> checkpoints = Stream.of("checkpoint-a", "checkpoint-b")
+                .map(name -> StoredFile.read(directory.resolve(name), Checkpoint::isOfAnEarlierRelease))
+                .filter(stored ->
+                        stored.owner() instanceof Identity own && own.history().equals(origin.history()))
+                .toList();
+        return !checkpoints.isEmpty()
+                && checkpoints.stream()
+                        .allMatch(stored -> Boolean.TRUE.equals(stored.content())
+                                && stored.owner() instanceof Identity own
+                                && own.cluster().equals(owner.cluster())
+                                && own.node().equals(owner.node())
+                                && own.founders().equals(owner.founders()));
     }
 
     /** Raft would take a foreign log for its own, and the longest log wins an election. */
@@ -166,6 +194,8 @@ public final class DataFolder {
                 nextCheckpointFile = 1 - slot;
             }
         }
+        // Before this release writes a checkpoint, after which it would pass for another history's.
+        if (outdatedOwner != null) remove(outdatedOwner);
         Identity known = identity;
         // A founder has had a checkpoint from the start. Without this, one that was once the only voter could elect
         // itself.
@@ -197,6 +227,14 @@ public final class DataFolder {
                 && owner.history().equals(history())
                 && Boolean.TRUE.equals(logOwnerFile.content());
         if (history() != null && !claimed && (!logIsUnproved || log.lastIndex() == 0)) claimLog();
+    }
+
+    private static void remove(Path file) {
+        try {
+            if (Files.deleteIfExists(file)) Disk.syncOnce(() -> Disk.syncDirectory(file.resolveSibling(".")));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete " + file, e);
+        }
     }
 
     /** Whether the log names no owner. One with entries is claimed only once it has taken a barrier of this history. */

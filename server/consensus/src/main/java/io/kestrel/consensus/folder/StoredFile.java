@@ -39,6 +39,11 @@ record StoredFile<T>(
         };
     }
 
+    /** A file that is to be written, and whose bytes count for nothing until then. */
+    static <T> StoredFile<T> unread(Path path, IntSupplier writtenVersion) {
+        return new StoredFile<>(new CheckedFile(path, FORMAT_VERSION, writtenVersion), null, null, false);
+    }
+
     /** For a caller that will not write it. */
     static <T> StoredFile<T> read(Path path, Function<Decoder, @Nullable T> reader) {
         return read(path, () -> FORMAT_VERSION, reader);
