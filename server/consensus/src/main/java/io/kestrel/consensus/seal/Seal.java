@@ -30,8 +30,8 @@ record Seal(
         LogPoint committed,
         Witness witness,
         boolean outweighsMark) {
-    /** 2 added the committed entry, and 3 what follows it. */
-    private static final long FORMAT_VERSION = 3;
+    /** The previous release reads no other, and no byte more. So whatever is added goes into the {@link SealAnnex}. */
+    private static final long FORMAT_VERSION = 1;
 
     /**
      * What an old disk is to remember of this. Only a committed entry becomes its floor: the last one may never have reached
@@ -44,25 +44,17 @@ record Seal(
         return last.withFloor(floor).withFloor(committed).havingForgotten(lastEntry);
     }
 
-    /** Always as many for one folder, so that one write replaces the whole. */
+    /** Without what is in the {@link SealAnnex}. Always as many for one folder, so that one write replaces the whole. */
     byte[] toBytes() {
-        return toBytes(FORMAT_VERSION);
+        Encoder out = new Encoder(256).number(FORMAT_VERSION).text(folder).text(whereabouts);
+        return withChecksum(sealedAt.writeTo(lastEntry.writeTo(floor.writeTo(out.number(votedTerm)))));
     }
 
-    byte[] toBytes(long version) {
-        Encoder out = new Encoder(256).number(version).text(folder).text(whereabouts);
-        sealedAt.writeTo(lastEntry.writeTo(floor.writeTo(out.number(votedTerm))));
-        if (version > 1) committed.writeTo(out);
-        if (version > 2) witness.writeTo(out).flag(outweighsMark);
-        return out.number(checksum(out.toBytes())).toBytes();
-    }
-
-    /** Null if the bytes are damaged, or of a later release's format. */
+    /** Null if the bytes are damaged, or of another format. */
     static @Nullable Seal parse(byte[] bytes) {
         try {
             Decoder in = new Decoder(bytes);
-            long version = in.number();
-            if (version < 1 || version > FORMAT_VERSION) return null;
+            if (in.number() != FORMAT_VERSION) return null;
             Seal seal = new Seal(
                     in.text(),
                     in.text(),
@@ -70,13 +62,30 @@ record Seal(
                     LogPoint.readFrom(in),
                     LogPoint.readFrom(in),
                     LogPoint.readFrom(in),
-                    version > 1 ? LogPoint.readFrom(in) : LogPoint.START,
-                    version > 2 ? Witness.readFrom(in) : Witness.NONE,
-                    version > 2 && in.flag());
-            return Arrays.equals(seal.toBytes(version), bytes) ? seal : null;
+                    LogPoint.START,
+                    Witness.NONE,
+                    false);
+            return Arrays.equals(seal.toBytes(), bytes) ? seal : null;
         } catch (MalformedException _) {
             return null;
         }
+    }
+
+    Seal with(SealAnnex annex) {
+        return new Seal(
+                folder,
+                whereabouts,
+                votedTerm,
+                floor,
+                lastEntry,
+                sealedAt,
+                annex.committed(),
+                annex.witness(),
+                annex.outweighsMark());
+    }
+
+    static byte[] withChecksum(Encoder out) {
+        return out.number(checksum(out.toBytes())).toBytes();
     }
 
     private static long checksum(byte[] bytes) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Where a machine keeps its seals, one for each node of each history. */
 public record SealDirectory(Path path) {
     private static final String SUFFIX = ".seal";
+    private static final String ANNEX_SUFFIX = "-annex";
     private static final String CONSENT_SUFFIX = ".consent";
     private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
     /** A folder is missing while an old copy takes its place, which is just when its seal is needed. */
@@ -41,6 +42,11 @@ public record SealDirectory(Path path) {
     /** The seals of this data folder. Removing one is what a reboot does. */
     public List<Path> sealsOf(Path dataFolder) {
         return find(seal -> seal.folder().equals(nameOf(dataFolder)));
+    }
+
+    /** Beside each seal, unless an earlier release made that. */
+    public static Path annexOf(Path seal) {
+        return seal.resolveSibling(seal.getFileName() + ANNEX_SUFFIX);
     }
 
     /** False too if the seals cannot be listed, since none can then be used. */
@@ -150,15 +156,33 @@ public record SealDirectory(Path path) {
     /** Null if it is missing or damaged. */
     static @Nullable Seal read(Path file) {
         try {
-            return Seal.parse(Files.readAllBytes(file));
+            Seal seal = Seal.parse(Files.readAllBytes(file));
+            return seal != null && readAnnexOf(file) instanceof SealAnnex annex ? seal.with(annex) : seal;
         } catch (IOException _) {
             return null;
         }
     }
 
+    /** Null if it is missing, damaged or another file's. The seal then proves what one of the previous release does. */
+    private static @Nullable SealAnnex readAnnexOf(Path seal) {
+        try {
+            SealAnnex annex = SealAnnex.parse(Files.readAllBytes(annexOf(seal)));
+            return annex != null && annex.belongsTo(keyOf(seal)) ? annex : null;
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    /** It outlasts a rename. A file system in memory counts its inodes upwards, so a later file has another. */
+    static String keyOf(Path file) throws IOException {
+        return String.valueOf(
+                Files.readAttributes(file, BasicFileAttributes.class).fileKey());
+    }
+
     static void remove(Path file) {
         try {
             Files.deleteIfExists(file);
+            Files.deleteIfExists(annexOf(file));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot remove the seal " + file, e);
         }

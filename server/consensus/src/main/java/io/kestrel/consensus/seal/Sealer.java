@@ -44,6 +44,9 @@ public final class Sealer implements AutoCloseable {
     private boolean closed;
     private boolean hasSealed;
     private @Nullable FileChannel channel;
+    private @Nullable FileChannel annexChannel;
+    private String fileKey = "";
+    private String predecessorKey = "";
     private @Nullable UUID leaving;
     private volatile @Nullable Path kept;
     private volatile String state = "none yet";
@@ -107,7 +110,7 @@ public final class Sealer implements AutoCloseable {
         inherited = found.sealedAt();
         committed = found.committed();
         witness = found.witness();
-        open(own);
+        open(own, true);
         return inherited;
     }
 
@@ -134,7 +137,7 @@ public final class Sealer implements AutoCloseable {
         if (!entry.isAfter(committed)) return;
         committed = entry;
         if (contents != null) witness = contents;
-        write();
+        writeAnnex();
     }
 
     /** Rule 9. That barrier has committed and is its floor on disk, so from here on the disk answers for all of its promises. */
@@ -150,8 +153,12 @@ public final class Sealer implements AutoCloseable {
     }
 
     private void keep() {
-        if (channel == null && file != null) open(file);
-        else write();
+        if (channel == null && file != null) {
+            open(file, false);
+        } else {
+            writeAnnex();
+            write();
+        }
     }
 
     /** Removes the seal, and keeps no other. Comes before a process that may be an old one stores anything more. */
@@ -211,7 +218,10 @@ public final class Sealer implements AutoCloseable {
     private void letGo() {
         file = null;
         kept = null;
-        closeChannel();
+        close(channel);
+        close(annexChannel);
+        channel = null;
+        annexChannel = null;
     }
 
     private @Nullable String prepare() {
@@ -243,12 +253,19 @@ public final class Sealer implements AutoCloseable {
     }
 
     /** Always a new file, so that no process that came before can still write to it. */
-    private void open(Path own) {
+    private void open(Path own, boolean carriesOn) {
         Path draft = own.resolveSibling(own.getFileName() + ".new");
+        Path annexDraft = SealDirectory.annexOf(draft);
         try {
             Files.deleteIfExists(draft);
+            Files.deleteIfExists(annexDraft);
             channel = FileChannel.open(draft, CREATE_NEW, WRITE);
-            writeTo(channel);
+            annexChannel = FileChannel.open(annexDraft, CREATE_NEW, WRITE);
+            fileKey = SealDirectory.keyOf(draft);
+            predecessorKey = carriesOn ? SealDirectory.keyOf(own) : "";
+            writeTo(channel, seal().toBytes());
+            writeTo(annexChannel, annex().toBytes());
+            Files.move(annexDraft, SealDirectory.annexOf(own), StandardCopyOption.ATOMIC_MOVE);
             Files.move(draft, own, StandardCopyOption.ATOMIC_MOVE);
             kept = own;
             hasSealed = true;
@@ -260,19 +277,34 @@ public final class Sealer implements AutoCloseable {
 
     private void write() {
         try {
-            if (channel != null) writeTo(channel);
+            if (channel != null) writeTo(channel, seal().toBytes());
         } catch (IOException e) {
             giveUp(e.toString());
         }
     }
 
-    /** One small write to memory, which no signal can tear. */
-    private void writeTo(FileChannel target) throws IOException {
+    private void writeAnnex() {
+        try {
+            if (annexChannel != null) writeTo(annexChannel, annex().toBytes());
+        } catch (IOException e) {
+            giveUp(e.toString());
+        }
+    }
+
+    private Seal seal() {
         // Only a confirmed process knows that the node has not run elsewhere since.
         LogPoint sealedAt = confirmed ? lastEntry : inherited;
-        var seal = new Seal(
+        return new Seal(
                 folderName, whereabouts, vote.term(), vote.floor(), lastEntry, sealedAt, committed, witness, marked);
-        ByteBuffer bytes = ByteBuffer.wrap(seal.toBytes());
+    }
+
+    private SealAnnex annex() {
+        return new SealAnnex(fileKey, predecessorKey, committed, witness, marked);
+    }
+
+    /** One small write to memory, which no signal can tear. */
+    private static void writeTo(FileChannel target, byte[] content) throws IOException {
+        ByteBuffer bytes = ByteBuffer.wrap(content);
         while (bytes.hasRemaining()) target.write(bytes, bytes.position());
     }
 
@@ -283,12 +315,11 @@ public final class Sealer implements AutoCloseable {
         LOG.warn("The seal {}. Every restart will count as a reboot. Name a folder in memory with --seal-dir.", state);
     }
 
-    private void closeChannel() {
+    private static void close(@Nullable FileChannel opened) {
         try {
-            if (channel != null) channel.close();
+            if (opened != null) opened.close();
         } catch (IOException _) {
             // All that was written is in the file already.
         }
-        channel = null;
     }
 }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.Vote;
+import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -23,9 +26,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,10 +132,53 @@ class SealerTest {
     @Test
     void aSealOfTheFirstFormatStillCounts() throws IOException {
         sealer.close();
-        Path file = SealDirectory.usual().sealsOf(folder).getFirst();
-        Files.write(file, Objects.requireNonNull(SealDirectory.read(file)).toBytes(1));
+        Files.delete(SealDirectory.annexOf(SealDirectory.usual().sealsOf(folder).getFirst()));
 
         assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
+    }
+
+    /** That release takes any other bytes for a reboot. */
+    @Test
+    void itsFileHasTheLayoutOfThePreviousRelease() throws IOException {
+        sealer.onVoteStored(new Vote(3, "n2"));
+        sealer.onCommitted(new LogPoint(1, 1), new Witness(1, 7));
+
+        Encoder expected = new Encoder()
+                .number(1)
+                .text(SealDirectory.nameOf(folder))
+                .text(SealDirectory.whereabouts(folder))
+                .number(3);
+        for (LogPoint point : List.of(LogPoint.START, new LogPoint(1, 1), new LogPoint(1, 1))) point.writeTo(expected);
+        var checksum = new CRC32C();
+        checksum.update(expected.toBytes());
+        assertThat(SealDirectory.usual().sealsOf(folder).getFirst())
+                .hasBinaryContent(expected.number(checksum.getValue()).toBytes());
+    }
+
+    /** The node may have been emptied meanwhile, which gives that commit up. */
+    @Test
+    void anAnnexEndsOnceThePreviousReleaseHasRun() throws IOException {
+        sealer.onCommitted(new LogPoint(2, 1), null);
+        sealer.close();
+        EarlierSeals.rewrite(folder);
+
+        assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
+
+        assertThat(recalled).isEmpty();
+    }
+
+    @Test
+    void butNotIfAProcessDiedBeforeItsOwnSealWasInPlace() throws IOException {
+        sealer.onCommitted(new LogPoint(2, 1), null);
+        Path file = SealDirectory.usual().sealsOf(folder).getFirst();
+        Path predecessor = Files.createLink(file.resolveSibling(file.getFileName() + ".kept"), file);
+        restart(Vote.NONE);
+        Files.move(predecessor, file, StandardCopyOption.ATOMIC_MOVE);
+        recalled.clear();
+
+        restart(Vote.NONE);
+
+        assertThat(recalled).containsExactly(Vote.NONE.withFloor(new LogPoint(2, 1)));
     }
 
     @Test
@@ -209,7 +255,7 @@ class SealerTest {
         Path open = Files.createTempDirectory(SealDirectory.usual().path(), "open");
         Path seal = SealDirectory.usual().sealsOf(folder).getFirst();
         sealer.close();
-        Files.move(seal, open.resolve(seal.getFileName()));
+        for (Path file : List.of(seal, SealDirectory.annexOf(seal))) Files.move(file, open.resolve(file.getFileName()));
         Files.setPosixFilePermissions(open, PosixFilePermissions.fromString(permissions));
         sealer = new Sealer(new SealDirectory(open), folder);
 

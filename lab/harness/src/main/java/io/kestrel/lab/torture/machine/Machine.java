@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -182,8 +183,12 @@ public final class Machine {
     /** Its disk and its seal stay as they are, out of its sight, until it {@linkplain #moveBack moves back}. */
     public void moveToAnEmptyMachine() {
         kill();
-        for (Path seal : SealDirectory.usual().sealsOf(node.dataDir()))
-            sealsLeftBehind.put(seal, move(seal, seal.resolveSibling(seal.getFileName() + ".left")));
+        for (Path seal : SealDirectory.usual().sealsOf(node.dataDir())) {
+            for (Path file : List.of(seal, SealDirectory.annexOf(seal))) {
+                if (Files.exists(file))
+                    sealsLeftBehind.put(file, move(file, file.resolveSibling(file.getFileName() + ".left")));
+            }
+        }
         move(node.dataDir(), folder.resolve("left-disk"));
         wipe();
     }
