@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -102,6 +104,44 @@ class HistoryTest {
             complete.start();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("kept");
+        }
+    }
+
+    @Test
+    void theOthersBeginNoHistoryWhileTheMostCompleteVoterRestartsIntoItsOwn() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("common");
+            cluster.assertAllHold("common");
+            TestNode complete = cluster.leader();
+            List<TestNode> rest = cluster.others(complete);
+            rest.getFirst().stop();
+            cluster.commit("kept");
+            cluster.assertAllHold("common", "kept");
+            complete.kill();
+            rest.getLast().kill();
+            rest.getLast().wipe();
+            // So that no leader is elected.
+            cluster.nodes.forEach(node -> node.disputed = true);
+            cluster.nodes.forEach(TestNode::start);
+            TestNode stale = rest.getFirst();
+            cluster.await(
+                    "it to meet the history", () -> rest.getLast().consensus().history() != null);
+            Eventually.result(stale.consensus().vouch(true));
+            cluster.await("it to defer", () -> stale.waitingFor().contains("longer log of " + complete.id));
+            Eventually.result(complete.consensus().vouch(true));
+
+            complete.changeHistory(() -> {
+                Eventually.result(rest.getLast().consensus().vouch(true));
+                // Histories are compared five times a second.
+                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
+            });
+
+            cluster.nodes.forEach(node -> node.disputed = false);
+            rest.forEach(TestNode::changeHistory);
+            assertThat(stale.consensus().history())
+                    .isEqualTo(complete.consensus().history());
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("common", "kept");
         }
     }
 

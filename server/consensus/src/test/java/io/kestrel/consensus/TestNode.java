@@ -127,8 +127,13 @@ final class TestNode {
 
     /** Waits until this node asks to be restarted into a new history, and does that, as a node would. */
     void changeHistory() {
+        changeHistory(() -> {});
+    }
+
+    void changeHistory(Runnable whileItIsSilent) {
         HistoryChange change = Eventually.result(applied().historyChange);
         stop();
+        whileItIsSilent.run();
         start(change, null);
     }
 

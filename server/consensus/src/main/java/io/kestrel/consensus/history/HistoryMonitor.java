@@ -28,6 +28,9 @@ public final class HistoryMonitor {
     /** Time for the nodes that this one has forgotten to call it. */
     private static final Duration LISTENS_BEFORE_ACCEPTING = Duration.ofSeconds(1);
 
+    /** A node that has begun a history is silent while it restarts into it, and must not then pass for one that has stopped. */
+    private static final Duration AWAITS_A_BETTER_LOG = Duration.ofSeconds(10);
+
     /** The voter that is monitored. */
     public interface Subject {
         /** Null while it has no history. It may wait for the disk. */
@@ -51,6 +54,7 @@ public final class HistoryMonitor {
     private volatile boolean stopped;
     private boolean hadLeader = true;
     private long lastAtHomeNanos = System.nanoTime();
+    private long mayBeginAtNanos = System.nanoTime();
 
     public HistoryMonitor(Subject subject, HistoryFence fence, PeerNetwork network, Executor pool) {
         this.subject = subject;
@@ -154,6 +158,11 @@ public final class HistoryMonitor {
         else if (System.nanoTime() - lastAtHomeNanos > HistoryFence.GRACE.toNanos()) throw foreign.get();
         if (led) return Optional.empty();
         moreComplete = view.moreComplete();
-        return new HistoryView(own, fence.votersToAgree(own, voters), answers, called).change(UUID::randomUUID);
+        var deciding = new HistoryView(own, fence.votersToAgree(own, voters), answers, called);
+        if (deciding.defersToAnother()) mayBeginAtNanos = System.nanoTime() + AWAITS_A_BETTER_LOG.toNanos();
+        boolean mayBegin = System.nanoTime() - mayBeginAtNanos >= 0;
+        UUID ownId = UUID.randomUUID();
+        return deciding.change(() -> ownId)
+                .filter(next -> mayBegin || !next.lineage().history().equals(ownId));
     }
 }

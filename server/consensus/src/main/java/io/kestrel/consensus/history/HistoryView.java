@@ -48,6 +48,12 @@ record HistoryView(HistoryStatus own, Voters voters, List<HistoryStatus> answers
                 .toList();
     }
 
+    /** Whether it is for another node to begin a new history. */
+    boolean defersToAnother() {
+        return !moreComplete().isEmpty()
+                || fellows().anyMatch(peer -> peer.canLead() && MOST_COMPLETE_FIRST.compare(peer, own) < 0);
+    }
+
     /** The history in which the cluster has gone on without entries that this node holds. */
     Optional<Lineage> givenUpBy() {
         if (own.hasLeader()) return Optional.empty();
@@ -78,9 +84,7 @@ record HistoryView(HistoryStatus own, Voters voters, List<HistoryStatus> answers
     }
 
     private Optional<Lineage> begin(Supplier<UUID> newId) {
-        if (!own.canLead() || !moreComplete().isEmpty()) return Optional.empty();
-        if (fellows().anyMatch(peer -> peer.canLead() && MOST_COMPLETE_FIRST.compare(peer, own) < 0))
-            return Optional.empty();
+        if (!own.canLead() || defersToAnother()) return Optional.empty();
         List<HistoryStatus> willing = Stream.concat(Stream.of(own), fellows())
                 .filter(voter ->
                         voter.acceptsLoss() || voter.incarnation().standing().trusted())
