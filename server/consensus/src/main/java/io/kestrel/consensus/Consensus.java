@@ -146,8 +146,14 @@ public interface Consensus extends AutoCloseable {
      */
     default void withdrawWithItsFloor() {}
 
-    /** For a node that is about to withdraw. Its seal would bind the right disk, once that is back, to the wrong one's entries. */
-    default void discardSeal() {}
+    /**
+     * For a node that is about to withdraw. Its seal would bind the right disk, once that is back, to the wrong one's entries.
+     *
+     * @return false if it has not been read yet, and stays
+     */
+    default boolean discardSeal() {
+        return true;
+    }
 
     /** Before {@link #start}, in a process that agreed to the history which it has just entered, and has no seal for it. */
     default void countFromBase() {}

@@ -231,8 +231,10 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
-    public void discardSeal() {
+    public boolean discardSeal() {
+        if (ticker.raft() == null) return false;
         context.sealer().discard();
+        return true;
     }
 
     @Override

@@ -156,9 +156,9 @@ public final class LossGuard implements AutoCloseable {
     }
 
     private void onLossProved(UUID history, ArchiveEnd lost) {
-        // First, since an operator who sees the verdict may put the right disk back at once.
-        consensus.discardSeal();
-        verdict.onLossProved(history, lost);
+        // First, since an operator who sees the verdict may put the right disk back at once. A verdict that comes too
+        // early for that is shown again.
+        if (consensus.discardSeal()) verdict.onLossProved(history, lost);
     }
 
     private void actOn(UUID history, ArchiveEnd proof) {
