@@ -27,6 +27,7 @@ release.
 
 ## Cost
 
+The formats 2 and 3 that L1 and K2 name are gone.
 One more small file in memory. An append or a commit still makes one write. A seal whose annex is damaged, or that was
 copied, proves only what one of `a69ddc4f` does. The seals of the builds in between, which were in no release, count as
 a reboot once.
