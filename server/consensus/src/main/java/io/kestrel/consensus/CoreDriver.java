@@ -66,7 +66,7 @@ final class CoreDriver {
             PeerStatus caller = PeerStatus.parse(request);
             if (caller.history() != null) lastCaller = caller;
             step(core -> core.onAskedForStatusBy(caller.id()));
-            return CompletableFuture.completedFuture(status().toBytes());
+            return CompletableFuture.completedFuture(status().asToldTo(caller).toBytes());
         });
         context.network().serve(ConsensusServices.ECHO, CompletableFuture::completedFuture);
         context.network().onControlLaneClosed(peer -> step(core -> core.onDisconnected(peer)));

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,18 +59,17 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
     /** A removal leaves the barrier that once confirmed this node in the others' logs. Only old disks lose it. */
     private @Nullable PeerStatus peerThatNeverHadThisVoter() {
         PeerStatus own = ticker.driver().status();
-        Predicate<PeerStatus> knowsOfIt =
-                node -> node.profile().seals().lastStartOf(own.id()).isAfter(LogPoint.START);
-        boolean wasConfirmed = own.standing() == Standing.CONFIRMED || own.standing() == Standing.SEALED;
-        if (!wasConfirmed
-                || !knowsOfIt.test(own)
-                || own.voters().isChanging()
-                || !own.voters().contains(own.id())) return null;
+        LogPoint barrier = own.profile().seals().lastStartOf(own.id());
+        boolean isCommitted = own.standing() == Standing.CONFIRMED
+                || own.standing() == Standing.SEALED
+                || barrier.index() <= voter.bootIndex();
+        if (!isCommitted || own.voters().isChanging() || !own.voters().contains(own.id())) return null;
         return ticker.driver().peers().values().stream()
                 .filter(peer -> Objects.equals(peer.history(), own.history())
                         && peer.id().equals(peer.leader()))
                 .filter(peer -> peer.standing() == Standing.CONFIRMED)
-                .filter(peer -> !peer.voters().contains(own.id()) && !knowsOfIt.test(peer))
+                .filter(peer -> !peer.voters().contains(own.id())
+                        && barrier.isAfter(peer.profile().seals().lastStartOf(own.id())))
                 .findFirst()
                 .orElse(null);
     }

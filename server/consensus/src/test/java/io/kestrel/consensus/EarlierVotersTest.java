@@ -3,8 +3,18 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.raft.ConsensusServices;
+import io.kestrel.consensus.rejoin.Incarnation;
+import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.SealEvidence;
+import io.kestrel.consensus.rejoin.Standing;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -15,6 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 @SuppressWarnings("NullAway.Init")
 class EarlierVotersTest {
+    private static final PeerStatus.Profile NOBODY =
+            new PeerStatus.Profile(null, Map.of(), 0, Quorum.LARGEST_MINORITY, SealEvidence.NONE);
+
     private TestCluster cluster;
     private List<TestNode> founders;
     private List<TestNode> added;
@@ -58,6 +71,9 @@ class EarlierVotersTest {
         for (TestNode node : founders)
             cluster.await("it to say so", () -> node.waitingFor().contains("--voters names n4, n5"));
         cluster.assertNobodyIsConfirmed(founders);
+        // This is all that a candidate of an earlier release reads.
+        assertThat(statusOf(founders.getFirst(), founders.getLast()).wantsLeader())
+                .isFalse();
         cluster.wires.mend();
         cluster.awaitAllConfirmed();
         cluster.assertAllHold("a", "sold");
@@ -104,5 +120,18 @@ class EarlierVotersTest {
             cluster.await(
                     "it to say so", () -> node.waitingFor().contains("with a log from before this node was added"));
         assertThat(added.getFirst().stored()).containsExactly("a", "sold");
+    }
+
+    private static PeerStatus statusOf(TestNode node, TestNode caller) {
+        PeerStatus own = ask(
+                node,
+                caller,
+                PeerStatus.withoutLog(node.id, new Incarnation(1, Standing.UNCONFIRMED), NOBODY, Health.FIT));
+        return ask(caller, node, own);
+    }
+
+    private static PeerStatus ask(TestNode from, TestNode to, PeerStatus own) {
+        return PeerStatus.parse(Eventually.result(from.network()
+                .call(to.address, Lane.CONTROL, ConsensusServices.PEER_STATUS, own.toBytes(), Duration.ofSeconds(30))));
     }
 }

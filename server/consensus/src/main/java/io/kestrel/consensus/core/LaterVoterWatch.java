@@ -27,7 +27,7 @@ final class LaterVoterWatch {
     }
 
     Misgivings review(PeerStatus own) {
-        if (env.quorum().rollbackTolerance() == 0 || env.votesAlone()) return Misgivings.NONE;
+        if (env.quorum().rollbackTolerance() == 0) return Misgivings.NONE;
         boolean trusted = own.standing().trusted();
         Map<String, PeerStatus> peers = poller.latest();
         if (trusted) logs.clear();

@@ -29,6 +29,8 @@ public record Misgivings(boolean listening, List<String> unheard, LaterLog later
     }
 
     boolean allow(PeerStatus candidate) {
+        // Rule 10 covers a node that needs no other's vote.
+        if (candidate.voters().all().equals(List.of(candidate.id()))) return true;
         return !listening && unheardOutside(candidate).isEmpty() && !later.hasGoneOnFrom(candidate);
     }
 

@@ -119,6 +119,14 @@ public record PeerStatus(
         return in.hasMore() ? status.with(Misgivings.readFrom(in)) : status;
     }
 
+    /** An earlier release does not read misgivings, so a caller that they bar hears that this node wants no leader. */
+    public PeerStatus asToldTo(PeerStatus caller) {
+        boolean isProvedWhole = standing() == Standing.SEALED || standing() == Standing.CONFIRMED;
+        return isProvedWhole || misgivings.allow(caller)
+                ? this
+                : new PeerStatus(id, incarnation, profile, term, lastEntry, voters, leader, false, health, misgivings);
+    }
+
     PeerStatus with(Misgivings held) {
         return new PeerStatus(id, incarnation, profile, term, lastEntry, voters, leader, wantsLeader, health, held);
     }

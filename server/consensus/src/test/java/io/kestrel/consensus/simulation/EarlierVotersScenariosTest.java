@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.MembershipChange;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -68,6 +69,31 @@ class EarlierVotersScenariosTest {
 
             cluster.runFor(5000);
             added.cure();
+            heal(cluster);
+        });
+    }
+
+    @Test
+    void aDiskFromWhenItsNodeVotedAloneWaitsTooBeforeItBacksAnother() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = SimulatedCluster.of(seed, 1);
+            Machine founder = cluster.leader();
+            Disk alone = founder.disk;
+            for (int i = 0; i < 2; i++) ask(cluster, MembershipChange.Kind.ADD, cluster.newMachine().id);
+            cluster.runFor(1000);
+            cluster.machine("n2").kill();
+            ask(cluster, MembershipChange.Kind.ADD, cluster.newMachine().id);
+            ask(cluster, MembershipChange.Kind.REMOVE, "n3");
+            cluster.runFor(1000);
+            cluster.machine("n4").kill();
+            List.of(founder, cluster.machine("n3")).forEach(Machine::cutPower);
+            founder.disk = alone;
+            founder.namedVoters = List.of("n2", "n4");
+            cluster.machine("n3").disk = Disk.EMPTY;
+
+            founders(cluster).forEach(Machine::start);
+
+            cluster.runFor(5000);
             heal(cluster);
         });
     }
