@@ -121,6 +121,11 @@ public interface Consensus extends AutoCloseable {
      */
     default void pauseFetching(Duration time) {}
 
+    /** Blocks. Whether the node at that peer address answers now, and has this one among its voters. */
+    default boolean isVoterAccordingTo(String address) {
+        return true;
+    }
+
     /** Whether its log names no owner, as after an earlier release, and so could be another cluster's. */
     default boolean isLogUnproved() {
         return false;

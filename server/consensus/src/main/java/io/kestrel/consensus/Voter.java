@@ -192,6 +192,15 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
+    public boolean isVoterAccordingTo(String address) {
+        return ticker.driver()
+                .transport()
+                .askStatusAt(address)
+                .handle((peer, failure) -> failure == null && peer.voters().contains(context.id()))
+                .join();
+    }
+
+    @Override
     public boolean isLogUnproved() {
         return folder.isLogUnproved();
     }

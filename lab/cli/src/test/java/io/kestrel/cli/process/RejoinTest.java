@@ -80,6 +80,44 @@ class RejoinTest extends RealProcessTest {
                 rebooted, node -> Folders.copy(Objects.requireNonNull(old.get(node)), node.dataDir()));
     }
 
+    /** Their command lines are as old as their disks, so they cannot know. But the sale must stay where it is. */
+    @ParameterizedTest(name = "after a reboot: {0}")
+    @ValueSource(booleans = {true, false})
+    void laterVotersKeepTheirLogsAgainstAMajorityThatNeverKnewThem(boolean rebooted) {
+        start(3);
+        List<LocalNode> founders = List.copyOf(cluster.nodes());
+        Map<LocalNode, Path> old = new HashMap<>();
+        for (LocalNode node : founders) old.put(node, copyOfDisk(node));
+        List<LocalNode> added = List.of(cluster.addNode(), cluster.addNode());
+        for (LocalNode node : added) {
+            if (!node.isAlive()) node.start();
+            node.await("it to listen", _ -> true);
+            kestrel("member", "add", node.id(), node.spec().advertisedPeer()).succeeded();
+        }
+        committed(client().append(sale("A1", "ada")));
+        logOfEveryNode();
+        founders.forEach(LocalNode::kill);
+        added.forEach(LocalNode::stop);
+        for (LocalNode node : founders) {
+            Folders.copy(Objects.requireNonNull(old.get(node)), node.dataDir());
+            node.loseSeal();
+            node.start();
+        }
+        founders.forEach(LocalNode::awaitReady);
+        for (int i = 0; i < 40; i++) committed(client().append(sale("B" + i, "bo")));
+
+        if (rebooted) added.forEach(LocalNode::loseSeal);
+        added.forEach(LocalNode::start);
+
+        for (LocalNode node : added) {
+            await(node + " to judge its log", () -> node.output().contains("This node's log"));
+            assertThat(node.output()).contains("do not count it as a voter").doesNotContain("set aside");
+            node.await(
+                    "it to say so",
+                    status -> String.valueOf(status.waitingFor()).contains("before this node was added"));
+        }
+    }
+
     @Test
     void aWipedMajorityStopsAndSaysSo() {
         start(3);

@@ -265,6 +265,11 @@ final class ChainVerifier {
         Map<String, ChainReport> heard = voters.ask(roll.others().values(), index, enough);
 
         ChainVerdict verdict = verdictOf.apply(heard.values());
+        if (verdict == ChainVerdict.DIFFERENT && roll.includesSelf() && !isKnownToItsRivals(self, heard)) {
+            incidents.report(
+                    "This node's log differs from that of voters which do not count it as a voter. It was removed, or their disks are from before it was added. It keeps its log, and serves nothing.");
+            return new Round(ChainVerdict.DISPUTED, heard);
+        }
         if (verdict == ChainVerdict.DIFFERENT) condemn(self, index, heard);
         if (verdict == ChainVerdict.DISPUTED) {
             incidents.report(
@@ -272,6 +277,12 @@ final class ChainVerifier {
                             .formatted(index));
         }
         return new Round(verdict, heard);
+    }
+
+    /** Old disks that have elected a leader among themselves can be a majority of the later voters too. */
+    private boolean isKnownToItsRivals(ChainReport self, Map<String, ChainReport> heard) {
+        return heard.entrySet().stream()
+                .anyMatch(other -> other.getValue().contradicts(self) && consensus.isVoterAccordingTo(other.getKey()));
     }
 
     private void condemn(ChainReport self, long index, Map<String, ChainReport> heard) {
