@@ -24,3 +24,7 @@ Such a seal, or note of consent, is removed only once it has not been written fo
 ## Cost
 
 A page of memory for each deleted node, for 30 days or until a reboot. Each start reads those files.
+
+## Review
+
+A tester found on real processes that the seal survives, and that the vouch is then refused.

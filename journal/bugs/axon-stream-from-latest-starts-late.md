@@ -19,4 +19,4 @@ force the race.
 
 ## Cost
 
-That call blocks for one fresh read.
+That call blocks for one fresh read, so it must not be made on a thread of the client itself. Axon's handlers run on others.

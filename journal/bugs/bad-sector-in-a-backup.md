@@ -23,3 +23,8 @@ again ten times, and then ten more by itself.
 
 A network share that opens files, and fails twenty reads in a row with such an error, is no longer waited for. The message
 gives the error, and says to try again first.
+
+## Review
+
+A tester spoiled the start, the middle and the end of a segment, and each was named. By reading, a brief error while old
+checkpoints of the index are thinned out could cost a kept one its files. Those can be computed again.

@@ -36,6 +36,13 @@ If the command lines are as old as the disks, and no later voter calls, the node
 after a power cut before the change. They must go on. `EarlierVotersTest.norDoTheyLeadIfTheirCommandLinesAreOldToo` is
 expected to fail. The rule only withholds votes, and was not put through the model.
 
+A founder that was removed and then added again is not awaited (`vote-founders-added-again-are-not-awaited`), since a command
+line that names it again looks like one that was never changed. Two fixes are left, and neither has been tried:
+
+- Await founders too. Every cluster that has replaced one and kept its `--voters`, as `kestrel up` and `torture` do, would
+  then need an operator after a power cut.
+- Refuse to add a removed founder under its old id. The simulation does that at random, and so may operators.
+
 ## Test
 
 `EarlierVotersScenariosTest` plays both cases in the simulation, and `EarlierVotersTest` the first on real files. Without
@@ -49,3 +56,17 @@ runs 50 seeds, each until such a hand-over or for as long as before.
 
 An election that needs an unsealed vote, as after a power cut, comes up to a second later. If `--voters` still names an
 added node that has since been removed, or one that is not added yet and does not run, it waits for an operator.
+
+## Review
+
+A second tester attacked the fix on real processes, and got past it in four ways. One is left, above.
+
+| Way | Mended by | Test that fails without it |
+|---|---|---|
+| A disk from when its node voted alone had no misgivings, and backed another | It has them | `aDiskFromWhenItsNodeVotedAloneWaitsTooBeforeItBacksAnother` |
+| A candidate of `a69ddc4f` ignores them | A caller that they bar is told that the node wants no leader | `theyWaitForTheVotersOnTheCommandLineOfOneOfThem` |
+| The old disks were also a majority of the later voters, which set the sale aside | Only a voter that counts a node as one can condemn its log | `laterVotersKeepTheirLogsAgainstAMajorityThatNeverKnewThem`, on real processes |
+
+That tester also planted six bugs under both forms of `anOldDoubtIsNoSupport`, which caught the same three. Neither notices
+a missing filter by round or age alone. Nobody has attacked these three mends. A later voter that can call, but cannot be
+called, is not heard; that is by reading.

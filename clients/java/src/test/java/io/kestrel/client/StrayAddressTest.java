@@ -88,17 +88,17 @@ class StrayAddressTest {
                 .history(own.history)
                 .timeout(Duration.ofMillis(500))
                 .build()) {
-            long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-            while (!noticesTheRestore(client)) {
-                assertThat(deadlineNanos - System.nanoTime())
-                        .as("time left to notice")
-                        .isPositive();
-                // Long enough for that call's verdict on the lost machine to come, and to grow old.
-                Thread.sleep(3_500);
+            if (!noticesTheRestore(client)) {
+                // The first call's verdict on the lost machine comes, and grows old.
+                Thread.sleep(3_000);
+                assertThat(noticesTheRestore(client)).isTrue();
             }
 
             lost.frozen = false;
-            FakeCluster.await(() -> !noticesTheRestore(client));
+            FakeCluster.await(() -> {
+                long before = stray.otherHistories.get();
+                return !noticesTheRestore(client) && stray.otherHistories.get() > before + 1;
+            });
         }
     }
 

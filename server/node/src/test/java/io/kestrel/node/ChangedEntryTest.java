@@ -98,6 +98,8 @@ class ChangedEntryTest {
             voters.sell(15);
             stopAndLeaveItOutOfEachMembership(voters, "n2", 15);
             Files.delete(voters.folder("n2").resolve("log/digests"));
+            // Or it would show the change before that is applied.
+            Files.delete(new Segment(1, 1).offsetIndex(voters.folder("n2").resolve("log")));
             voters.start("n2");
 
             await(() -> voters.status("n2").ready());

@@ -96,7 +96,13 @@ class SmallVoterTest extends RealProcessTest {
         await("a large append", () -> {
             boolean smallLeads = cluster.findLeader().equals(Optional.of(small));
             if (smallLeads && catchThrowable(() -> brief.admin().transferLeadership(larger)) != null) return false;
-            return brief.append(large) instanceof AppendResult.Committed;
+            long term = cluster.leader().awaitReady().term();
+            if (brief.append(large) instanceof AppendResult.Committed) return true;
+            LocalNode leader = cluster.leader();
+            if (leader.equals(small) || leader.awaitReady().term() != term) return false;
+            // Under one larger leader, it only needs the usual time.
+            committed(client.append(large));
+            return true;
         });
     }
 
