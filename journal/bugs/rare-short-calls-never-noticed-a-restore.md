@@ -32,3 +32,11 @@ requires that the error ends when the machine returns.
 
 A Java client beside a restored cluster and a lost machine keeps asking for the nodes' status until it is closed, at most
 once a second for each restored node. A finding can be four seconds old, where it could be three.
+
+## A bug of the fix
+
+A tester of the fix found that Python's blocking client raised a bare `RuntimeError` in 30 of 60 appends once the main
+thread had returned. It asked the silent machines through an executor, which refuses work from then on. It now starts
+plain threads. If even those cannot start, it asks in turn, so that call may overrun its timeout by up to a second for
+each further silent machine. `test_calls_are_made_at_once_also_after_the_main_thread_has_returned` and
+`test_calls_are_made_in_turn_if_no_thread_can_start` fail without that.

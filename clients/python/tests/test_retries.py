@@ -4,6 +4,9 @@ import asyncio
 import contextlib
 import pickle
 import socket
+import subprocess
+import sys
+import threading
 import time
 from collections.abc import Callable
 from typing import Any
@@ -269,6 +272,38 @@ def test_calls_that_are_made_at_once_each_have_their_own_outcome() -> None:
         with k.Client(address) as client:
             both: Any = client._perform(step), asyncio.run(awaited())
     assert [type(outcome) for outcomes in both for outcome in outcomes] == [Setback] * 4
+
+
+def test_calls_are_made_at_once_also_after_the_main_thread_has_returned() -> None:
+    program = """
+import atexit, socket, threading
+import kestrel_client as k
+from kestrel_client._proto import admin_pb2
+from kestrel_client._steps import Call, Calls
+
+silent = socket.create_server(("127.0.0.1", 0))
+address = f"127.0.0.1:{silent.getsockname()[1]}"
+step = Calls((Call(address, "/kestrel.v1.Admin/Status", admin_pb2.StatusRequest(), (), 0.05),) * 2)
+
+def call():
+    with k.Client(address) as client:
+        print(*(type(outcome).__name__ for outcome in client._perform(step)))
+
+atexit.register(call)
+threading.Thread(target=lambda: (threading.main_thread().join(), call())).start()
+"""
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=120, check=False)
+    assert done.stdout.split() == ["Setback"] * 4, done.stderr
+
+
+def test_calls_are_made_in_turn_if_no_thread_can_start(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError("can't start new thread")))
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        address = f"127.0.0.1:{silent.getsockname()[1]}"
+        step = Calls((Call(address, "/kestrel.v1.Admin/Status", admin_pb2.StatusRequest(), (), 0.05),) * 2)
+        with k.Client(address) as client:
+            outcomes: Any = client._perform(step)
+    assert [type(outcome) for outcome in outcomes] == [Setback] * 2
 
 
 def test_a_subscription_cannot_begin_beyond_the_head() -> None:

@@ -4,7 +4,6 @@ import queue
 import threading
 import time
 from collections.abc import Callable, Generator, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import Any, Self
 
@@ -139,9 +138,7 @@ class Client(BaseClient[grpc.Channel]):
                     call: Any = self._channel(address).unary_unary(method)
                     return call(request.SerializeToString(), metadata=metadata, timeout=timeout)
                 case Calls(calls):
-                    with ThreadPoolExecutor(len(calls), "kestrel-call") as pool:
-                        outcomes = [pool.submit(self._perform, each) for each in calls]
-                    return [outcome.exception() or outcome.result() for outcome in outcomes]
+                    return self._perform_at_once(calls)
                 case Subscribe():
                     return _Stream(*self._open_stream(step))
                 case Receive(stream, timeout):
@@ -155,6 +152,28 @@ class Client(BaseClient[grpc.Channel]):
             if self._cluster.closed:
                 raise Setback("the client is closed") from None
             raise
+
+    def _perform_at_once(self, calls: tuple[Call, ...]) -> list[object]:
+        """Not by an executor, which refuses work once the main thread has returned."""
+        outcomes: list[object] = [None] * len(calls)
+
+        def perform(index: int) -> None:
+            try:
+                outcomes[index] = self._perform(calls[index])
+            except Exception as failure:
+                outcomes[index] = failure
+
+        started = []
+        for index in range(len(calls)):
+            thread = threading.Thread(target=perform, args=(index,), name="kestrel-call")
+            try:
+                thread.start()
+                started.append(thread)
+            except RuntimeError:  # as in an `atexit` hook of Python 3.12; a late answer is better than a wrong one
+                perform(index)
+        for thread in started:
+            thread.join()
+        return outcomes
 
     def _dial(self, address: str) -> grpc.Channel:
         if self._credentials is None:

@@ -115,7 +115,7 @@ class Cluster:
         for addresses in rounds:
             started, timeout = time.monotonic(), min(_WITNESS_SECONDS, budget.left())
             statuses = yield from self._witnesses(addresses, timeout)
-            waited = time.monotonic() - started
+            waited = min(timeout, time.monotonic() - started)
             with self._lock:
                 self._waited_for = {a: seconds for a, seconds in self._waited_for.items() if a not in statuses}
             for status in statuses.values():
