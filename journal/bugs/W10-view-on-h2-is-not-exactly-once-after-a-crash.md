@@ -77,6 +77,34 @@ last connection would look like a failure. Each piece of work makes one more sma
 
 After a crash the application cannot use a table of its own that a handler wrote to, until it drops that trigger.
 
+## Bugs of the fix
+
+A tester of the fix found the first two, with no fault, while the application wrote to the file. None lost data.
+
+**A guard that came or went failed the application's statements,** 199 times in 247 starts, and could make another
+partition park good events. `CREATE TRIGGER` and `DROP TRIGGER` change a plain list that running statements go through,
+and the latter empties the trigger while it fires. `H2Triggers` now first gives the table a list that hands out snapshots,
+and lets H2 drop a copy of the guard. The tester's script then passed on H2 2.3.232, 2.4.240 and 2.5.252.
+
+| Way | Why it lost, by reading H2 |
+|---|---|
+| Lock the table | Readers take no lock, and writers fire triggers before they take theirs. |
+| `SET EXCLUSIVE` | It does not wait for statements that have begun, and it refuses new connections. |
+| Never drop a guard | Every program that reads a closed file would need `H2Guard`. The first `CREATE` would still race. |
+| Count these errors as an outage | It would stop only the parking. |
+
+The cost is that `H2Triggers` uses H2's inner classes and sets one private field, which `LayeringTest` now allows to it
+alone. If that fails, as with a pool whose connections cannot be unwrapped, it logs a warning and the race is back. A
+statement also copies that short list each time that it goes through it, which was not measured.
+
+**`start` threw,** 48 times in 947, since it looked for a server in `INFORMATION_SCHEMA.SESSIONS`, which reads other
+sessions' transactions with no lock. It now asks the connection for its `numServers`. Then 2,459 starts all passed.
+
+**A new guard refused a reader whose snapshot was older than the row that vouches for the table,** until the view's own
+query had settled it. A search for siblings found that, 80 times in 169 starts. Such a guard is now sound from the start.
+
+Five tests in `BusyH2FileTest` fail without these fixes. The sixth requires that a server is still refused.
+
 ## Review
 
 The first fix left readers unguarded until `start`, and missed H2's closing its file in a living process. Both are now

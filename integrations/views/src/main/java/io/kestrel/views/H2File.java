@@ -125,14 +125,14 @@ final class H2File extends H2Dialect {
         }
     }
 
-    private static boolean isFile(Sql sql, View view) throws SQLException {
+    static boolean isFile(Sql sql, View view) throws SQLException {
         if (!sql.connection().getMetaData().getDatabaseProductName().equals("H2")) return false;
         if (sql.query("SELECT 1 WHERE DATABASE_PATH() IS NOT NULL", row -> true).isEmpty()) return false;
 
-        // Nothing would keep two processes from coming and going at once.
-        String server =
-                "SELECT SERVER FROM INFORMATION_SCHEMA.SESSIONS WHERE SESSION_ID = SESSION_ID() AND SERVER IS NOT NULL";
-        if (!sql.query(server, row -> true).isEmpty()) {
+        // Nothing would keep two processes from coming and going at once. H2's table of sessions would tell too, but a
+        // query of it
+        // can fail while another session commits.
+        if (!"0".equals(sql.connection().getClientInfo("numServers"))) {
             throw new ViewException("A crash of an H2 server can leave a part of a transaction in its file, so " + view
                     + " would not be exactly once. Use PostgreSQL, or open the file in this process.");
         }

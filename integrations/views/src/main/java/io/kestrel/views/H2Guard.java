@@ -21,6 +21,9 @@ public final class H2Guard implements Trigger {
     /** A table that no view declares may be in any schema, so its key ends with this and the schema of the views. */
     private static final String OF_SCHEMA = "@";
 
+    /** The key of the guard that this thread is attaching to a sound table. A reader's snapshot may be older than its row. */
+    private static final ThreadLocal<String> VOUCHED_FOR = new ThreadLocal<>();
+
     record Table(String schema, String name) {}
 
     private String query = "";
@@ -34,6 +37,7 @@ public final class H2Guard implements Trigger {
     public void init(Connection connection, String schema, String name, String on, boolean before, int type) {
         // ALTER TABLE copies a table and its triggers under longer names.
         key = name.substring(name.indexOf(PREFIX) + PREFIX.length());
+        isSound = key.equals(VOUCHED_FOR.get());
         boolean declared = !key.contains(OF_SCHEMA);
         String ofViews = declared ? schema : key.substring(key.indexOf(OF_SCHEMA) + 1);
         query = "SELECT 1 FROM " + quoted(ofViews) + "." + SOUND + " WHERE table_name = ?";
@@ -96,7 +100,7 @@ public final class H2Guard implements Trigger {
             String text = "SELECT DISTINCT TRIGGER_SCHEMA FROM INFORMATION_SCHEMA.TRIGGERS WHERE TRIGGER_NAME = ?"
                     + (key.contains(OF_SCHEMA) ? "" : " AND TRIGGER_SCHEMA = CURRENT_SCHEMA");
             for (String schema : sql.query(text, row -> row.getString(1), PREFIX + key))
-                sql.execute("DROP TRIGGER IF EXISTS " + qualified(schema, PREFIX + key));
+                H2Triggers.drop(sql, schema, PREFIX + key, "DROP TRIGGER IF EXISTS " + qualified(schema, PREFIX + key));
         }
         sql.update("DELETE FROM " + SOUND);
     }
@@ -110,14 +114,22 @@ public final class H2Guard implements Trigger {
 
     private static void vouchFor(Sql sql, String table, String key, String trigger) throws SQLException {
         sql.update("MERGE INTO " + SOUND + " VALUES (?)", key);
-        attach(sql, table, trigger);
-        // Settled now, since a reader's snapshot may be older than the row.
+        VOUCHED_FOR.set(key);
+        try {
+            attach(sql, table, trigger);
+        } finally {
+            VOUCHED_FOR.remove();
+        }
+        // This settles a guard that the table had already.
         sql.execute("SELECT 1 FROM " + table + " FETCH FIRST 1 ROW ONLY");
     }
 
     private static void attach(Sql sql, String table, String trigger) throws SQLException {
-        sql.execute("CREATE FORCE TRIGGER IF NOT EXISTS " + trigger + " BEFORE SELECT, INSERT, UPDATE, DELETE ON "
-                + table + " CALL '" + H2Guard.class.getName() + "'");
+        H2Triggers.create(
+                sql,
+                table,
+                "CREATE FORCE TRIGGER IF NOT EXISTS " + trigger + " BEFORE SELECT, INSERT, UPDATE, DELETE ON " + table
+                        + " CALL '" + H2Guard.class.getName() + "'");
     }
 
     private static String qualified(String schema, String name) {

@@ -1,5 +1,7 @@
 package io.kestrel.views;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -25,7 +27,7 @@ class LayeringTest {
                         "org.jspecify..",
                         "java..",
                         "javax.sql",
-                        "org.h2.api")
+                        "org.h2..")
                 .check(views);
     }
 
@@ -34,10 +36,23 @@ class LayeringTest {
     void onlyTheGuardOfAnH2FileNeedsH2() {
         noClasses()
                 .that()
-                .doNotHaveSimpleName("H2Guard")
+                .haveNameNotMatching(".*\\.H2(Guard|Triggers(\\$.*)?)")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.h2..")
+                .check(views);
+        noClasses()
+                .that()
+                .haveSimpleName("H2Guard")
+                .should()
+                .dependOnClassesThat(resideInAPackage("org.h2..").and(resideOutsideOfPackage("org.h2.api")))
+                .check(views);
+        noClasses()
+                .that()
+                .haveNameNotMatching(".*\\.H2(Guard|Triggers(\\$.*)?)")
+                .should()
+                .dependOnClassesThat()
+                .haveSimpleName("H2Triggers")
                 .check(views);
         noClasses()
                 .that()
