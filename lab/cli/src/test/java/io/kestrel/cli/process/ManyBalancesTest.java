@@ -8,6 +8,7 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Rule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,9 +57,9 @@ class ManyBalancesTest extends RealProcessTest {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            assertThat(last.get().body()).doesNotContain("-Xmx");
+            assertThat(Objects.requireNonNull(last.get()).body()).doesNotContain("-Xmx");
             return last.get().code() < 429;
         });
-        return last.get();
+        return Objects.requireNonNull(last.get());
     }
 }

@@ -26,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.zip.CRC32C;
@@ -300,7 +301,7 @@ class SealerTest {
         startWhileHidden(memory, byAnEmptyFolder, identity);
 
         assertThat(consent.wasGivenTo(next)).isFalse();
-        Disk.deleteTree(memory.path().getParent());
+        Disk.deleteTree(Objects.requireNonNull(memory.path().getParent()));
     }
 
     /** This process did not write the note, and is trusted only because it has read it. */
@@ -319,7 +320,7 @@ class SealerTest {
         startWhileHidden(memory, true, identity);
 
         assertThat(consent.wasGivenTo(next)).isFalse();
-        Disk.deleteTree(memory.path().getParent());
+        Disk.deleteTree(Objects.requireNonNull(memory.path().getParent()));
     }
 
     /** The seal of the old history ends in the same way, but not if the step is called off. */
@@ -342,7 +343,7 @@ class SealerTest {
 
         sealer = new Sealer(memory, folder);
         assertThat(sealer.start(identity, Vote.NONE, log, recalled::add)).isEqualTo(enters ? null : new LogPoint(1, 1));
-        Disk.deleteTree(memory.path().getParent());
+        Disk.deleteTree(Objects.requireNonNull(memory.path().getParent()));
     }
 
     private static SealDirectory newSealDirectory() throws IOException {
