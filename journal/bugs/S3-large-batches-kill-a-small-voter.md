@@ -46,3 +46,22 @@ All on small voters only. None of it was timed.
 - As leader it reads a large entry twice for each follower that lacks it, and does not compress the frame.
 - A frame that arrives compressed, which has at most 8 MiB, is still unpacked on the heap outside a turn. Frames are not
   compressed on loopback, so no test has met that.
+
+## Entries just under that size
+
+**How it showed.** A tester of this fix had sixteen clients send appends of 1,850 kB to a large leader. With no fault, the
+small follower fell behind and exited for want of heap.
+
+**Cause.** Smaller entries stay on the heap until they are synced and applied. Their only bound was 32 MiB, whatever the
+heap, and it held only while a committed entry waited to be applied. Nothing bounded those that waited for the disk, or
+for a commit.
+
+**Fix.** Entries get an eighth of the heap. Beyond that a follower refuses requests while it has something to apply or to
+write, since either ends without further entries. What is left waits for a commit and cannot be refused, so a small voter
+then keeps entries of any size outside its heap.
+
+**Test.** `SmallVoterTest.itTakesMoreSmallEntriesThanFitItsHeapWhileNoneIsCommitted` ran out of heap without the fix. The
+tester's script failed before, and passed three times after. The two refusals have no test of their own.
+
+**Cost.** A follower whose disk is an eighth of its heap behind is sent entries again. With under 256 MiB of heap, so is
+one that applies slowly, sooner than before. Each entry that is kept outside the heap is synced by itself.

@@ -36,6 +36,20 @@ final class LargestEntries {
             write(log, List.of(EncodedAppend.of("large-" + append, events)), List.of());
     }
 
+    /** About 1.7 MB each, which the smallest heap does not count as large. Their tags are slow to index. */
+    static void writeNearlyLargeAppends(SegmentLog log, int count) {
+        for (int append = 0; append < count; append++) {
+            String key = "append-" + append;
+            List<Event> events = IntStream.range(0, 1_000)
+                    .mapToObj(event -> IntStream.range(0, 16)
+                            .mapToObj(tag -> key + ":" + event + ":" + tag)
+                            .toList())
+                    .map(tags -> Event.of("T", tags, Data.wrap(new byte[1_350])))
+                    .toList();
+            write(log, List.of(EncodedAppend.of(key, events)), List.of());
+        }
+    }
+
     /** About 19 MB each. Earlier builds committed such groups. */
     static void writeGroupsOfLongKeys(SegmentLog log, int count) {
         Event event = Event.of("T").withData(Data.wrap(new byte[830]));
@@ -49,7 +63,8 @@ final class LargestEntries {
     }
 
     static void write(SegmentLog log, List<EncodedAppend> appends, List<ControlRecord> records) {
-        Batch batch = Batch.seal(log.head(), 1, log.head().timestampMillis(), appends, records);
-        log.append(List.of(new LogEntry(log.lastIndex() + 1, 1, LogEntry.Kind.BATCH, batch.bytes())));
+        long term = Math.max(1, log.termAt(log.lastIndex()));
+        Batch batch = Batch.seal(log.head(), term, log.head().timestampMillis(), appends, records);
+        log.append(List.of(new LogEntry(log.lastIndex() + 1, term, LogEntry.Kind.BATCH, batch.bytes())));
     }
 }

@@ -42,6 +42,34 @@ class SmallVoterTest extends RealProcessTest {
         assertCatchesUpAndIsSound(startBehind(log -> LargestEntries.writeAppends(log, 6)));
     }
 
+    /** The third voter stays away, so none of them is committed before the small one has them all. */
+    @Test
+    void itTakesMoreSmallEntriesThanFitItsHeapWhileNoneIsCommitted() {
+        LocalNode small = startBehind(_ -> {});
+        LocalNode ahead = cluster.voters().getFirst();
+        LocalNode away = cluster.voters().get(1);
+        cluster.voters().forEach(LocalNode::awaitReady);
+        // No other may hold a later entry than the one that is to lead.
+        Admin admin = client().admin();
+        await(
+                ahead + " to lead",
+                () -> cluster.findLeader().equals(Optional.of(ahead))
+                        || catchThrowable(() -> admin.transferLeadership(ahead.id())) == null);
+        List.of(away, small, ahead).forEach(LocalNode::kill);
+        try (SegmentLog log = SegmentLog.open(ahead.dataDir().resolve("log"), LogOptions.defaults())) {
+            LargestEntries.writeNearlyLargeAppends(log, 50);
+        }
+
+        ahead.start();
+        small.start();
+
+        await(small + " to catch up", () -> !small.isAlive() || small.isReady());
+        assertThat(small.isAlive()).as("%s is alive", small).isTrue();
+        away.start();
+        away.awaitReady();
+        assertCatchesUpAndIsSound(small);
+    }
+
     @Test
     void asLeaderItFeedsSuchGroupsToAVoterThatLacksThem() {
         LocalNode small = startBehind(log -> LargestEntries.writeGroupsOfLongKeys(log, 3));

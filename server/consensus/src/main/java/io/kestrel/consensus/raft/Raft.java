@@ -53,6 +53,7 @@ public final class Raft {
     final Rejoin<RaftReply> rejoin;
     private final OutsizeBatches outsizeBatches = new OutsizeBatches();
     private final String id;
+    private final SegmentLog log;
     private final RaftHost raftHost;
     private final CommitListener listener;
     private final PeerNetwork network;
@@ -86,6 +87,7 @@ public final class Raft {
             CommitListener listener,
             RaftHost raftHost,
             Executor pool) {
+        this.log = log;
         this.raftHost = raftHost;
         this.listener = listener;
         this.network = network;
@@ -346,6 +348,11 @@ public final class Raft {
         return !recentVoters().all().equals(alone)
                 || !voters().all().equals(alone)
                 || rejoin.mayTakeEntriesAlone(leadersTerm, lastEntry());
+    }
+
+    /** Whether entries are on their way to the disk. */
+    boolean isWriting() {
+        return lastIndex() > log.lastIndex();
     }
 
     boolean isFetchingPaused() {

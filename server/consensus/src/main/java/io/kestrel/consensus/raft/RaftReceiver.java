@@ -40,7 +40,10 @@ import org.slf4j.LoggerFactory;
 final class RaftReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(RaftReceiver.class);
     private static final int MAX_WAITING_REQUESTS = 32;
-    private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+    /** Of the heap, for entries that wait for the disk or to be applied. One request may come on top. */
+    private static final long SHARE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    private static final long MAX_UNAPPLIED_BYTES = Math.min(32 << 20, SHARE_BYTES);
 
     private final Raft raft;
     private final JRaftInternals node;
@@ -66,7 +69,7 @@ final class RaftReceiver {
                 ConsensusServices.RAFT_HEARTBEAT,
                 AppendEntriesRequest.parser(),
                 heartbeats,
-                (request, answer) -> append(EntriesRequest.of(request), answer));
+                (request, answer) -> append(EntriesRequest.of(request), false, answer));
         serve(network, ConsensusServices.VOTE, RequestVoteRequest.parser(), elections, this::onVote);
         serve(network, ConsensusServices.TIMEOUT_NOW, TimeoutNowRequest.parser(), elections, this::onTimeoutNow);
     }
@@ -132,14 +135,17 @@ final class RaftReceiver {
         boolean applyingLags = raft.commitIndex() > raft.appliedIndex() && node.bytesInMemory() > MAX_UNAPPLIED_BYTES;
         if (applyingLags || !appending.tryLock()) throw Raft.unavailable("this follower is busy");
         try {
-            append(request, answer);
+            boolean isFull = node.bytesInMemory() > SHARE_BYTES;
+            if (isFull && raft.isWriting()) throw Raft.unavailable("this follower is busy");
+            // What still fills it then waits for a commit, which may take any number of further entries.
+            append(request, isFull && LargeEntryLock.IS_NEEDED, answer);
         } finally {
             appending.unlock();
         }
         raft.applyKnownCommit();
     }
 
-    private void append(EntriesRequest incoming, Answer answer) {
+    private void append(EntriesRequest incoming, boolean heapIsFull, Answer answer) {
         AppendEntriesRequest request = incoming.message();
         requireAddressee(request.getPeerId());
         requireWellFormed(request, incoming.data().remaining());
@@ -149,7 +155,9 @@ final class RaftReceiver {
         Message refusal = DamagePolicy.failingOnDamage(() -> {
                     if (request.getTerm() >= raft.term()) requireNoFork(request, incoming.data());
                     return StandIns.receive(
-                            incoming, shown -> Optional.ofNullable(node.handleAppendEntriesRequest(shown, answer)));
+                            incoming,
+                            heapIsFull,
+                            shown -> Optional.ofNullable(node.handleAppendEntriesRequest(shown, answer)));
                 })
                 .orElse(null);
         if (request.getTerm() == raft.term()) raftHost.onLeaderSeen(sender, request.getTerm());

@@ -58,10 +58,16 @@ final class StandIns {
 
     private StandIns() {}
 
-    /** Runs {@code handler} on the request, or on one with stand-ins if its data is {@link OffHeap}. It must be well formed. */
-    static <T> T receive(EntriesRequest incoming, Function<AppendEntriesRequest, T> handler) {
+    /**
+     * Runs {@code handler} on the request, or on one with stand-ins if its data is {@link OffHeap}. It must be well formed.
+     *
+     * @param heapIsFull whether even small entries must stay outside it
+     */
+    static <T> T receive(EntriesRequest incoming, boolean heapIsFull, Function<AppendEntriesRequest, T> handler) {
         AppendEntriesRequest request = incoming.message();
         ByteBuffer data = incoming.data();
+        if (heapIsFull && !data.isDirect() && data.hasRemaining())
+            data = OffHeap.allocate(data.remaining()).put(data.duplicate()).flip();
         if (!data.isDirect()) return handler.apply(request);
         List<ByteBuffer> payloads = new ArrayList<>();
         var shown = request.toBuilder().clearEntries();
@@ -70,7 +76,7 @@ final class StandIns {
             int length = (int) entry.getDataLen();
             ByteBuffer payload = data.slice(offset, length);
             offset += length;
-            boolean staysOutside = length > LargeEntryLock.SMALL_ENTRY_BYTES;
+            boolean staysOutside = heapIsFull || length > LargeEntryLock.SMALL_ENTRY_BYTES;
             if (length > 0) payloads.add(staysOutside ? payload : ByteBuffer.wrap(OffHeap.toHeap(payload)));
             shown.addEntries(entry.toBuilder().setDataLen(Math.min(length, 1)));
         }
