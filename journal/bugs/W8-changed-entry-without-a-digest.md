@@ -26,10 +26,15 @@ The first attempt believed any offset index that differed only in digests. `LogS
 or a flipped bit can leave one, and those must cost no read. So a digest says nothing if it is zero, differs in at most
 four bits, or is the file's last. A changed entry's differs in about sixteen.
 
+A tester of this fix then lowered the term of the last segment's first entry, and it spread: terms were only compared
+within a segment. A scan that meets entries without digests now also reads the header on each side of its segment
+(`SegmentEdges`). `kestrel verify --data` reports terms that fall in any segment, where it looked only at the last.
+
 ## What stays open
 
 - The disk may show nothing: in the last segment, a changed membership or barrier, or a term that stays in order. The
-  same holds in a finished one for its last entry, for an entry's kind, and if the offset index is lost too.
+  same holds in a finished one for an entry's kind, and for such a change to its last entry or if the offset index is
+  lost too.
 - A suspect that is kept spreads, if the only voters with a better copy are away.
 
 With one voter away and another that lacks the entry, no fix is possible. The disk is then byte for byte that of a sound
@@ -48,6 +53,10 @@ in turn. `ChangedEntryTest.aChangedTermDoesNotReachAVoterThatLostItsDiskMeanwhil
 fail without the fix. `oneThatNoVoterHasADigestOfOrABetterCopyStopsNothing` guards the other side, for one voter and
 three. `ChangedRecordTest.norIfNothingOnTheDiskShowsIt` is expected to fail.
 
+`ChangedRecordTest.norIfItsTermIsOutOfOrderWithTheSegmentBefore`, `norIfItsTermIsOutOfOrderWithTheSegmentAfter` and
+`aCheckOfTheFolderFindsTermsThatFallInAnySegment` fail without the comparison across segments. The tester's script now
+passes.
+
 The script of the first case has left. It demanded that the wrong term still be there once the node is ready, and by then
 it is now repaired. With that demand moved before the start, it passed twice on real processes.
 
@@ -58,4 +67,4 @@ now has the disk vouch for the change, and `CopiedSegmentsTest` deletes the offs
 
 Damage that scrambles one digest of an offset index and nothing else, beside missing digests, withholds that entry until a
 peer has supplied it, or for three seconds. A voter that starts with a suspect may wait for that too. A scan of a segment
-that lacks digests reads its offset index once more. No format or message has changed.
+that lacks digests reads its offset index once more, and a header of each neighbour. No format or message has changed.

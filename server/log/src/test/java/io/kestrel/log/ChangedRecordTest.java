@@ -87,6 +87,38 @@ class ChangedRecordTest {
     }
 
     @Test
+    void norIfItsTermIsOutOfOrderWithTheSegmentBefore() throws IOException {
+        long first = lastSegment().firstIndex();
+        LogEntry right = expected.entry(first);
+
+        assertWithheldAndRepaired(
+                new LogEntry(first, expected.entry(first - 1).term() - 1, right.kind(), right.payload()));
+    }
+
+    @Test
+    void norIfItsTermIsOutOfOrderWithTheSegmentAfter() throws IOException {
+        long first = lastSegment().firstIndex();
+        LogEntry right = expected.entry(first - 1);
+
+        assertWithheldAndRepaired(
+                new LogEntry(first - 1, expected.entry(first).term() + 1, right.kind(), right.payload()));
+    }
+
+    @Test
+    void aCheckOfTheFolderFindsTermsThatFallInAnySegment() throws IOException {
+        Files.delete(folder.resolve("digests"));
+        for (long index = 1; index < ENTRIES - 1; index++) {
+            LogEntry right = expected.entry(index);
+            overwriteWith(new LogEntry(index, expected.entry(index + 1).term() + 1, right.kind(), right.payload()));
+            assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems())
+                    .as("%s", right)
+                    .isNotEmpty();
+            overwriteWith(right);
+        }
+        assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems()).isEmpty();
+    }
+
+    @Test
     void norIfNothingOnTheDiskShowsIt() throws IOException {
         long term = expected.entry(ENTRIES).term();
         try (var log = open()) {
@@ -229,6 +261,8 @@ class ChangedRecordTest {
         try (var log = open()) {
             assertThat(log.repair().repair(index, expected.asPeer()).firstUnreadableIndex())
                     .isZero();
+            // The entry on the other side of a fall may lie in another segment.
+            for (long segment : log.repair().damagedSegments()) log.repair().repair(segment, expected.asPeer());
             expected.assertHeldBy(log);
             assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
         }

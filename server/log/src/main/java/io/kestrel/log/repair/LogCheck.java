@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -31,6 +33,7 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
         List<String> problems = new ArrayList<>();
         List<String> notes = new ArrayList<>();
         var tail = new TailRecovery(directory, origin);
+        SortedSet<Long> suspects = new TreeSet<>(tail.suspects);
         ChainHead chain = origin;
         for (int i = 0; i < tail.segments.size(); i++) {
             Segment segment = tail.segments.get(i);
@@ -51,6 +54,8 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
                 notes.add(segment.offsetIndex(directory)
                         + " is missing or damaged, and will be rebuilt from its segment");
             }
+            scan.compareWithNeighbours(directory, tail.segments);
+            suspects.addAll(scan.suspects());
             chain = scan.chainAtEnd();
         }
         for (Segment stray : tail.strayEnd.strays()) problems.add(stray.file(directory) + " is no part of this log");
@@ -59,9 +64,9 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
                     .formatted(directory, tail.tip.index() + 1, tail.syncedThrough));
         }
         if (tail.contradictsTheMark) problems.add(directory + ": its last entries are not those that had been synced");
-        if (!tail.suspects.isEmpty())
-            problems.add("%s: entries %s may have changed, and no digest vouches for them"
-                    .formatted(directory, tail.suspects));
+        if (!suspects.isEmpty())
+            problems.add(
+                    "%s: entries %s may have changed, and no digest vouches for them".formatted(directory, suspects));
         if (new DataLossMarker(directory).read() != 0)
             notes.add("this node lost synced entries, and has not been confirmed since");
         return new LogCheck(tail.segments.size(), tail.tip, List.copyOf(problems), List.copyOf(notes));

@@ -115,6 +115,7 @@ public final class TailRecovery {
         table = scan.table();
         table.truncateAfter(keep);
         brokenAtIndex = scan.brokenAtIndex() <= keep ? scan.brokenAtIndex() : 0;
+        scan.compareWithNeighbours(directory, segments);
         suspects = Stream.concat(stale.disputed().stream(), scan.suspects().stream())
                 .filter(index -> index <= table.lastIndex())
                 .distinct()

@@ -51,6 +51,7 @@ public final class SegmentScan {
     private Suspects suspectedBefore = new Suspects();
 
     private List<Long> unlikeTheOffsetIndex = List.of();
+    private final List<Long> outOfOrderAtTheEdges = new ArrayList<>();
 
     private Consumer<LogRecord> onRecord = _ -> {};
     private NavigableSet<Long> badSectors = new TreeSet<>();
@@ -148,6 +149,7 @@ public final class SegmentScan {
         SegmentTable tail = catalog.tail();
         if (tail.segment().equals(segment)) scan.written = tail;
         scan.readThrough(lastIndex, segment.file(catalog.directory), onBytesRead);
+        scan.compareWithNeighbours(catalog.directory, catalog.segments());
         if (scan.written != null) return scan;
 
         boolean foreign = scan.brokenAtIndex != 0 && catalog.segmentDigests.at(lastIndex) != null;
@@ -239,10 +241,19 @@ public final class SegmentScan {
         }
     }
 
+    /** Lets {@link #suspects} know of terms that fall from one segment to the next. */
+    public void compareWithNeighbours(Path directory, List<Segment> segments) {
+        if (withoutDigests.isEmpty()) return;
+        var edges = new SegmentEdges(directory, segments);
+        if (edges.termFallsInto(table)) outOfOrderAtTheEdges.add(segment.firstIndex());
+        if (edges.termFallsAfter(table)) outOfOrderAtTheEdges.add(table.lastIndex());
+    }
+
     /** The {@link Suspects} among the table's entries. A break in the chain is for the other replicas to judge. */
     public List<Long> suspects() {
         if (withoutDigests.isEmpty() || brokenAtIndex != 0) return List.of();
-        return Stream.concat(table.entriesWhereTermsFall().stream(), unlikeTheOffsetIndex.stream())
+        return Stream.of(table.entriesWhereTermsFall(), outOfOrderAtTheEdges, unlikeTheOffsetIndex)
+                .flatMap(List::stream)
                 .filter(index -> withoutDigests.get(placeOf(index)))
                 .toList();
     }
