@@ -40,7 +40,7 @@ public final class FileService implements AutoCloseable {
     private static final int MOST_RANGE_BYTES = 1 << 20;
 
     private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long GIVING_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long GIVING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A source's files lag its log by a few memtables. This bounds what a question about a digest can cost. */
     private static final long MOST_EVENTS_UNDONE = 50_000_000;
@@ -123,6 +123,8 @@ public final class FileService implements AutoCloseable {
     }
 
     private byte[] servesWith(byte[] request) {
+        // A copier asks this all along, also while it checks what it has and fetches nothing.
+        if (isGivingSegments()) givingUntilNanos = System.nanoTime() + GIVING_NANOS;
         boolean serves = state.readiness().isReady()
                 && consensus.waitingFor() == null
                 && state.log().hasRoom();

@@ -39,7 +39,12 @@ record OtherVoters(List<CopyPeer> peers, int majority) {
 
     /** Whether so many of them are ready, wait for nothing, and have committed this entry. */
     CompletableFuture<Boolean> majorityServesWith(Fingerprint entry) {
-        return poll(peer -> peer.servesWith(entry)).thenApply(Verdict.CONFIRMED::equals);
+        return backingOf(entry).thenApply(Verdict.CONFIRMED::equals);
+    }
+
+    /** The same, for those who tell a no from no answer. */
+    CompletableFuture<Verdict> backingOf(Fingerprint entry) {
+        return poll(peer -> peer.servesWith(entry));
     }
 
     /**

@@ -10,6 +10,7 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.copy.OtherVoters.Verdict;
 import io.kestrel.node.heal.Incidents;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,13 +32,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The node goes on voting meanwhile, but takes no entries. No commit may wait for that. So several times a second a
  * majority of the <em>other</em> voters must say that it serves, and has committed the copy's last entry. As soon as it does
- * not, entries flow again, and the copy ends.
+ * not, entries flow again. The copy ends if one says no, or if answers stay away for long.
  */
 final class SegmentCopy {
     private static final long ASK_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     /** Entries flow again by themselves if this thread gets stuck. */
     private static final Duration PAUSE = Duration.ofSeconds(1);
+    /** For which a copy that has begun is kept while too few answer in time. Entries flow meanwhile. */
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** Fewer are fetched as entries in about the time that it takes to put files in place. */
     static final int LEAST_SEGMENTS = 8;
@@ -80,7 +83,7 @@ final class SegmentCopy {
         SegmentListing listing = attempt.await(source.listSegmentsAfter(tip));
         if (listing == null || !isWorthCopying(listing)) return null;
         try {
-            requireBacking(listing.last(), voters);
+            requireBacking(listing.last(), voters, 0);
             return copy(source, listing, voters);
         } catch (IOException | RuntimeException failure) {
             consensus.pauseFetching(Duration.ZERO);
@@ -180,8 +183,18 @@ final class SegmentCopy {
     }
 
     private void requireBacking(Fingerprint last, OtherVoters voters) {
-        if (!attempt.await(voters.majorityServesWith(last)))
-            throw new CopyFailedException("too few other voters say that they serve, and have committed its end");
+        requireBacking(last, voters, PATIENCE_NANOS);
+    }
+
+    /** A late yes may no longer be true. So the question is put again, and is not given more time. */
+    private void requireBacking(Fingerprint last, OtherVoters voters, long patienceNanos) {
+        long deadline = System.nanoTime() + patienceNanos;
+        for (Verdict verdict; (verdict = attempt.await(voters.backingOf(last))) != Verdict.CONFIRMED; ) {
+            if (verdict == Verdict.CONTRADICTED || System.nanoTime() - deadline >= 0)
+                throw new CopyFailedException("too few other voters say that they serve, and have committed its end");
+            consensus.pauseFetching(Duration.ZERO);
+            LockSupport.parkNanos(ASK_EVERY_NANOS);
+        }
         consensus.pauseFetching(PAUSE);
     }
 }
