@@ -68,5 +68,7 @@ A second tester attacked the fix on real processes, and got past it in four ways
 | The old disks were also a majority of the later voters, which set the sale aside | Only a voter that counts a node as one can condemn its log | `laterVotersKeepTheirLogsAgainstAMajorityThatNeverKnewThem`, on real processes |
 
 That tester also planted six bugs under both forms of `anOldDoubtIsNoSupport`, which caught the same three. Neither notices
-a missing filter by round or age alone. Nobody has attacked these three mends. A later voter that can call, but cannot be
+a missing filter by round or age alone. A third tester got past the last of those mends: a later voter that had only been
+paused was still condemned by its scrubber, and so was one whose checkpoint did not name it yet. Both now ask too, and the test
+has a paused case, which failed before. So a node that is no voter keeps a differing log until it is emptied. A later voter that can call, but cannot be
 called, is not heard; that is by reading.

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,13 +64,17 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
         boolean isCommitted = own.standing() == Standing.CONFIRMED
                 || own.standing() == Standing.SEALED
                 || barrier.index() <= voter.bootIndex();
-        if (!isCommitted || own.voters().isChanging() || !own.voters().contains(own.id())) return null;
+        if (own.voters().isChanging() || !own.voters().contains(own.id())) return null;
+        // Its first one came before its addition, and so is committed in any case.
+        Predicate<LogPoint> isTooEarly =
+                theirs -> barrier.isAfter(theirs) && (isCommitted || theirs.equals(LogPoint.START));
         return ticker.driver().peers().values().stream()
                 .filter(peer -> Objects.equals(peer.history(), own.history())
                         && peer.id().equals(peer.leader()))
-                .filter(peer -> peer.standing() == Standing.CONFIRMED)
-                .filter(peer -> !peer.voters().contains(own.id())
-                        && barrier.isAfter(peer.profile().seals().lastStartOf(own.id())))
+                .filter(peer ->
+                        peer.standing() == Standing.CONFIRMED && !peer.voters().contains(own.id()))
+                .filter(peer -> !peer.founders().containsKey(own.id()) || isCommitted)
+                .filter(peer -> isTooEarly.test(peer.profile().seals().lastStartOf(own.id())))
                 .findFirst()
                 .orElse(null);
     }

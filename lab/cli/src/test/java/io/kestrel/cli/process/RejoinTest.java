@@ -81,9 +81,9 @@ class RejoinTest extends RealProcessTest {
     }
 
     /** Their command lines are as old as their disks, so they cannot know. But the sale must stay where it is. */
-    @ParameterizedTest(name = "after a reboot: {0}")
-    @ValueSource(booleans = {true, false})
-    void laterVotersKeepTheirLogsAgainstAMajorityThatNeverKnewThem(boolean rebooted) {
+    @ParameterizedTest
+    @ValueSource(strings = {"restarted", "rebooted", "paused"})
+    void laterVotersKeepTheirLogsAgainstAMajorityThatNeverKnewThem(String how) {
         start(3);
         List<LocalNode> founders = List.copyOf(cluster.nodes());
         Map<LocalNode, Path> old = new HashMap<>();
@@ -96,8 +96,8 @@ class RejoinTest extends RealProcessTest {
         }
         committed(client().append(sale("A1", "ada")));
         logOfEveryNode();
+        added.forEach(how.equals("paused") ? LocalNode::pause : LocalNode::stop);
         founders.forEach(LocalNode::kill);
-        added.forEach(LocalNode::stop);
         for (LocalNode node : founders) {
             Folders.copy(Objects.requireNonNull(old.get(node)), node.dataDir());
             node.loseSeal();
@@ -106,8 +106,8 @@ class RejoinTest extends RealProcessTest {
         founders.forEach(LocalNode::awaitReady);
         for (int i = 0; i < 40; i++) committed(client().append(sale("B" + i, "bo")));
 
-        if (rebooted) added.forEach(LocalNode::loseSeal);
-        added.forEach(LocalNode::start);
+        if (how.equals("rebooted")) added.forEach(LocalNode::loseSeal);
+        added.forEach(how.equals("paused") ? LocalNode::resume : LocalNode::start);
 
         for (LocalNode node : added) {
             await(node + " to judge its log", () -> node.output().contains("This node's log"));

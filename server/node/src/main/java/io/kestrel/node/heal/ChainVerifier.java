@@ -265,7 +265,7 @@ final class ChainVerifier {
         Map<String, ChainReport> heard = voters.ask(roll.others().values(), index, enough);
 
         ChainVerdict verdict = verdictOf.apply(heard.values());
-        if (verdict == ChainVerdict.DIFFERENT && roll.includesSelf() && !isKnownToItsRivals(self, heard)) {
+        if (verdict == ChainVerdict.DIFFERENT && !isKnownToItsRivals(self, heard)) {
             incidents.report(
                     "This node's log differs from that of voters which do not count it as a voter. It was removed, or their disks are from before it was added. It keeps its log, and serves nothing.");
             return new Round(ChainVerdict.DISPUTED, heard);

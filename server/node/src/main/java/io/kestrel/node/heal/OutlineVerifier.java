@@ -110,6 +110,8 @@ final class OutlineVerifier {
             incidents.report("No majority says which is right, but " + describe(segment) + ". Start the other voters.");
             return Optional.empty();
         }
+        // As for the chain: their disks may be from before this voter was added.
+        if (majority.stream().noneMatch(consensus::isVoterAccordingTo)) return Optional.empty();
         try {
             if (!replace(segment, outline, majority, roll)) return Optional.empty();
         } catch (DamagedLogException repairedFirst) {
