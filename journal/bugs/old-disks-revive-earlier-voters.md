@@ -72,3 +72,4 @@ a missing filter by round or age alone. A third tester got past the last of thos
 paused was still condemned by its scrubber, and so was one whose checkpoint did not name it yet. Both now ask too, and the test
 has a paused case, which failed before. So a node that is no voter keeps a differing log until it is emptied. A later voter that can call, but cannot be
 called, is not heard; that is by reading.
+Nobody has attacked that last mend.
