@@ -97,7 +97,7 @@ final class Translation {
         UUID history = client.history().orElseThrow();
         if (token.getHistory().equals(history) || token.getGlobalIndex() <= 0) return;
         throw new EventStoreException(
-                "This token is at %s, but the cluster's history is %s. Check the address. After a restore, reset the processor and rebuild what it feeds."
+                "This token is at %s, but the cluster's history is %s. Check the address. After a restore, stop the processor, store ReplayToken.createReplayToken(its token, the engine's first token) for each segment, and rebuild what it feeds. See docs/integrations.md."
                         .formatted(token, history));
     }
 
