@@ -27,8 +27,9 @@ For `init` and `member`, the given addresses say which history is meant, and a n
 those addresses disagree, the command refuses, unless the dissenters are a minority and not ready, as after a restore.
 `status` still shows every node, says that their histories differ, and takes its verdict from the cluster that is meant.
 
-A client or a command that is given no history, and addresses of two clusters, still takes the first that is ready. All
-of its calls then go there.
+A client that is given no history, and addresses of two clusters, still takes the first that is ready. All of its calls
+then go there. The other commands did the same [until later](commands-go-to-another-cluster.md), and
+[so did `status`](status-takes-another-clusters-leader.md).
 
 ## Test
 

@@ -15,6 +15,8 @@ import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Rule;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -118,6 +120,51 @@ class TwoLocalClustersTest extends RealProcessTest {
                         .endedWith(ExitCode.INVALID)
                         .err())
                 .contains("different histories");
+    }
+
+    @Test
+    void aCommandThatIsGivenTheAddressesOfTwoClustersGoesToNeither() {
+        start(3);
+        String all = String.join(",", cluster.grpcAddresses());
+        LocalNode stranger = strangerInPlaceOf(cluster.node("n1"));
+        // With no third node to ask, the command waits for both of the others.
+        cluster.node("n3").kill();
+
+        for (String command : List.of(
+                "rule set once --tag seat:A1 --taken SeatSold --at-most 1", "rule list", "append SeatSold", "read")) {
+            assertThat(CommandRun.of((command + " --connect " + all).split(" "))
+                            .endedWith(ExitCode.INVALID)
+                            .err())
+                    .contains("different histories");
+        }
+        assertThat(stranger.awaitReady().head().value()).isZero();
+    }
+
+    @Test
+    void statusNamesNoLeaderIfItIsGivenTheAddressesOfTwoClusters() {
+        start(3);
+        String all = String.join(",", cluster.grpcAddresses());
+        strangerInPlaceOf(cluster.node("n1"));
+        cluster.node("n3").kill();
+
+        CommandRun status = CommandRun.of("status", "--connect", all, "--json").endedWith(ExitCode.UNAVAILABLE);
+
+        assertThat(status.err()).contains("different histories");
+        assertThat(status.json().get("leader").isNull()).isTrue();
+        assertThat(status.json().get("history").isNull()).isTrue();
+    }
+
+    @Test
+    void aCommandDoesWithoutTheAddressesThatAreDownOrSilent() throws IOException {
+        start(1);
+        try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            String all = "127.0.0.1:1,127.0.0.1:%d,%s"
+                    .formatted(silent.getLocalPort(), cluster.leader().spec().grpc());
+
+            CommandRun.of("append", "SeatSold", "--connect", all, "--timeout", "120")
+                    .succeeded();
+        }
+        assertThat(logOfEveryNode()).hasSize(1);
     }
 
     @Test

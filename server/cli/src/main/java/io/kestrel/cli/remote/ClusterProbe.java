@@ -12,6 +12,7 @@ import io.kestrel.model.TreeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ import java.util.stream.Collectors;
  */
 record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> given) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration FIRST_TRY = Duration.ofSeconds(1);
     private static final int MOST_AT_ONCE = 64;
 
     static ClusterProbe of(ConnectOptions connection) {
@@ -58,10 +60,40 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
 
     /** For a command that must know which cluster is meant. */
     static ClusterProbe ofOneCluster(ConnectOptions connection) {
-        ClusterProbe probe = of(connection);
-        return probe.withoutStrangers()
+        return of(connection).requireOneCluster();
+    }
+
+    /**
+     * The history of the cluster at the given addresses, if a node there tells of one. Fails if they lead to two clusters. A
+     * silent node gets the longer wait only if no majority has answered.
+     */
+    static Optional<UUID> historyMeant(ConnectOptions connection) {
+        List<String> given = connection.addresses().stream().distinct().toList();
+        Credentials credentials = connection.credentials();
+        Duration longest = Collections.min(List.of(TIMEOUT, connection.timeout()));
+        var probe = new ClusterProbe(new LinkedHashMap<>(), given);
+        try (ClientRuntime runtime = ClientRuntime.start(1)) {
+            for (Duration timeout : List.of(Collections.min(List.of(FIRST_TRY, longest)), longest)) {
+                List<String> unheard = given.stream()
+                        .filter(address -> probe.answers
+                                .getOrDefault(address, Optional.empty())
+                                .isEmpty())
+                        .toList();
+                // A refused token counts as no answer. The command's own call reports it.
+                call(runtime, credentials, unheard, timeout)
+                        .forEach((address, call) -> probe.answers.put(
+                                address,
+                                call.exceptionally(_ -> Optional.empty()).join()));
+                if (2 * probe.founded(given).size() > given.size()) break;
+            }
+        }
+        return probe.requireOneCluster().founded(given).stream().findAny().map(NodeStatus::history);
+    }
+
+    private ClusterProbe requireOneCluster() {
+        return withoutStrangers()
                 .orElseThrow(() -> CommandFailure.invalid(
-                        probe.histories() + " Give --connect only addresses of the cluster that you mean."));
+                        histories() + " Give --connect only addresses of the cluster that you mean."));
     }
 
     /**
@@ -194,6 +226,13 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
 
     private static Map<String, Optional<NodeStatus>> ask(
             ClientRuntime runtime, Credentials credentials, List<String> addresses, Duration timeout) {
+        Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
+        call(runtime, credentials, addresses, timeout).forEach((address, call) -> answers.put(address, call.join()));
+        return answers;
+    }
+
+    private static Map<String, CompletableFuture<Optional<NodeStatus>>> call(
+            ClientRuntime runtime, Credentials credentials, List<String> addresses, Duration timeout) {
         Map<String, CompletableFuture<Optional<NodeStatus>>> calls = new LinkedHashMap<>();
         for (String address : addresses) {
             NodeHandle node = NodeHandle.open(runtime, address, credentials);
@@ -204,8 +243,6 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
                 return Optional.ofNullable(status);
             }));
         }
-        Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
-        calls.forEach((address, call) -> answers.put(address, call.join()));
-        return answers;
+        return calls;
     }
 }

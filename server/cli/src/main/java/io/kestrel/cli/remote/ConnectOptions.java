@@ -112,13 +112,15 @@ public final class ConnectOptions {
     }
 
     public KestrelClient open() {
-        // The client pins the history of the first to answer, and so avoids strangers at the addresses that it learns.
         List<String> own = new ArrayList<>(addresses());
         own.removeAll(vacated());
-        return KestrelClient.builder(own)
-                .credentials(credentials())
-                .timeout(timeout())
-                .build();
+        KestrelClient.Builder client =
+                KestrelClient.builder(own).credentials(credentials()).timeout(timeout());
+        // Otherwise the client pins the history of the first to answer, which among several given addresses may be a
+        // stranger.
+        if (own.size() > 1 && localFolder().isEmpty())
+            ClusterProbe.historyMeant(this).ifPresent(client::history);
+        return client.build();
     }
 
     public NodeHandle openNode(ClientRuntime runtime, String address) {

@@ -13,7 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,7 +32,7 @@ import picocli.CommandLine.Mixin;
           kestrel status --json
 
         Exit codes:
-          0 there is a leader, 4 there is none""")
+          0 there is a leader, 4 there is none, or the addresses lead to two clusters""")
 public final class StatusCommand implements Callable<Integer> {
     @Mixin
     ConnectOptions connection = new ConnectOptions();
@@ -43,11 +44,11 @@ public final class StatusCommand implements Callable<Integer> {
     public Integer call() {
         ClusterProbe probe = ClusterProbe.of(connection);
         // Every node that answers is shown, but another cluster's leader is not this one's.
-        ClusterProbe own = probe.withoutStrangers().orElse(probe);
-        output.result(
-                () -> describe(probe), () -> toJson(probe, own.bestInformed().orElseThrow()));
+        Optional<ClusterProbe> own = probe.withoutStrangers();
+        output.result(() -> describe(probe), () -> toJson(probe, own.flatMap(ClusterProbe::bestInformed)));
         if (!probe.histories().isEmpty()) output.note(probe.histories());
-        return own.hasLeader() ? ExitCode.OK : ExitCode.UNAVAILABLE;
+        if (own.isEmpty()) output.note("Give --connect only addresses of the cluster that you mean.");
+        return own.filter(ClusterProbe::hasLeader).isPresent() ? ExitCode.OK : ExitCode.UNAVAILABLE;
     }
 
     private static String describe(ClusterProbe probe) {
@@ -92,12 +93,14 @@ public final class StatusCommand implements Callable<Integer> {
                 : Stream.empty();
     }
 
-    private static JsonNode toJson(ClusterProbe probe, NodeStatus best) {
+    private static JsonNode toJson(ClusterProbe probe, Optional<NodeStatus> best) {
         var mapper = new ObjectMapper();
         ObjectNode json = mapper.createObjectNode()
-                .put("leader", best.leader())
-                .put("head", best.head().value())
-                .put("history", Objects.toString(best.history(), null));
+                .put("leader", best.map(NodeStatus::leader).orElse(null))
+                .put("head", best.map(status -> status.head().value()).orElse(null))
+                .put(
+                        "history",
+                        best.map(NodeStatus::history).map(UUID::toString).orElse(null));
         ArrayNode nodes = json.putArray("nodes");
         probe.answers().forEach((address, answer) -> {
             ObjectNode node = nodes.addObject()
