@@ -2,6 +2,7 @@
 
 ## How it showed
 
+A developer found it, while working on K1.
 After `bench overload --http`, the nodes refused next to nothing, and calls waited for many seconds in their clients'
 pools. That backlog shrank only by what the cluster had to spare, so near its capacity it stayed.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+A developer met it.
 On a busy machine, `usingConsistencyMarkerFromSourcingEventToAppendAfterAppendWithConditionIsNotAllowed` failed once in
 `AxonSuiteTest`: its append had not failed yet.
 

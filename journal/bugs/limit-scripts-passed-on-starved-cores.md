@@ -2,6 +2,7 @@
 
 ## How it showed
 
+CI showed it, and the tester who ran the fault check reported it.
 All three passed in one run of CI, on a very busy machine, although nothing had been done about their bugs.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+A developer confirmed it.
 It was left over from [the raised charges](raised-charges-refused-legal-appends-for-ever.md). A node with 512 MiB of heap
 refused 640,000 tags under two rules each time.
 
