@@ -105,6 +105,9 @@ query had settled it. A search for siblings found that, 80 times in 169 starts. 
 
 Five tests in `BusyH2FileTest` fail without these fixes. The sixth requires that a server is still refused.
 
+A later tester found that [closing during the application's DDL](W10-closing-during-ddl-damages-an-h2-file.md) could
+damage the file.
+
 ## Review
 
 The first fix left readers unguarded until `start`, and missed H2's closing its file in a living process. Both are now

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import javax.sql.DataSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,8 @@ final class H2File extends H2Dialect {
 
     /** Held while an instance comes or goes. H2 lets only one process open a file. */
     private static final Object DOOR = new Object();
+
+    private static final long RETRY_NANOS = 10_000_000;
 
     private static final KeptConnections KEPT = new KeptConnections();
 
@@ -116,7 +119,7 @@ final class H2File extends H2Dialect {
     /** An instance that cannot be stopped stays a user, so the file is never marked while it may still write. */
     void close(long deadlineNanos) {
         try {
-            database.end(deadlineNanos, this::leave);
+            database.end(deadlineNanos, sql -> leave(sql, deadlineNanos));
         } catch (Exception e) {
             if (e instanceof InterruptedException) Thread.currentThread().interrupt();
             LOG.warn("The views in an H2 file did not close cleanly, and must be rebuilt: {}", Failures.describe(e));
@@ -149,15 +152,31 @@ final class H2File extends H2Dialect {
         }
     }
 
-    private boolean leave(Sql sql) throws SQLException {
+    private boolean leave(Sql sql, long deadlineNanos) throws SQLException {
         synchronized (DOOR) {
-            if (rowsIn(sql, USERS) == 1) {
+            try {
+                if (rowsIn(sql, USERS) != 1) return true;
                 sync(sql);
                 sql.update("INSERT INTO " + CLOSED + " VALUES (1)");
-                H2Guard.detachFromTheSound(sql);
-                sync(sql);
+                detachGuards(sql, deadlineNanos);
+                return sync(sql);
+            } finally {
+                // It writes no more, so a later close can finish what this one could not.
+                sql.update("DELETE FROM " + USERS + " WHERE instance_id = ?", instance);
             }
-            return sql.update("DELETE FROM " + USERS + " WHERE instance_id = ?", instance) > 0;
+        }
+    }
+
+    /** The application's own DDL may be in the way. */
+    private static void detachGuards(Sql sql, long deadlineNanos) throws SQLException {
+        while (true) {
+            try {
+                H2Guard.detachFromTheSound(sql);
+                return;
+            } catch (SQLTransientException e) {
+                if (System.nanoTime() - deadlineNanos >= 0) throw e;
+                LockSupport.parkNanos(RETRY_NANOS);
+            }
         }
     }
 

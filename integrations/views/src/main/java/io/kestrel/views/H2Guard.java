@@ -59,7 +59,7 @@ public final class H2Guard implements Trigger {
     static void prepare(Sql sql) throws SQLException {
         sql.execute("CREATE MEMORY TABLE IF NOT EXISTS " + SOUND + " (table_name VARCHAR PRIMARY KEY) NOT PERSISTENT");
         // A trigger runs with its reader's rights.
-        sql.execute("GRANT SELECT ON " + SOUND + " TO PUBLIC");
+        H2Triggers.executeUnderTheLock(sql, "GRANT SELECT ON " + SOUND + " TO PUBLIC");
     }
 
     /** It can be read until the next crash. */
@@ -74,9 +74,7 @@ public final class H2Guard implements Trigger {
     /** Vouches for a table that no view declares, unless it has a guard already. */
     static void adopt(Sql sql, Table table) throws SQLException {
         if (guarded(sql).contains(table)) return;
-        String ofViews =
-                sql.query("SELECT CURRENT_SCHEMA", row -> row.getString(1)).get(0);
-        String key = UUID.randomUUID() + OF_SCHEMA + ofViews;
+        String key = UUID.randomUUID() + OF_SCHEMA + currentSchema(sql);
         vouchFor(sql, qualified(table.schema(), table.name()), key, qualified(table.schema(), PREFIX + key));
     }
 
@@ -97,12 +95,17 @@ public final class H2Guard implements Trigger {
     /** So that any program can read a file that was closed. The tables that are in doubt stay guarded. */
     static void detachFromTheSound(Sql sql) throws SQLException {
         for (String key : sql.query("SELECT table_name FROM " + SOUND, row -> row.getString(1))) {
+            if (H2Triggers.drop(sql, key.contains(OF_SCHEMA) ? null : currentSchema(sql), PREFIX + key)) continue;
             String text = "SELECT DISTINCT TRIGGER_SCHEMA FROM INFORMATION_SCHEMA.TRIGGERS WHERE TRIGGER_NAME = ?"
                     + (key.contains(OF_SCHEMA) ? "" : " AND TRIGGER_SCHEMA = CURRENT_SCHEMA");
             for (String schema : sql.query(text, row -> row.getString(1), PREFIX + key))
-                H2Triggers.drop(sql, schema, PREFIX + key, "DROP TRIGGER IF EXISTS " + qualified(schema, PREFIX + key));
+                sql.execute("DROP TRIGGER IF EXISTS " + qualified(schema, PREFIX + key));
         }
         sql.update("DELETE FROM " + SOUND);
+    }
+
+    private static String currentSchema(Sql sql) throws SQLException {
+        return sql.query("SELECT CURRENT_SCHEMA", row -> row.getString(1)).get(0);
     }
 
     private static List<Table> guarded(Sql sql) throws SQLException {

@@ -6,6 +6,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.h2.api.ErrorCode;
 import org.h2.command.Parser;
 import org.h2.engine.SessionLocal;
 import org.h2.jdbc.JdbcConnection;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Creates and drops triggers on tables that are in use. H2 changes a table's list of triggers under the statements that are going
  * through it, and empties a dropped trigger while it fires, so that those statements fail. They hold no lock by then, so no SQL
- * can prevent that. This is the only class that reaches into H2, and the change itself is still H2's own DDL.
+ * can prevent that. This is the only class that reaches into H2.
  */
 final class H2Triggers {
     private static final Logger LOG = LoggerFactory.getLogger(H2Triggers.class);
@@ -68,41 +70,83 @@ final class H2Triggers {
         sql.execute(statement);
     }
 
-    /** H2 drops a copy. The trigger itself stays whole, for the statements that have it already. */
-    static void drop(Sql sql, String schemaName, String name, String statement) throws SQLException {
-        prepare(sql, session -> {
-            Schema schema = session.getDatabase().getSchema(schemaName);
-            TriggerObject trigger = schema.findTrigger(name);
-            if (trigger == null) return;
-            Table table = trigger.getTable();
-            TriggerObject copy = new TriggerObject(schema, trigger.getId(), name, table);
-            copy.setBefore(trigger.isBefore());
-            copy.setTypeMask(trigger.getTypeMask());
-            copy.setTriggerClassName(trigger.getTriggerClassName(), true);
-            useSnapshots(table).retire(trigger, copy);
-            schema.remove(trigger);
-            schema.add(copy);
-        });
-        sql.execute(statement);
+    /** For a statement that H2 would leave half done if it had to wait for other DDL in vain. It must be repeatable. */
+    static void executeUnderTheLock(Sql sql, String statement) throws SQLException {
+        if (!prepare(sql, session -> session.prepare(statement).update())) sql.execute(statement);
     }
 
-    /** Under the lock that other DDL takes. If H2 is not as expected, a statement that fails is better than a missing guard. */
-    private static void prepare(Sql sql, Preparation preparation) throws SQLException {
+    /**
+     * Drops the triggers of this name, from one schema or, given null, from any. It fails if ALTER TABLE is at work on one.
+     * Returns false if H2 is not as expected, and the caller must drop them.
+     */
+    static boolean drop(Sql sql, @Nullable String schemaName, String name) throws SQLException {
+        return prepare(sql, session -> {
+            // H2 renames under this monitor alone.
+            synchronized (session.getDatabase()) {
+                for (Schema schema : session.getDatabase().getAllSchemas()) {
+                    if (schemaName != null && !schemaName.equals(schema.getName())) continue;
+                    if (isBeingCopied(schema, name)) throw DbException.get(ErrorCode.LOCK_TIMEOUT_1, name);
+                    TriggerObject trigger = schema.findTrigger(name);
+                    if (trigger != null) drop(session, trigger);
+                }
+            }
+        });
+    }
+
+    /**
+     * ALTER TABLE makes a copy of the table, copies the triggers under longer names, drops the table, and renames the copies. It
+     * holds no lock between those steps, but it cannot take the first while we hold the lock of DDL.
+     */
+    private static boolean isBeingCopied(Schema schema, String name) {
+        TriggerObject trigger = schema.findTrigger(name);
+        if (trigger == null)
+            return schema.getAllTriggers().stream()
+                    .anyMatch(each -> each.getName().endsWith("_" + name));
+        String original = trigger.getTable().getName();
+        return schema.getAllTablesAndViews(null).stream()
+                .anyMatch(table -> table.getName().matches(Pattern.quote(original) + "_COPY_\\d+_\\d+"));
+    }
+
+    /** H2 drops a copy. The trigger itself stays whole, for the statements that have it already. */
+    private static void drop(SessionLocal session, TriggerObject trigger) throws ReflectiveOperationException {
+        Schema schema = trigger.getSchema();
+        Table table = trigger.getTable();
+        SnapshotList triggers = useSnapshots(table);
+        TriggerObject copy = new TriggerObject(schema, trigger.getId(), trigger.getName(), table);
+        copy.setBefore(trigger.isBefore());
+        copy.setTypeMask(trigger.getTypeMask());
+        copy.setTriggerClassName(trigger.getTriggerClassName(), true);
+        // First, since it fails while a renaming is not committed. H2 would by then have forgotten a trigger that its
+        // file has.
+        session.getDatabase().removeMeta(session, trigger.getId());
+        triggers.retire(trigger, copy);
+        schema.remove(trigger);
+        schema.add(copy);
+        session.getDatabase().removeSchemaObject(session, copy);
+    }
+
+    /** Under the lock that other DDL takes, and it commits as DDL does. If H2 is not as expected, a statement that fails is better than a missing guard. */
+    private static boolean prepare(Sql sql, Preparation preparation) throws SQLException {
         try {
             if (!sql.connection().isWrapperFor(JdbcConnection.class))
                 throw new ReflectiveOperationException("the connection cannot be unwrapped");
             SessionLocal session =
                     (SessionLocal) sql.connection().unwrap(JdbcConnection.class).getSession();
-            boolean wasLocked = session.getDatabase().lockMeta(session);
+            session.commit(true);
+            session.getDatabase().lockMeta(session);
             try {
                 preparation.run(session);
+                session.commit(true);
+                return true;
             } finally {
-                if (!wasLocked) session.getDatabase().unlockMeta(session);
+                if (session.hasPendingTransaction()) session.rollback();
+                session.getDatabase().unlockMeta(session);
             }
         } catch (DbException e) {
             throw e.getSQLException();
         } catch (ReflectiveOperationException | RuntimeException | LinkageError e) {
             LOG.warn("Statements that are under way in H2 may fail as a table's guard comes or goes: {}", e.toString());
+            return false;
         }
     }
 

@@ -4,9 +4,11 @@ import static io.kestrel.views.TestCluster.PATIENCE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +18,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.h2.api.Trigger;
+import org.h2.engine.SessionLocal;
+import org.h2.jdbc.JdbcConnection;
 import org.h2.tools.Server;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +104,92 @@ class BusyH2FileTest extends ViewFixture {
     }
 
     @Test
+    @Tag("slow")
+    void aGuardStaysWhileItsTableIsAlteredAndGoesAtALaterClose() throws Throwable {
+        View view = writingToTheOutbox();
+        RunningView running = start(view);
+        awaitRows(running, append("A:1"));
+        addPauses("SELECT", "outbox");
+
+        // It is held as it copies the rows, for longer than the view waits.
+        inTheMiddleOf("ALTER TABLE outbox ADD more INTEGER", running::close);
+        start(view).close();
+
+        requireACleanFile(view);
+    }
+
+    @Test
+    void closingWaitsForOtherDdl() throws Throwable {
+        View view = writingToTheOutbox();
+        RunningView running = start(view);
+        awaitRows(running, append("A:1"));
+
+        try (Connection other = database.pool().getConnection()) {
+            SessionLocal ddl = (SessionLocal) other.unwrap(JdbcConnection.class).getSession();
+            ddl.getDatabase().lockMeta(ddl);
+            CompletableFuture<Void> closing = CompletableFuture.runAsync(running::close);
+            // Twice as long as H2 waits for a lock.
+            closing.copy().completeOnTimeout(null, 4, SECONDS).join();
+            ddl.getDatabase().unlockMeta(ddl);
+            closing.get(PATIENCE.toSeconds(), SECONDS);
+        }
+
+        requireACleanFile(view);
+    }
+
+    @Test
+    void aGrantThatWaitedInVainCanBeRepeated() throws Exception {
+        database.execute("CREATE TABLE own (id INTEGER)");
+        try (Connection other = database.pool().getConnection();
+                Connection connection = database.pool().getConnection()) {
+            Sql sql = new Sql(connection);
+            sql.execute("SET LOCK_TIMEOUT 10");
+            String grant = "GRANT SELECT ON own TO PUBLIC";
+            SessionLocal ddl = (SessionLocal) other.unwrap(JdbcConnection.class).getSession();
+
+            ddl.getDatabase().lockMeta(ddl);
+            assertThatThrownBy(() -> H2Triggers.executeUnderTheLock(sql, grant))
+                    .isInstanceOf(SQLTimeoutException.class);
+            ddl.getDatabase().unlockMeta(ddl);
+
+            H2Triggers.executeUnderTheLock(sql, grant);
+        }
+        assertThat(database.number("SELECT COUNT(*) FROM INFORMATION_SCHEMA.RIGHTS WHERE TABLE_NAME = 'OWN'"))
+                .isOne();
+    }
+
+    @Test
+    void aViewClosesAsItsTableIsAltered() throws Exception {
+        View view = writingToTheOutbox();
+        for (int round = 0; round < 20; round++) {
+            RunningView running = start(view);
+            awaitRows(running, append("A:" + round));
+            database.execute("INSERT INTO outbox (step) SELECT 'own' FROM SYSTEM_RANGE(1, 100)");
+            String change = "ALTER TABLE outbox ADD more_" + round + " INTEGER";
+
+            CompletableFuture<Void> altering = CompletableFuture.runAsync(() -> database.execute(change));
+            running.close();
+            altering.get(PATIENCE.toSeconds(), SECONDS);
+
+            requireACleanFile(view);
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    void aFileCanBeReadThoughOtherDdlOutlastedTheLastClose() throws Throwable {
+        RunningView running = start(writingToTheOutbox());
+        awaitRows(running, append("A:1"));
+        addPauses("SELECT", "outbox");
+
+        inTheMiddleOf("ALTER TABLE outbox ADD more INTEGER", running::close);
+        database.close();
+        database = newDatabase();
+
+        if (guards() > 0) abort("expected failure: the guards stay if DDL outlasts the close");
+    }
+
+    @Test
     void aFileIsRecognisedWhileOtherSessionsCommit() throws Exception {
         database.execute("CREATE TABLE own (id INTEGER PRIMARY KEY, n INTEGER) AS VALUES (0, 0), (1, 0), (2, 0)");
         View view = seats().onEvent(this::apply);
@@ -135,17 +226,25 @@ class BusyH2FileTest extends ViewFixture {
         }
     }
 
+    private void requireACleanFile(View view) {
+        database.close();
+        database = newDatabase();
+        assertThat(guards()).isZero();
+        assertThat(database.number("SELECT COUNT(*) FROM outbox")).isPositive();
+        start(view).close();
+    }
+
     private View writingToTheOutbox() {
         database.execute("CREATE TABLE outbox (step VARCHAR)");
         addPauses("INSERT", "outbox");
-        return seats().onEvent((event, sql) -> sql.update("INSERT INTO outbox VALUES (?)", data(event)));
+        return seats().onEvent((event, sql) -> sql.update("INSERT INTO outbox (step) VALUES (?)", data(event)));
     }
 
     /** Two, so that a statement that is held by the first has more triggers to go through. */
     private void addPauses(String action, String table) {
         for (String name : List.of("pause_1", "pause_2"))
-            database.execute("CREATE TRIGGER %s BEFORE %s ON %s CALL '%s'"
-                    .formatted(name, action, table, Pause.class.getName()));
+            database.execute("CREATE TRIGGER %s_%s BEFORE %s ON %s CALL '%s'"
+                    .formatted(name, action, action, table, Pause.class.getName()));
     }
 
     private void inTheMiddleOf(String statement, Executable meanwhile) throws Throwable {
