@@ -26,6 +26,7 @@ import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.seal.Consent;
 import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
@@ -326,6 +327,11 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                 acceptsLoss,
                 hasLeader(),
                 isVoter());
+    }
+
+    @Override
+    public ChainHead head() {
+        return log.head();
     }
 
     private LogPoint lastEntry() {

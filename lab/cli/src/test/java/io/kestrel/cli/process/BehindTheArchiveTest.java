@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -193,17 +194,59 @@ class BehindTheArchiveTest extends ArchiveFixture {
         restartOnTheRightDisk(right);
         for (LocalNode wrong : cluster.allBut(right))
             wrong.await("it to give way", status -> setAsideBy(status) == 1 && hasWithdrawn(status));
-        for (LocalNode node : cluster.nodes())
-            CommandRun.of(
-                    "member",
-                    "vouch",
-                    node.id(),
-                    "--accept-loss",
-                    "--connect",
-                    node.spec().grpc());
+        acceptTheLoss();
 
         assertEverySaleIsKept();
         assertThat(setAsideBy(right.awaitReady())).isZero();
+    }
+
+    @Test
+    void anAcceptedLossGoesOnFromARightDiskThatLacksTheArchivesEnd() throws IOException {
+        int held = SALES - 2;
+        Path lagging = dir.resolve("lagging");
+        sellAndGoBackToSnapshots(3, sold -> {
+            if (sold != held) return;
+            LocalNode node = cluster.node("n1");
+            node.await("those sales", status -> status.head().value() == held);
+            node.stop();
+            Folders.copy(node.dataDir(), lagging);
+            node.start();
+            cluster.awaitReady();
+        });
+        awaitEveryVerdict();
+        LocalNode right = cluster.node("n1");
+        Folders.delete(rightDiskOf(right));
+        Folders.copy(lagging, rightDiskOf(right));
+
+        restartOnTheRightDisk(right);
+        right.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
+        for (LocalNode wrong : cluster.allBut(right))
+            wrong.await("it to give way", status -> setAsideBy(status) == 1 && hasWithdrawn(status));
+        acceptTheLoss();
+
+        cluster.awaitReady();
+        for (LocalNode node : cluster.nodes())
+            node.await("what it held", status -> status.head().value() == held);
+        assertThat(setAsideBy(right.awaitReady())).isZero();
+    }
+
+    @Test
+    void aRightDiskThatReturnsAfterTheLossWasAcceptedStopsAndKeepsItsLog() throws IOException {
+        sellAndGoBackToSnapshots(3);
+        awaitEveryVerdict();
+        acceptTheLoss();
+        cluster.awaitReady();
+        LocalNode right = cluster.node("n1");
+
+        right.kill();
+        right.loseSeal();
+        putTheRightDiskBack(right);
+        right.start();
+
+        assertThat(right.awaitExit()).isNotZero();
+        assertThat(right.output()).contains("which an operator gave up", "Keep this folder");
+        assertThat(CommandRun.of("verify", "--data", right.dataDir().toString()).out())
+                .contains("head " + SALES);
     }
 
     @Test
@@ -226,14 +269,22 @@ class BehindTheArchiveTest extends ArchiveFixture {
 
     /** The archive is away, so the wrong disks elect a leader and commit barriers of a later term. Returns the history. */
     private UUID sellAndGoBackToSnapshots(int voters) throws IOException {
+        return sellAndGoBackToSnapshots(voters, _ -> {});
+    }
+
+    private UUID sellAndGoBackToSnapshots(int voters, IntConsumer afterSale) throws IOException {
         start(archivingTo(archiveFolder().toString(), options(voters)));
         takeSnapshots();
         for (int seat = 1; seat <= SALES; seat++) {
             if (seat == SALES) {
+                await(
+                        "the earlier sales to be archived",
+                        () -> archiveAt(cluster.leader(), "position").equals(String.valueOf(SALES - 1)));
                 awaitArchived();
                 Files.move(archiveFolder(), dir.resolve("away"));
             }
             committed(client().append(sale("A" + seat, "fan" + seat)));
+            afterSale.accept(seat);
         }
         for (LocalNode node : cluster.nodes())
             node.await("every sale", status -> status.head().value() == SALES);
@@ -248,6 +299,17 @@ class BehindTheArchiveTest extends ArchiveFixture {
             cluster.awaitReady();
         } while (cluster.leader().awaitReady().term() <= lastTerm + voters - 1);
         return Objects.requireNonNull(cluster.leader().awaitReady().history());
+    }
+
+    private void acceptTheLoss() {
+        for (LocalNode node : cluster.nodes())
+            CommandRun.of(
+                    "member",
+                    "vouch",
+                    node.id(),
+                    "--accept-loss",
+                    "--connect",
+                    node.spec().grpc());
     }
 
     private void awaitEveryVerdict() throws IOException {

@@ -11,6 +11,7 @@ import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.StartupException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,7 +86,7 @@ public final class HistoryFence {
         Voters voters = checkpoint.voters().current().isEmpty() ? Voters.of(configured.keySet()) : checkpoint.voters();
         List<HistoryStatus> answers = fence.ask(
                 own, voters.all(), ASK_LIMIT_AT_START, peer -> peer.history().equals(history));
-        var view = new HistoryView(own, voters, answers, List.of());
+        var view = new HistoryView(own, ChainHead.EMPTY, voters, answers, List.of());
         Optional<StartupException> refusal = fence.givenUp(view).or(() -> fence.foreignAfterGrace(view));
         if (refusal.isPresent()) throw refusal.get();
     }
@@ -183,7 +184,7 @@ public final class HistoryFence {
     private StartupException refusalFor(Lineage next) {
         return new StartupException(
                 ("%s holds history %s, which an operator gave up: cluster %s has gone on as history %s, "
-                                + "without the entries that this node holds after entry %d. Nothing was changed. Keep this folder: "
+                                + "from a log that ends at entry %d and lacks entries that this node holds. Nothing was changed. Keep this folder: "
                                 + "it may be the only copy of acknowledged events. Move it elsewhere and start the node again, and it "
                                 + "will catch up. See docs/membership.md.")
                         .formatted(

@@ -4,6 +4,7 @@ import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.StartupException;
 import java.time.Duration;
@@ -36,6 +37,8 @@ public final class HistoryMonitor {
         /** Null while it has no history. It may wait for the disk. */
         @Nullable
         HistoryStatus historyStatus(boolean acceptsLoss);
+
+        ChainHead head();
 
         Voters voters();
 
@@ -151,14 +154,15 @@ public final class HistoryMonitor {
 
         lacksBase = own.lacksBase()
                 && answers.stream().noneMatch(peer -> peer.history().equals(own.history()) && !peer.lacksBase());
-        var view = new HistoryView(own, voters, answers, called);
+        ChainHead head = subject.head();
+        var view = new HistoryView(own, head, voters, answers, called);
         if (fence.givenUp(view).orElse(null) instanceof StartupException refusal) throw refusal;
         Optional<StartupException> foreign = fence.foreign(view);
         if (foreign.isEmpty()) lastAtHomeNanos = System.nanoTime();
         else if (System.nanoTime() - lastAtHomeNanos > HistoryFence.GRACE.toNanos()) throw foreign.get();
         if (led) return Optional.empty();
         moreComplete = view.moreComplete();
-        var deciding = new HistoryView(own, fence.votersToAgree(own, voters), answers, called);
+        var deciding = new HistoryView(own, head, fence.votersToAgree(own, voters), answers, called);
         if (deciding.defersToAnother()) mayBeginAtNanos = System.nanoTime() + AWAITS_A_BETTER_LOG.toNanos();
         boolean mayBegin = System.nanoTime() - mayBeginAtNanos >= 0;
         UUID ownId = UUID.randomUUID();

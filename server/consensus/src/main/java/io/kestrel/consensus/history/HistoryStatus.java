@@ -34,27 +34,29 @@ public record HistoryStatus(
 
     byte[] toBytes() {
         Encoder out = new Encoder().text(id).uuid(history).flag(lineage != null);
-        if (lineage != null) lineage.writeTo(out);
-        return incarnation
+        if (lineage != null) lineage.writeWithoutHeadTo(out);
+        incarnation
                 .writeTo(out)
                 .number(lastEntry.index())
                 .number(lastEntry.term())
                 .flag(acceptsLoss)
                 .flag(hasLeader)
-                .flag(canLead)
-                .toBytes();
+                .flag(canLead);
+        if (lineage != null) lineage.writeHeadTo(out);
+        return out.toBytes();
     }
 
     static HistoryStatus parse(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        return new HistoryStatus(
-                in.text(),
-                in.uuid(),
-                in.flag() ? Lineage.readFrom(in) : null,
-                Incarnation.readFrom(in),
-                new LogPoint(in.number(), in.number()),
-                in.flag(),
-                in.flag(),
-                in.flag());
+        String id = in.text();
+        UUID history = in.uuid();
+        Lineage lineage = in.flag() ? Lineage.readWithoutHeadFrom(in) : null;
+        Incarnation incarnation = Incarnation.readFrom(in);
+        var lastEntry = new LogPoint(in.number(), in.number());
+        boolean acceptsLoss = in.flag();
+        boolean hasLeader = in.flag();
+        boolean canLead = in.flag();
+        if (lineage != null) lineage = lineage.withHeadFrom(in);
+        return new HistoryStatus(id, history, lineage, incarnation, lastEntry, acceptsLoss, hasLeader, canLead);
     }
 }

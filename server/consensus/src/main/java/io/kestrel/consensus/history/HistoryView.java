@@ -4,6 +4,7 @@ import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.log.batch.ChainHead;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -18,10 +19,12 @@ import java.util.stream.Stream;
 /**
  * What a voter has lately heard of its peers' histories, and what follows from it. No I/O.
  *
+ * @param head of this voter's own log
  * @param answers from the nodes that this one asked, at the addresses that it knows them by
  * @param callers from the nodes that asked this one. Anyone may call, so they can never stop it.
  */
-record HistoryView(HistoryStatus own, Voters voters, List<HistoryStatus> answers, List<HistoryStatus> callers) {
+record HistoryView(
+        HistoryStatus own, ChainHead head, Voters voters, List<HistoryStatus> answers, List<HistoryStatus> callers) {
     private static final Comparator<HistoryStatus> MOST_COMPLETE_FIRST =
             Comparator.comparing(HistoryStatus::lastEntry).reversed().thenComparing(HistoryStatus::id);
 
@@ -33,7 +36,7 @@ record HistoryView(HistoryStatus own, Voters voters, List<HistoryStatus> answers
         return Stream.concat(answers.stream(), callers.stream())
                 .filter(peer -> peer.descendsFrom(own.history()) && (hasCommitted(peer) || !oldOneGoesOn))
                 .max(Comparator.comparing(HistoryView::hasCommitted))
-                .map(peer -> Optional.ofNullable(peer.lineage()).filter(next -> next.covers(own.lastEntry())))
+                .map(peer -> Optional.ofNullable(peer.lineage()).filter(this::canEnter))
                 .orElseGet(() -> oldOneGoesOn ? Optional.empty() : begin(newId))
                 .map(next -> new HistoryChange(
                         next, next.willingBoots().contains(own.incarnation().boot())));
@@ -60,7 +63,7 @@ record HistoryView(HistoryStatus own, Voters voters, List<HistoryStatus> answers
         return answers.stream()
                 .filter(peer -> voters.contains(peer.id()) && peer.descendsFrom(own.history()) && hasCommitted(peer))
                 .map(peer -> Objects.requireNonNull(peer.lineage()))
-                .filter(next -> !next.covers(own.lastEntry()))
+                .filter(next -> !canEnter(next))
                 .findFirst();
     }
 
@@ -75,11 +78,20 @@ record HistoryView(HistoryStatus own, Voters voters, List<HistoryStatus> answers
                 .findFirst();
     }
 
+    /**
+     * A voter cannot tell whether its last batches were acknowledged, so it gives them up only if it agreed to that history, whose
+     * majority may need it.
+     */
+    private boolean canEnter(Lineage next) {
+        return next.covers(own.lastEntry())
+                && (!next.endsBefore(head)
+                        || next.willingBoots().contains(own.incarnation().boot()));
+    }
+
     private boolean isForeign(HistoryStatus peer) {
         if (peer.history().equals(own.history())) return false;
         boolean mayYetFollow = own.descendsFrom(peer.history()) && !peer.hasLeader();
-        boolean canBeEntered = peer.descendsFrom(own.history())
-                && Objects.requireNonNull(peer.lineage()).covers(own.lastEntry());
+        boolean canBeEntered = peer.descendsFrom(own.history()) && canEnter(Objects.requireNonNull(peer.lineage()));
         return !mayYetFollow && !canBeEntered;
     }
 
@@ -95,7 +107,7 @@ record HistoryView(HistoryStatus own, Voters voters, List<HistoryStatus> answers
         boolean majority = isMajority(willing, voters.current())
                 && (!voters.isChanging() || isMajority(willing, voters.outgoing()));
         return majority && willing.stream().anyMatch(HistoryStatus::acceptsLoss)
-                ? Optional.of(new Lineage(newId.get(), own.history(), own.lastEntry(), boots))
+                ? Optional.of(new Lineage(newId.get(), own.history(), own.lastEntry(), boots, head))
                 : Optional.empty();
     }
 

@@ -12,6 +12,8 @@ import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,7 +26,8 @@ class HistoryViewTest {
     private static final UUID OLD = new UUID(0, 1);
     private static final UUID NEW = new UUID(0, 2);
     private static final Voters THREE = Voters.of(List.of("n1", "n2", "n3"));
-    private static final Lineage LINEAGE = new Lineage(NEW, OLD, new LogPoint(10, 2), Set.of(1L, 2L));
+    private static final ChainHead HEAD = new ChainHead(5, new ChainHash(1, 2), 1000);
+    private static final Lineage LINEAGE = new Lineage(NEW, OLD, new LogPoint(10, 2), Set.of(1L, 2L), HEAD);
 
     @Test
     void theMostCompleteLogBeginsTheNewHistoryOnceAMajorityIsWilling() {
@@ -70,7 +73,7 @@ class HistoryViewTest {
         var led = new HistoryStatus("n3", OLD, null, new Incarnation(3, LOST_DATA), LogPoint.START, false, true, false);
 
         for (HistoryStatus peer : List.of(inOld(2, VOUCHED, 10, false), led))
-            assertThat(new HistoryView(refilling, alone, List.of(peer), List.of()).change(() -> NEW))
+            assertThat(new HistoryView(refilling, HEAD, alone, List.of(peer), List.of()).change(() -> NEW))
                     .isEmpty();
     }
 
@@ -82,8 +85,22 @@ class HistoryViewTest {
         assertThat(view(ahead, inNew(1, CONFIRMED)).givenUpBy()).contains(LINEAGE);
         assertThat(view(ahead, inNew(1, VOUCHED)).givenUpBy()).isEmpty();
         assertThat(view(ahead, inNew(4, CONFIRMED)).givenUpBy()).isEmpty();
-        assertThat(new HistoryView(ahead, THREE, List.of(), List.of(inNew(1, CONFIRMED))).givenUpBy())
+        assertThat(new HistoryView(ahead, HEAD, THREE, List.of(), List.of(inNew(1, CONFIRMED))).givenUpBy())
                 .isEmpty();
+    }
+
+    @Test
+    void laterBatchesAreNotGivenUpToALaterTermByAVoterThatDidNotAgree() {
+        var later = new ChainHead(6, new ChainHash(3, 4), 900);
+        var returning =
+                new HistoryView(inOld(3, UNCONFIRMED, 9, false), later, THREE, List.of(inNew(1, CONFIRMED)), List.of());
+        var willing =
+                new HistoryView(inOld(2, VOUCHED, 9, false), later, THREE, List.of(inNew(1, CONFIRMED)), List.of());
+
+        assertThat(returning.change(() -> NEW)).isEmpty();
+        assertThat(returning.givenUpBy()).contains(LINEAGE);
+        assertThat(willing.change(() -> NEW)).contains(new HistoryChange(LINEAGE, true));
+        assertThat(willing.givenUpBy()).isEmpty();
     }
 
     @Test
@@ -104,7 +121,7 @@ class HistoryViewTest {
     }
 
     private static HistoryView view(HistoryStatus own, HistoryStatus... peers) {
-        return new HistoryView(own, THREE, List.of(peers), List.of());
+        return new HistoryView(own, HEAD, THREE, List.of(peers), List.of());
     }
 
     private static HistoryStatus inOld(int node, Standing standing, long lastIndex, boolean acceptsLoss) {

@@ -27,6 +27,7 @@ public final class PeerServices {
     public static final int FIRST_BATCH = PeerNetwork.FIRST_NODE_SERVICE + 39;
     public static final int CLOCK = PeerNetwork.FIRST_NODE_SERVICE + 48;
     public static final int ARCHIVE_END = PeerNetwork.FIRST_NODE_SERVICE + 56;
+    public static final int CHAIN_REPORT_OF_ANY_LOG = PeerNetwork.FIRST_NODE_SERVICE + 57;
 
     private PeerServices() {}
 }

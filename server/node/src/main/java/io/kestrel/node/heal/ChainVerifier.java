@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -145,8 +146,11 @@ final class ChainVerifier {
      */
     private void giveWayToAHolderOf(ArchiveEnd archived) {
         long lastIndex = log.lastIndex();
-        if (!(log.repair().readableFingerprint(lastIndex).orElse(null) instanceof Fingerprint last)
-                || !(holderOf(archived) instanceof String holder)) return;
+        if (!(log.repair().readableFingerprint(lastIndex).orElse(null) instanceof Fingerprint last)) return;
+        if (!(holderOf(archived) instanceof String holder)) {
+            giveWayToLaterBatches(last);
+            return;
+        }
         // Beyond the archive's end, the holder's word is only its own.
         long compared = Math.min(lastIndex, archived.index());
         ChainReport theirs = voters.ask(List.of(holder), compared, _ -> false).get(holder);
@@ -156,17 +160,32 @@ final class ChainVerifier {
                         .readableFingerprint(compared)
                         .filter(own -> !theirs.confirms(own))
                         .isEmpty()) return;
-        lastCommonIndex(holder, compared).ifPresent(common -> {
-            if (log.repair()
-                    .readableFingerprint(common)
-                    .filter(kept -> kept.chain().equals(last.chain()))
-                    .isEmpty()) return;
-            condemned = true;
-            incidents.report(
-                    "Another voter holds what the archive does, and this node's log differs from it after entry %d. The rest holds no batch, and is set aside in log/damaged."
-                            .formatted(common));
-            resync.refetchAfter(common);
+        lastCommonIndex(holder, compared)
+                .ifPresent(common -> giveWayAfter(common, last, "holds what the archive does"));
+    }
+
+    /** A right disk may lack the archive's very end, and still hold all of this log's batches and more. */
+    private void giveWayToLaterBatches(Fingerprint last) {
+        voters.askAnyLog(voters.roll().others().values(), Long.MAX_VALUE).forEach((other, report) -> {
+            if (condemned
+                    || !(report.fingerprint() instanceof Fingerprint theirs)
+                    || !last.chain().isBefore(theirs.chain())) return;
+            lastCommonIndex(index -> voters.askAnyLog(List.of(other), index).get(other), last.index() + 1)
+                    .ifPresent(common -> giveWayAfter(common, last, "holds later batches"));
         });
+    }
+
+    private void giveWayAfter(long common, Fingerprint last, String why) {
+        if (common == last.index()
+                || log.repair()
+                        .readableFingerprint(common)
+                        .filter(kept -> kept.chain().equals(last.chain()))
+                        .isEmpty()) return;
+        condemned = true;
+        incidents.report(
+                "Another voter %s, and this node's log differs from it after entry %d. The rest holds no batch, and is set aside in log/damaged."
+                        .formatted(why, common));
+        resync.refetchAfter(common);
     }
 
     private @Nullable String holderOf(ArchiveEnd archived) {
@@ -306,12 +325,17 @@ final class ChainVerifier {
         resync.refetchAfter(common);
     }
 
-    /** Empty if the rival stops answering. An unreadable entry counts as different, which only sets more aside. */
     private OptionalLong lastCommonIndex(String rival, long differentIndex) {
+        return lastCommonIndex(
+                index -> voters.ask(List.of(rival), index, _ -> false).get(rival), differentIndex);
+    }
+
+    /** Empty if the rival stops answering. An unreadable entry counts as different, which only sets more aside. */
+    private OptionalLong lastCommonIndex(LongFunction<@Nullable ChainReport> rival, long differentIndex) {
         long same = 0;
         for (long different = differentIndex; different - same > 1; ) {
             long middle = (same + different) >>> 1;
-            ChainReport theirs = voters.ask(List.of(rival), middle, _ -> false).get(rival);
+            ChainReport theirs = rival.apply(middle);
             if (theirs == null) return OptionalLong.empty();
             if (log.repair()
                     .readableFingerprint(middle)

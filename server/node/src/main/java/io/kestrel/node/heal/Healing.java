@@ -84,6 +84,7 @@ public final class Healing implements AutoCloseable {
         repairer = new LogRepairer(log.repair(), voters, lastResort, incidents, this::durableIndex, resync);
         repairService = new RepairService(log, this::reportOn, apart);
         repairService.serveOn(network);
+        repairService.serveReports(network, PeerServices.CHAIN_REPORT_OF_ANY_LOG, this::reportOnAnyLog);
         network.serve(PeerServices.INDEX_REJECTED, _ -> {
             onIndexRejected();
             return CompletableFuture.completedFuture(new byte[0]);
@@ -283,6 +284,10 @@ public final class Healing implements AutoCloseable {
     private ChainReport reportOn(long index) {
         // A log that is known to be wrong backs no other, and must not make a majority against the right one.
         if (lostEnd.get() != null) throw Unavailable.notReady();
+        return reportOnAnyLog(index);
+    }
+
+    private ChainReport reportOnAnyLog(long index) {
         Consensus consensus = watchers instanceof Watchers started ? started.consensus() : null;
         // Both before the log is read, so that they hold for what is read.
         long committed = consensus == null ? 0 : consensus.durableIndex();

@@ -75,6 +75,12 @@ final class RepairPeers {
         return poll(addresses, PeerServices.CHAIN_REPORT, request, ChainReport::decode, enough);
     }
 
+    /** Like {@link #ask}, but voters that are behind their archive answer too. So these answers never make a majority. */
+    Map<String, ChainReport> askAnyLog(Collection<String> addresses, long index) {
+        byte[] request = ByteBuffer.allocate(Long.BYTES).putLong(index).array();
+        return poll(addresses, PeerServices.CHAIN_REPORT_OF_ANY_LOG, request, ChainReport::decode, _ -> false);
+    }
+
     private <T> Map<String, T> poll(
             Collection<String> addresses,
             int service,

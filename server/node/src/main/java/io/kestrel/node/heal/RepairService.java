@@ -38,11 +38,15 @@ final class RepairService implements AutoCloseable {
     }
 
     void serveOn(PeerNetwork network) {
-        network.serve(
-                PeerServices.CHAIN_REPORT,
-                request -> later(
-                        () -> reportOn.apply(ByteBuffer.wrap(request).getLong()).encode()));
+        serveReports(network, PeerServices.CHAIN_REPORT, reportOn);
         network.serve(PeerServices.ENTRIES, request -> later(() -> entries(EntryRequest.decode(request))));
+    }
+
+    void serveReports(PeerNetwork network, int service, LongFunction<ChainReport> reports) {
+        network.serve(
+                service,
+                request -> later(
+                        () -> reports.apply(ByteBuffer.wrap(request).getLong()).encode()));
     }
 
     @Override
