@@ -19,8 +19,32 @@ earlier term. A right disk that lacks the archive's end takes the others' verdic
 
 ## Fix
 
-Both are open.
+- **Late.** A lineage now has the head of its base's log. A voter whose own head is later does not enter that history,
+  and stops once it commits. A process that agreed to the history is exempt, since its majority may need it.
+- **Lag.** If nobody holds the archive's end, a voter with the verdict gives way to one that holds all its batches and
+  more. As before, it sets aside only what holds no batch. It asks with a new call, `CHAIN_REPORT_OF_ANY_LOG`, which
+  voters with the verdict answer too. Those answers are never counted towards a majority.
+
+Comparing the voter's commit index with the base's was rejected: after a reboot it is only the last checkpoint's, and
+the wrong disks' barriers count as entries too.
+
+## Still open
+
+If the wrong disks took appends up to the right disk's last position, its head is not the later one, and it still joins
+and sets its events aside. Heads cannot tell that log from one that merely lags. It would take a comparison of
+fingerprints across histories, which was not tried. `HistoryViewTest.aShorterForkIsNotGivenUpEither` is expected to fail.
 
 ## Test
 
-`ops-late-right-disk-joins-the-new-history` and `ops-wrong-barriers-outrank-a-right-disk` in `lab/known-bugs`.
+In `BehindTheArchiveTest`: `aRightDiskThatReturnsAfterTheLossWasAcceptedStopsAndKeepsItsLog` and
+`anAcceptedLossGoesOnFromARightDiskThatLacksTheArchivesEnd`. In `HistoryViewTest`:
+`laterBatchesAreNotGivenUpToALaterTermByAVoterThatDidNotAgree`.
+
+## Cost
+
+- The file `lineage` and a voter's answer about its history end with 32 more bytes, which `a69ddc4f` skips. A history
+  that it begins or passes on has no head, and is entered by terms alone.
+- A voter cannot tell whether its last batches were acknowledged. One with an uncommitted tail of an earlier term, beyond
+  the kept head, now stops instead of joining. If it had agreed, and restarts before it enters, the new history may lack
+  a majority until that voter is emptied and the loss is accepted again.
+- A loss that is accepted may keep batches of a lagging right disk that were never acknowledged.

@@ -5,6 +5,7 @@ import static io.kestrel.consensus.rejoin.Standing.LOST_DATA;
 import static io.kestrel.consensus.rejoin.Standing.UNCONFIRMED;
 import static io.kestrel.consensus.rejoin.Standing.VOUCHED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
@@ -101,6 +102,17 @@ class HistoryViewTest {
         assertThat(returning.givenUpBy()).contains(LINEAGE);
         assertThat(willing.change(() -> NEW)).contains(new HistoryChange(LINEAGE, true));
         assertThat(willing.givenUpBy()).isEmpty();
+    }
+
+    @Test
+    void aShorterForkIsNotGivenUpEither() {
+        var fork = new ChainHead(HEAD.position(), new ChainHash(3, 4), 900);
+        var returning =
+                new HistoryView(inOld(3, UNCONFIRMED, 9, false), fork, THREE, List.of(inNew(1, CONFIRMED)), List.of());
+
+        if (returning.change(() -> NEW).isPresent())
+            abort("expected failure: a right disk joins a history whose wrong disks took as many appends (L9)");
+        assertThat(returning.givenUpBy()).contains(LINEAGE);
     }
 
     @Test
