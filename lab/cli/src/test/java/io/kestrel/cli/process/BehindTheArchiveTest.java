@@ -213,13 +213,22 @@ class BehindTheArchiveTest extends ArchiveFixture {
             node.start();
             cluster.awaitReady();
         });
-        awaitEveryVerdict();
+        // A voter that starts looks at the archive's very end. One that runs stops at the first segment that differs.
+        cluster.stopAll();
+        Files.move(dir.resolve("away"), dir.resolve("archive"));
+        cluster.startAll();
         LocalNode right = cluster.node("n1");
+        boolean lacksTheEnd = false;
+        for (LocalNode node : cluster.nodes()) {
+            NodeStatus verdict = node.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
+            if (!node.equals(right))
+                lacksTheEnd |= String.valueOf(verdict.waitingFor()).contains("position " + (held + 1));
+        }
         Folders.delete(rightDiskOf(right));
         Folders.copy(lagging, rightDiskOf(right));
 
         restartOnTheRightDisk(right);
-        right.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
+        if (lacksTheEnd) right.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
         for (LocalNode wrong : cluster.allBut(right))
             wrong.await("it to give way", status -> setAsideBy(status) == 1 && hasWithdrawn(status));
         acceptTheLoss();
