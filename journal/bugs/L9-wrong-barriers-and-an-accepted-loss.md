@@ -38,7 +38,8 @@ fingerprints across histories, which was not tried. `HistoryViewTest.aShorterFor
 
 In `BehindTheArchiveTest`: `aRightDiskThatReturnsAfterTheLossWasAcceptedStopsAndKeepsItsLog` and
 `anAcceptedLossGoesOnFromARightDiskThatLacksTheArchivesEnd`. In `HistoryViewTest`:
-`laterBatchesAreNotGivenUpToALaterTermByAVoterThatDidNotAgree`.
+`laterBatchesAreNotGivenUpToALaterTermByAVoterThatDidNotAgree`. The first two fail without the fix. Both of the
+tester's cases pass with it.
 
 ## Cost
 
