@@ -402,6 +402,11 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                 context.quorum().toleranceAmong(voters().current().size()));
         ticker.driver().impairment().ifPresent(reason -> details.put("unfitToLead", reason));
         details.put("voterVersions", ticker.formatUpgrade().details(voters().all()));
+        details.put(
+                "votersHeard",
+                voters().all().stream()
+                        .filter(ticker.driver().peers()::containsKey)
+                        .toList());
         details.put("bootIndex", bootIndex());
         details.put("filesSetAside", folder.setAsideAtStart());
         Raft raft = ticker.raft();

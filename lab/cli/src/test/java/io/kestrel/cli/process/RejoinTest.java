@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -207,6 +209,25 @@ class RejoinTest extends RealProcessTest {
 
         buyers.awaitMoreSales();
         audit(buyers);
+    }
+
+    @Test
+    void thatCommandWaitsForAVoterThatAnswersItsPeersButNoClientYet() {
+        var proxy = closedAfterwards(new ClientProxy());
+        start(options(3).customise(proxy::before));
+        cluster.killAllAndLoseSeals();
+        proxy.reachOnly("n1");
+        cluster.allBut(cluster.node("n3")).forEach(LocalNode::start);
+        cluster.node("n1")
+                .await(
+                        "giving advice",
+                        status -> String.valueOf(status.waitingFor()).contains("--all"));
+
+        CompletableFuture.delayedExecutor(WATCH.toSeconds(), TimeUnit.SECONDS, Thread::startVirtualThread)
+                .execute(proxy::reachAll);
+        CommandRun run = CommandRun.of("member", "vouch", "--all", "--connect", proxy.addressOf("n1"));
+
+        assertThat(run.succeeded().out()).contains("n1's disk", "n2's disk");
     }
 
     @Test

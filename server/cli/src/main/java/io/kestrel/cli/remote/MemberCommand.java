@@ -12,11 +12,13 @@ import io.kestrel.client.Admin;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +39,8 @@ import picocli.CommandLine.Parameters;
 public final class MemberCommand {
     private static final String START_FIRST =
             "Start the new node first, on an empty folder, with the same --cluster as the others.";
+    private static final Duration TIME_TO_START = Duration.ofSeconds(60);
+    private static final Duration BETWEEN_PROBES = Duration.ofMillis(200);
 
     @Command(
             name = "list",
@@ -132,7 +136,7 @@ public final class MemberCommand {
             throw CommandFailure.invalid("--all takes no ID, and a loss is accepted for one node at a time.");
         ClusterProbe probe = ClusterProbe.ofOneCluster(connection);
         if (all) {
-            done(output, vouchForAll(probe, new AdminCall(connection, output)));
+            done(output, vouchForAll(withStartingVoters(probe, connection), new AdminCall(connection, output)));
             return;
         }
         String id = named != null ? named : theOneNodeAt(connection.addresses(), probe);
@@ -143,6 +147,27 @@ public final class MemberCommand {
                 acceptLoss
                         ? id + " accepts the loss. A new history begins once a majority of the voters is vouched for."
                         : id + "'s disk is trusted.");
+    }
+
+    /** A node answers its peers before it answers clients, and by then their status may advise vouching for it. */
+    private static ClusterProbe withStartingVoters(ClusterProbe first, ConnectOptions connection) {
+        long deadlineNanos = System.nanoTime() + TIME_TO_START.toNanos();
+        ClusterProbe probe = first;
+        while (!heardOnlyByPeers(probe).isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(BETWEEN_PROBES.toNanos());
+            probe = ClusterProbe.ofOneCluster(connection);
+        }
+        return probe;
+    }
+
+    private static List<String> heardOnlyByPeers(ClusterProbe probe) {
+        return probe.voters().stream()
+                .map(Member::id)
+                .filter(id -> probe.statusOf(id).isEmpty())
+                .filter(id -> probe.statuses().stream()
+                        .anyMatch(status ->
+                                status.details().get("votersHeard") instanceof List<?> heard && heard.contains(id)))
+                .toList();
     }
 
     /** A voter that knows of a loss is passed over: the others may be enough without it. */
@@ -161,6 +186,9 @@ public final class MemberCommand {
             }
         }
         lost.forEach(id -> lines.add(id + " has lost data, so it counts only once a leader has confirmed it."));
+        heardOnlyByPeers(probe)
+                .forEach(id ->
+                        lines.add(id + " runs, but cannot be reached from here. Vouch for it at its own address."));
         if (refused) throw CommandFailure.invalid(String.join("\n", lines));
         return lines.isEmpty() ? "Every voter that is running counts already." : String.join("\n", lines);
     }
