@@ -51,6 +51,9 @@ abstract class RealProcessTest {
     @RegisterExtension
     final TestExecutionExceptionHandler showNodes = (test, failure) -> {
         if (cluster != null) failure.addSuppressed(new AssertionError(cluster.describe()));
+        // Some exceptions take no suppressed ones.
+        if (cluster != null && failure.getSuppressed().length == 0)
+            throw new AssertionError(cluster.describe(), failure);
         throw failure;
     };
 
