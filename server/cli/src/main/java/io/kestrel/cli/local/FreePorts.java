@@ -51,7 +51,7 @@ public final class FreePorts {
         }
     }
 
-    private static boolean tryClaim(int port) {
+    static boolean tryClaim(int port) {
         try {
             CLAIMS.put(port, new DatagramSocket(port, InetAddress.getLoopbackAddress()));
         } catch (IOException claimedAlready) {

@@ -43,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
         if (earlier.isPresent()) {
             ClusterFile file = earlier.get();
             for (ClusterFile.Node node : file.nodes()) {
+                List.of(node.grpc(), node.http(), node.peer()).forEach(this::claimAgain);
                 nodes.add(newNode(node.id(), node.grpc(), node.http(), node.peer(), (int) file.nodes().stream()
                         .filter(other -> !NodeSpec.isReplica(other.id()))
                         .count()));
@@ -231,8 +232,10 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills every node, detached or not. The folder stays; see {@link Folders#delete}. */
     @Override
     public void close() {
+        boolean hasRun = nodes.stream().anyMatch(LocalNode::wasEverStarted);
         killAllAndLoseSeals();
-        claimedPorts.forEach(FreePorts::release);
+        // A folder that was only filled, as by a restore, is about to be started on those ports.
+        if (hasRun) claimedPorts.forEach(FreePorts::release);
         claimedPorts.clear();
     }
 
@@ -306,6 +309,13 @@ public final class LocalCluster implements AutoCloseable {
                 NodeSpec.MAIN_CLASS,
                 List.of());
         return new LocalNode(this, options.customiser().apply(spec));
+    }
+
+    /** If it is taken, the node's own start says so. */
+    private void claimAgain(String address) {
+        int port = NodeSpec.port(address);
+        FreePorts.tryClaim(port);
+        claimedPorts.add(port);
     }
 
     private String address(int offset) {

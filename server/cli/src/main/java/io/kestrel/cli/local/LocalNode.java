@@ -82,6 +82,10 @@ public final class LocalNode {
         return current == null ? 0 : current.pid();
     }
 
+    boolean wasEverStarted() {
+        return process != null;
+    }
+
     public boolean isAlive() {
         Process current = process;
         return current != null && current.isAlive();
