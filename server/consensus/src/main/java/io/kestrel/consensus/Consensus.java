@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +121,9 @@ public interface Consensus extends AutoCloseable {
      * to the others it is only slow. A later call replaces an earlier one.
      */
     default void pauseFetching(Duration time) {}
+
+    /** The check is made just before this node would begin a new history from its own log, and may block. */
+    default void beginHistoriesOnlyIf(BooleanSupplier keepsItsLog) {}
 
     /** Blocks. Whether the node at that peer address answers now, and has this one among its voters. */
     default boolean isVoterAccordingTo(String address) {

@@ -46,6 +46,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -190,6 +191,11 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     @Override
     public void pauseFetching(Duration time) {
         if (ticker.raft() instanceof Raft raft) raft.pauseFetching(time);
+    }
+
+    @Override
+    public void beginHistoriesOnlyIf(BooleanSupplier keepsItsLog) {
+        historyMonitor.beginOnlyIf(keepsItsLog);
     }
 
     @Override

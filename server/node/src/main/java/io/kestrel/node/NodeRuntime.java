@@ -107,7 +107,8 @@ final class NodeRuntime implements AutoCloseable {
                 config,
                 DataFolder.inspect(config.folder(), config.peer().cluster(), config.id())
                         .history());
-        healing = own(new Healing(config, log, network, archive, verdict::lostEnd, incidents, resync));
+        healing = own(
+                new Healing(config, log, network, archive, verdict::lostEnd, verdict::provesALoss, incidents, resync));
         consensus = own(healing.onceReadable(() -> follows
                 ? new ReadReplica(config, log, network, incidents, resync)
                 : ordering.open(config.consensus(), log, network, config.onFatal())));

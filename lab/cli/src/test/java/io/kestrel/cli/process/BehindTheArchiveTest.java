@@ -259,6 +259,46 @@ class BehindTheArchiveTest extends ArchiveFixture {
     }
 
     @Test
+    void aWrongDiskWhoseNoteIsDamagedGivesWayToo() throws IOException {
+        sellAndGoBackToSnapshots(3);
+        awaitEveryVerdict();
+        LocalNode wrong = cluster.node("n2");
+        wrong.stop();
+        Files.writeString(wrong.dataDir().resolve("behind-archive"), "rotten");
+        wrong.start();
+
+        restartOnTheRightDisk(cluster.node("n1"));
+
+        wrong.await("it to give way", status -> setAsideBy(status) == 1);
+    }
+
+    @Test
+    void aLossThatIsAcceptedBeforeTheDisksHaveMetGoesOnFromTheRightOne() throws IOException {
+        sellAndGoBackToSnapshots(3);
+        awaitEveryVerdict();
+        LocalNode right = cluster.node("n1");
+        LocalNode wrong = cluster.node("n2");
+        cluster.node("n3").kill();
+        right.kill();
+        acceptTheLossOn(wrong);
+        wrong.pause();
+        restartOnTheRightDisk(right);
+        right.await("it to run", status -> status.details().containsKey("lastIndex"));
+        acceptTheLossOn(right);
+        // A node listens for a second before its word counts.
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
+
+        wrong.resume();
+
+        // Giving way restarts the wrong one, which must then be told again.
+        await("a new history", () -> {
+            if (!right.isReady()) acceptTheLossOn(wrong);
+            return right.isReady();
+        });
+        assertThat(right.awaitReady().head().value()).isEqualTo(SALES);
+    }
+
+    @Test
     void neitherSideGivesUpItsSalesByItself() throws IOException {
         sellAndGoBackToSnapshots(3);
         committed(client().append(sale("B1", "bo")));
@@ -311,14 +351,17 @@ class BehindTheArchiveTest extends ArchiveFixture {
     }
 
     private void acceptTheLoss() {
-        for (LocalNode node : cluster.nodes())
-            CommandRun.of(
-                    "member",
-                    "vouch",
-                    node.id(),
-                    "--accept-loss",
-                    "--connect",
-                    node.spec().grpc());
+        cluster.nodes().forEach(BehindTheArchiveTest::acceptTheLossOn);
+    }
+
+    private static void acceptTheLossOn(LocalNode node) {
+        CommandRun.of(
+                "member",
+                "vouch",
+                node.id(),
+                "--accept-loss",
+                "--connect",
+                node.spec().grpc());
     }
 
     private void awaitEveryVerdict() throws IOException {

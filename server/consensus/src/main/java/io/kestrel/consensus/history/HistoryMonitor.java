@@ -17,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class HistoryMonitor {
     private volatile boolean lacksBase;
     private volatile List<String> moreComplete = List.of();
     private volatile boolean stopped;
+    private volatile BooleanSupplier keepsItsLog = () -> true;
     private boolean hadLeader = true;
     private long lastAtHomeNanos = System.nanoTime();
     private long mayBeginAtNanos = System.nanoTime();
@@ -79,6 +81,10 @@ public final class HistoryMonitor {
                 if (!stopped) onFatal.accept(e);
             }
         });
+    }
+
+    public void beginOnlyIf(BooleanSupplier check) {
+        keepsItsLog = check;
     }
 
     /** It holds until this node has a leader again, in the old history or in a new one. */
@@ -167,6 +173,6 @@ public final class HistoryMonitor {
         boolean mayBegin = System.nanoTime() - mayBeginAtNanos >= 0;
         UUID ownId = UUID.randomUUID();
         return deciding.change(() -> ownId)
-                .filter(next -> mayBegin || !next.lineage().history().equals(ownId));
+                .filter(next -> !next.lineage().history().equals(ownId) || (mayBegin && keepsItsLog.getAsBoolean()));
     }
 }

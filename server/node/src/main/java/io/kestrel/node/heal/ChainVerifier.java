@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -40,6 +41,7 @@ final class ChainVerifier {
     private final Consensus consensus;
     private final RepairPeers voters;
     private final Supplier<@Nullable ArchiveEnd> lostEnd;
+    private final BooleanSupplier isBehindItsArchive;
     private final Incidents incidents;
     private final Resync resync;
     private volatile @Nullable Fingerprint agreedAt;
@@ -60,12 +62,14 @@ final class ChainVerifier {
             Consensus consensus,
             RepairPeers voters,
             Supplier<@Nullable ArchiveEnd> lostEnd,
+            BooleanSupplier isBehindItsArchive,
             Incidents incidents,
             Resync resync) {
         this.log = log;
         this.consensus = consensus;
         this.voters = voters;
         this.lostEnd = lostEnd;
+        this.isBehindItsArchive = isBehindItsArchive;
         this.incidents = incidents;
         this.resync = resync;
         mayBeForeign = consensus.isLogUnproved();
@@ -99,8 +103,7 @@ final class ChainVerifier {
         if (!consensus.confirmed()) {
             // Already now, so that a different log is withdrawn before it can win an election and be copied.
             if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS) {
-                if (lostEnd.get() instanceof ArchiveEnd archived) giveWayToAHolderOf(archived);
-                if (condemned) return Loop.UNTIL_SIGNALLED;
+                if (!keepsItsLog()) return Loop.UNTIL_SIGNALLED;
                 disputed = compareThrough(log.lastIndex()) == ChainVerdict.DISPUTED;
                 if (mayBeForeign && !disputed && !condemned)
                     mayBeForeign = !isBackedThrough(consensus.bootIndex()) || !hasTheClustersBarriers();
@@ -119,6 +122,12 @@ final class ChainVerifier {
         disputed = verdict == ChainVerdict.DISPUTED;
         if (disputed) agreedAt = null;
         return isAgreed() ? ROUTINE_NANOS : SOON_NANOS;
+    }
+
+    /** Blocks. A log that is behind its archive first gives way to a better one, if a voter has that. */
+    synchronized boolean keepsItsLog() {
+        if (!condemned && isBehindItsArchive.getAsBoolean()) giveWayToAHolderOf(lostEnd.get());
+        return !condemned;
     }
 
     /** Blocks. Null unless the voters back, now, all that this replica had applied at the call. */
@@ -143,11 +152,13 @@ final class ChainVerifier {
      * A wrong disk has usually gained the barriers of a later term, with which it would outrank the right one, in an election and
      * when a loss is accepted. The archive backs a voter that holds its end, so no majority is needed. Batches are never given up
      * on that word alone: they may have been acknowledged too.
+     *
+     * @param archived null if the note of it is damaged
      */
-    private void giveWayToAHolderOf(ArchiveEnd archived) {
+    private void giveWayToAHolderOf(@Nullable ArchiveEnd archived) {
         long lastIndex = log.lastIndex();
         if (!(log.repair().readableFingerprint(lastIndex).orElse(null) instanceof Fingerprint last)) return;
-        if (!(holderOf(archived) instanceof String holder)) {
+        if (archived == null || !(holderOf(archived) instanceof String holder)) {
             giveWayToLaterBatches(last);
             return;
         }

@@ -50,6 +50,7 @@ public final class Healing implements AutoCloseable {
     private final NodeConfig config;
     private final SegmentLog log;
     private final Supplier<@Nullable ArchiveEnd> lostEnd;
+    private final BooleanSupplier isBehindItsArchive;
     private final Incidents incidents;
     private final Resync resync;
     private final RepairPeers voters;
@@ -68,11 +69,13 @@ public final class Healing implements AutoCloseable {
             PeerNetwork network,
             @Nullable ObjectStore archive,
             Supplier<@Nullable ArchiveEnd> lostEnd,
+            BooleanSupplier isBehindItsArchive,
             Incidents incidents,
             Resync resync) {
         this.config = config;
         this.log = log;
         this.lostEnd = lostEnd;
+        this.isBehindItsArchive = isBehindItsArchive;
         this.incidents = incidents;
         this.resync = resync;
         // A restored log is no history's until init, so it may neither judge the log of a running cluster nor be judged
@@ -135,7 +138,8 @@ public final class Healing implements AutoCloseable {
 
     public void watch(Consensus consensus, Indexer indexer) {
         voters.follow(consensus::members);
-        var chain = new ChainVerifier(log, consensus, voters, lostEnd, incidents, resync);
+        var chain = new ChainVerifier(log, consensus, voters, lostEnd, isBehindItsArchive, incidents, resync);
+        consensus.beginHistoriesOnlyIf(chain::keepsItsLog);
         var outlines = new OutlineVerifier(log, consensus, chain::isAgreed, voters, repairer, incidents, resync);
         var scrubber = new Scrubber(log, consensus, indexer, outlines, incidents);
         var pace = new ScrubRate(
