@@ -81,3 +81,32 @@ a costly append goes on from where its last attempt ended (C3); an archive that 
 ## What was not checked
 
 The rest of the further set (U, M, the other O, A3, A4, G2, G3, H1, I1, K1, Y), `torture`, S3 buckets, Axon, P75, and an accepted loss that gives up acknowledged appends.
+
+
+## On `b8c0bc11`
+
+Part of both sets ran once, unchanged, with seed 705946, three runs at a time on four cores each. The whole test suite shared the machine
+for the first 19 minutes. 30 of 32 runs passed, and 2,260,192 calls were checked. **None gave a wrong answer or lost an acknowledged
+append**, and none had the verdict OUTAGE. The earlier release was `a69ddc4f`.
+
+| Run | Verdict | Calls | Cores busy | Diagnosis |
+|---|---|--:|--:|---|
+| U2x3 | VIOLATION | 256,352 | 99% | H10, in a node that ran the earlier release. K1: 76 late answers |
+| A4x3 | SLOW | 127,235 | 94% | K1: 1,163 late or missing answers, beside three benchmarks |
+
+Of the further set these passed: U1x3, M1x1, M2x3, M3x3, O1x3, O2x5, O3x3, O4x3, O5x3, O6x3, A3x3, G1x3, G2x3, G3x3.
+Of the standard set, all with three voters: X1, X3, XR, F1, F2, F5, F6, F7, D1, D2, D9, D10, D11, C3, A1, A2.
+
+- **U2x3 (P49).** An emptied voter that still ran `a69ddc4f` exited with 1 as it started: "the warm-up request was not found invalid".
+  That is H10, which `143d7558` fixed. It was started again, and the rest of the schedule ran. No node of the new release stopped by itself.
+- **U2x3 (P41).** 55 of the late answers came from the new release and 21 from the earlier one. Each call went to a process that was 12 to
+  43 s old. Against a deadline of 2 s they took up to 4.4 s.
+- **A4x3 (P41).** The three `limit-` scripts of `lab/known-bugs` pin themselves to the machine's last four cores, which this run had. By the
+  suite's log they ran during the first two restarts of all voters. Those took 64 and 61 s to become healthy, and commits paused for up
+  to 25 and 50 s. Leaders changed with no fault, and one blamed its disk ("a read from its disk has not returned"). The two restarts after
+  the scripts had ended took under 7 s, with no late answer. Each late call went to a process that was at most 61 s old, and took up to
+  5.2 s, or the recorder gave up at 5 s. All four archives were restored, and lacked at most 2.2 s. No run was made without the scripts.
+
+There was no time for X2, X4, X5, XF, XV, R, RD, RL, RM, C1, C2, S1 to S3, T1, F3, F4, F8 to F15 and D3 to D8, for H1, H2, I1, K1, Y1 and
+Y2, or for any run with five voters but O2. So S3 and F11x5, which failed on `66874052`, have not been tried here since `acc3e080` changed
+the copying of the log.

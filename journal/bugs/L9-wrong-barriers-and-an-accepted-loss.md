@@ -34,14 +34,7 @@ If the wrong disks took appends up to the right disk's last position, its head i
 and sets its events aside. Heads cannot tell that log from one that merely lags. It would take a comparison of
 fingerprints across histories, which was not tried. `HistoryViewTest.aShorterForkIsNotGivenUpEither` is expected to fail.
 
-Testers found two more ways, in which a wrong disk is ranked before it has given way. No fix has been tried for either.
-
-- The loss is accepted on both sides before they meet, and `HistoryMonitor` is quicker than `ChainVerifier`
-  (`ops-accepted-loss-outruns-the-giving-way`).
-- A wrong voter's `behind-archive` is damaged, so it knows no end to give way to, and takes no other's verdict
-  (`ops-damaged-verdict-outranks-a-right-disk`). In two runs of eight the cluster served nothing instead.
-
-One rule might cover both: nobody begins a history while a voter that answers holds all of its batches, and more.
+Two more ways have [their own account](L9-wrong-disk-is-ranked-before-it-gives-way.md).
 
 ## Test
 

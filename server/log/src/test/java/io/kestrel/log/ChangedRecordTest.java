@@ -101,7 +101,7 @@ class ChangedRecordTest {
         LogEntry right = expected.entry(first - 1);
 
         assertWithheldAndRepaired(
-                new LogEntry(first - 1, expected.entry(first).term() + 1, right.kind(), right.payload()));
+                new LogEntry(first - 1, expected.entry(first).term() + 1, right.kind(), right.payload()), true);
     }
 
     @Test
@@ -244,6 +244,10 @@ class ChangedRecordTest {
     }
 
     private void assertWithheldAndRepaired(LogEntry changed) throws IOException {
+        assertWithheldAndRepaired(changed, false);
+    }
+
+    private void assertWithheldAndRepaired(LogEntry changed, boolean withTheNextSegment) throws IOException {
         long index = changed.index();
         overwriteWith(changed);
         Files.delete(folder.resolve("digests"));
@@ -261,8 +265,7 @@ class ChangedRecordTest {
         try (var log = open()) {
             assertThat(log.repair().repair(index, expected.asPeer()).firstUnreadableIndex())
                     .isZero();
-            // The entry on the other side of a fall may lie in another segment.
-            for (long segment : log.repair().damagedSegments()) log.repair().repair(segment, expected.asPeer());
+            if (withTheNextSegment) log.repair().repair(index + 1, expected.asPeer());
             expected.assertHeldBy(log);
             assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
         }

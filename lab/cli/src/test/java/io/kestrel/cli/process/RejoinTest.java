@@ -98,8 +98,9 @@ class RejoinTest extends RealProcessTest {
         }
         committed(client().append(sale("A1", "ada")));
         logOfEveryNode();
-        added.forEach(how.equals("paused") ? LocalNode::pause : LocalNode::stop);
+        if (how.equals("paused")) added.forEach(LocalNode::pause);
         founders.forEach(LocalNode::kill);
+        if (!how.equals("paused")) added.forEach(LocalNode::stop);
         for (LocalNode node : founders) {
             Folders.copy(Objects.requireNonNull(old.get(node)), node.dataDir());
             node.loseSeal();
