@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -19,10 +21,10 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,12 +36,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EarlierReleasesTest extends RealProcessTest {
     private static final String CLUSTER = "local-30dc2615";
 
-    /** Two copies of one cluster's folders have the same history and nodes, so they would share their seals. */
-    private static final String SEALS = "the seals of the unpacked clusters";
+    /** Every copy of these folders has the same history and nodes, so another run's seals would call them old. */
+    private final Path seals = SealDirectory.usual().path().resolve("test-" + UUID.randomUUID());
 
     @ParameterizedTest
     @ValueSource(strings = {"4f49d9d", "a69ddc4f"})
-    @ResourceLock(SEALS)
     void itsDataFoldersOpenAndMoveToTheNewestFormat(String release) throws IOException {
         start(unpackedCluster(release));
 
@@ -53,7 +54,6 @@ class EarlierReleasesTest extends RealProcessTest {
     }
 
     @Test
-    @ResourceLock(SEALS)
     void itsIndexHasNoDigestAndIsRestoredFromAnArchiveAllTheSame() throws IOException {
         String archive = Files.createDirectory(dir.resolve("archive")).toString();
         start(ArchiveFixture.archivingTo(archive, unpackedCluster("4f49d9d")));
@@ -113,7 +113,9 @@ class EarlierReleasesTest extends RealProcessTest {
 
     private ClusterOptions unpackedCluster(String release) throws IOException {
         Path folder = unpack(release);
-        ClusterOptions options = ClusterOptions.in(folder).light();
+        closedAfterwards(() -> Folders.delete(seals));
+        ClusterOptions options =
+                ClusterOptions.in(folder).light().customise(spec -> spec.plusArguments("--seal-dir", seals.toString()));
         LocalCluster.prepare(options).save();
         Path file = folder.resolve("cluster.json");
         Files.writeString(file, Files.readString(file).replaceAll("local-[0-9a-f]{8}", CLUSTER));

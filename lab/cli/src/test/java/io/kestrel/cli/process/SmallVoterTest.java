@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -119,19 +120,16 @@ class SmallVoterTest extends RealProcessTest {
 
     /** As leader the small one refuses so large a request, and any election may make it leader. */
     private void commitUnderALargerLeader(KestrelClient client, Append large, LocalNode small) {
-        KestrelClient brief = client.withTimeout(Duration.ofSeconds(15));
+        Admin admin = client.withTimeout(Duration.ofSeconds(15)).admin();
         String larger = cluster.voters().getFirst().id();
+        CompletableFuture<AppendResult> result =
+                CompletableFuture.supplyAsync(() -> client.append(large), Thread::startVirtualThread);
         await("a large append", () -> {
             boolean smallLeads = cluster.findLeader().equals(Optional.of(small));
-            if (smallLeads && catchThrowable(() -> brief.admin().transferLeadership(larger)) != null) return false;
-            long term = cluster.leader().awaitReady().term();
-            if (brief.append(large) instanceof AppendResult.Committed) return true;
-            LocalNode leader = cluster.leader();
-            if (leader.equals(small) || leader.awaitReady().term() != term) return false;
-            // Under one larger leader, it only needs the usual time.
-            committed(client.append(large));
-            return true;
+            if (smallLeads && catchThrowable(() -> admin.transferLeadership(larger)) != null) return false;
+            return result.isDone();
         });
+        committed(result.join());
     }
 
     private LocalNode startBehind(Consumer<SegmentLog> history) {
