@@ -29,9 +29,5 @@ a history. That is on top of `--timeout`.
 
 ## Limits
 
-If only the stranger answers, the command goes there, as it would if given that address alone. If no node tells of a
-history, the client takes the first that does. `tickets` and `bench` open their own clients, and do not ask first.
-
-The addresses alone cannot settle the first case: they look the same when they are the right ones, and most nodes are
-down. A command would have to be told its history, and has no option for that. The script
-`client-command-reaches-only-a-stranger` in [lab/known-bugs](../../lab/known-bugs/README.md) is expected to fail.
+If only the stranger answered, the command still went there, and `tickets` and `bench` did not ask first. See
+[what became of that](command-reaches-only-a-stranger.md).

@@ -33,3 +33,8 @@ ones, the two make different keys for unsorted metadata. A repeat that goes from
 a copy that an old one has sent, is then a new request, even if its bytes are the same. No node can give one append two
 keys, and closing the old key would make the old node call a sale declined.
 `aResendWithUnsortedMetadataThroughAnEarlierBuildIsStoredOnce` shows this, and is expected to fail.
+
+No change to this build can make such resends safe while `a69ddc4f` serves: that node looks up only the key of the bytes
+that it is sent, and the client sends them in any order. Keeping the old key until the last node has moved would only trade
+the cases, since the new nodes would then have the old bug. The fix stays, because that bug was for good and this one ends
+with the upgrade.

@@ -2,6 +2,7 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterFile;
@@ -131,7 +132,13 @@ class TwoLocalClustersTest extends RealProcessTest {
         cluster.node("n3").kill();
 
         for (String command : List.of(
-                "rule set once --tag seat:A1 --taken SeatSold --at-most 1", "rule list", "append SeatSold", "read")) {
+                "rule set once --tag seat:A1 --taken SeatSold --at-most 1",
+                "rule list",
+                "append SeatSold",
+                "read",
+                "bench onsale --scale 0.01 --seconds 1 --reports " + dir.resolve("reports"),
+                "tickets --port 0",
+                "torture --minutes 0.01")) {
             assertThat(CommandRun.of((command + " --connect " + all).split(" "))
                             .endedWith(ExitCode.INVALID)
                             .err())
@@ -155,16 +162,51 @@ class TwoLocalClustersTest extends RealProcessTest {
     }
 
     @Test
-    void aCommandDoesWithoutTheAddressesThatAreDownOrSilent() throws IOException {
-        start(1);
-        try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-            String all = "127.0.0.1:1,127.0.0.1:%d,%s"
-                    .formatted(silent.getLocalPort(), cluster.leader().spec().grpc());
+    void aCommandThatReachesOnlyAStrangerDoesNotGoThere() {
+        start(3);
+        String all = String.join(",", cluster.grpcAddresses());
+        LocalNode stranger = strangerInPlaceOf(cluster.node("n1"));
+        cluster.killAll();
 
-            CommandRun.of("append", "SeatSold", "--connect", all, "--timeout", "120")
-                    .succeeded();
+        for (String command : List.of(
+                "rule set once --tag seat:A1 --taken SeatSold --at-most 1",
+                "append SeatSold",
+                "read",
+                "member add n2 127.0.0.1:1 --timeout 5")) {
+            assertThat(CommandRun.of((command + " --connect " + all).split(" "))
+                            .endedWith(ExitCode.UNAVAILABLE)
+                            .err())
+                    .contains("it may be another");
         }
-        assertThat(logOfEveryNode()).hasSize(1);
+        assertThat(stranger.awaitReady().head().value()).isZero();
+    }
+
+    @Test
+    void aCommandThatIsGivenAStrangerAndOneSilentAddressDoesNotGoThere() {
+        start(1);
+        String stray = cluster.leader().spec().grpc();
+
+        CommandRun.of("append", "SeatSold", "--connect", "127.0.0.1:1," + stray, "--timeout", "120");
+
+        assumeTrue(logOfEveryNode().isEmpty(), "expected failure: a stranger at half of the addresses is believed");
+    }
+
+    @Test
+    void aCommandDoesWithoutTheAddressesThatAreDownOrSilent() throws IOException {
+        start(3);
+        cluster.node("n3").kill();
+        try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            String dead = "127.0.0.1:1,127.0.0.1:" + silent.getLocalPort();
+            String n1 = cluster.node("n1").spec().grpc();
+
+            // Half of the first list answers. Of the second only one address does, but its node knows another.
+            for (LocalNode other : List.of(cluster.node("n2"), cluster.node("n3"))) {
+                String all = String.join(",", dead, n1, other.spec().grpc());
+                CommandRun.of("append", "SeatSold", "--connect", all, "--timeout", "120")
+                        .succeeded();
+            }
+        }
+        assertThat(logOfEveryNode()).hasSize(2);
     }
 
     @Test

@@ -60,17 +60,17 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
 
     /** For a command that must know which cluster is meant. */
     static ClusterProbe ofOneCluster(ConnectOptions connection) {
-        return of(connection).requireOneCluster();
+        ClusterProbe probe = of(connection).requireOneCluster();
+        return connection.isLocal() ? probe : probe.requireNoLoneStranger();
     }
 
     /**
      * The history of the cluster at the given addresses, if a node there tells of one. Fails if they lead to two clusters. A
      * silent node gets the longer wait only if no majority has answered.
      */
-    static Optional<UUID> historyMeant(ConnectOptions connection) {
-        List<String> given = connection.addresses().stream().distinct().toList();
-        Credentials credentials = connection.credentials();
-        Duration longest = Collections.min(List.of(TIMEOUT, connection.timeout()));
+    static Optional<UUID> historyMeant(List<String> addresses, Credentials credentials, Duration limit) {
+        List<String> given = addresses.stream().distinct().toList();
+        Duration longest = Collections.min(List.of(TIMEOUT, limit));
         var probe = new ClusterProbe(new LinkedHashMap<>(), given);
         try (ClientRuntime runtime = ClientRuntime.start(1)) {
             for (Duration timeout : List.of(Collections.min(List.of(FIRST_TRY, longest)), longest)) {
@@ -87,13 +87,40 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
                 if (2 * probe.founded(given).size() > given.size()) break;
             }
         }
-        return probe.requireOneCluster().founded(given).stream().findAny().map(NodeStatus::history);
+        return probe.requireOneCluster().requireNoLoneStranger().founded(given).stream()
+                .findAny()
+                .map(NodeStatus::history);
     }
 
     private ClusterProbe requireOneCluster() {
         return withoutStrangers()
                 .orElseThrow(() -> CommandFailure.invalid(
                         histories() + " Give --connect only addresses of the cluster that you mean."));
+    }
+
+    /**
+     * If most of the given addresses are silent, what answers may be a stranger at the address of a node that is down. It is
+     * believed only if one of its own voters could be at a silent address.
+     */
+    private ClusterProbe requireNoLoneStranger() {
+        Map<Boolean, List<String>> byAnswer = given.stream()
+                .distinct()
+                .collect(Collectors.partitioningBy(address ->
+                        answers.getOrDefault(address, Optional.empty()).isPresent()));
+        List<String> heard = Objects.requireNonNull(byAnswer.get(true));
+        List<String> silent = Objects.requireNonNull(byAnswer.get(false));
+        List<Member> members = founded(heard).stream()
+                .flatMap(status -> status.members().stream())
+                .toList();
+        if (silent.size() <= heard.size()
+                || members.isEmpty()
+                || members.stream()
+                        .map(Member::grpcAddress)
+                        .anyMatch(address -> address.isEmpty() || silent.contains(address))) return this;
+        throw new CommandFailure(
+                ExitCode.UNAVAILABLE,
+                "Nothing answers at %s, and the cluster at %s has no voter there, so it may be another. If it is the one that you mean, give --connect only its addresses."
+                        .formatted(String.join(", ", silent), String.join(", ", heard)));
     }
 
     /**

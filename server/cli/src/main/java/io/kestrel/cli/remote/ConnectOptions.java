@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -118,9 +119,22 @@ public final class ConnectOptions {
                 KestrelClient.builder(own).credentials(credentials()).timeout(timeout());
         // Otherwise the client pins the history of the first to answer, which among several given addresses may be a
         // stranger.
-        if (own.size() > 1 && localFolder().isEmpty())
-            ClusterProbe.historyMeant(this).ifPresent(client::history);
+        if (!isLocal()) historyAt(own, credentials(), timeout()).ifPresent(client::history);
         return client.build();
+    }
+
+    /** The history that several addresses agree on, if any tells of one. Fails if they leave it open which cluster is meant. */
+    public static Optional<UUID> historyAt(List<String> addresses, Credentials credentials) {
+        return historyAt(addresses, credentials, DEFAULT_TIMEOUT);
+    }
+
+    private static Optional<UUID> historyAt(List<String> addresses, Credentials credentials, Duration timeout) {
+        return addresses.size() > 1 ? ClusterProbe.historyMeant(addresses, credentials, timeout) : Optional.empty();
+    }
+
+    /** Whether the cluster is named by its folder, which says where its own nodes run. */
+    boolean isLocal() {
+        return localFolder().isPresent();
     }
 
     public NodeHandle openNode(ClientRuntime runtime, String address) {

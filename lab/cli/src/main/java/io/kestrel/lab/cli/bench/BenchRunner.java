@@ -5,6 +5,8 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.cli.remote.ClientSecurity;
+import io.kestrel.cli.remote.ConnectOptions;
+import io.kestrel.client.Credentials;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
@@ -132,6 +134,9 @@ final class BenchRunner {
             throw CommandFailure.invalid(
                     "--secure is for nodes that the run starts. With --connect, give --ca and --token-file.");
         List<String> addresses = connect.stream().map(Address::toString).toList();
+        Credentials credentials = security.credentials(addresses);
+        // The run's events stay for good, so addresses that may be of two clusters are refused.
+        ConnectOptions.historyAt(addresses, credentials);
         return new BenchOptions(
                 seed,
                 scale,
@@ -144,6 +149,6 @@ final class BenchRunner {
                 jvmFlags,
                 nodeArguments,
                 secure,
-                security.credentials(addresses));
+                credentials);
     }
 }

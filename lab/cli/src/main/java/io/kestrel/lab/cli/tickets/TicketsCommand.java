@@ -10,6 +10,8 @@ import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.remote.ClientSecurity;
+import io.kestrel.cli.remote.ConnectOptions;
+import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -123,9 +125,10 @@ public final class TicketsCommand implements Callable<Integer> {
 
     private KestrelClient connectTo(List<Address> nodes) {
         List<String> addresses = nodes.stream().map(Address::toString).toList();
-        return KestrelClient.builder(addresses)
-                .credentials(security.credentials(addresses))
-                .build();
+        Credentials credentials = security.credentials(addresses);
+        KestrelClient.Builder client = KestrelClient.builder(addresses).credentials(credentials);
+        ConnectOptions.historyAt(addresses, credentials).ifPresent(client::history);
+        return client.build();
     }
 
     /** Before the nodes are started, so that a mistake costs no wait. The URL is not repeated: it may hold a password. */

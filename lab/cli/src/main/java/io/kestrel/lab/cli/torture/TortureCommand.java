@@ -8,6 +8,8 @@ import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
+import io.kestrel.cli.remote.ConnectOptions;
+import io.kestrel.client.Credentials;
 import io.kestrel.lab.check.Verdict;
 import io.kestrel.lab.torture.Fault;
 import io.kestrel.lab.torture.Torture;
@@ -149,6 +151,9 @@ public final class TortureCommand implements Callable<Integer> {
             throw CommandFailure.invalid(faults + " only end a round, or accompany other faults. Add another fault.");
         if (secure && !connect.isEmpty())
             throw CommandFailure.invalid("--secure needs a cluster of the run's own. Leave out --connect.");
+        List<String> addresses = connect.stream().map(Address::toString).toList();
+        // The run's events stay for good, so addresses that may be of two clusters are refused.
+        ConnectOptions.historyAt(addresses, Credentials.none());
         var options = new TortureOptions(
                 dir,
                 Duration.ofMillis((long) (minutes * 60_000)),
@@ -165,8 +170,7 @@ public final class TortureCommand implements Callable<Integer> {
         Consumer<String> progress = command.commandLine().getErr()::println;
         if (options.isLight()) OptimisingCompiler.switchOff();
         if (connect.isEmpty()) return Torture.run(options, progress);
-        return Torture.runAgainst(
-                Target.discover(connect.stream().map(Address::toString).toList()), options, progress);
+        return Torture.runAgainst(Target.discover(addresses), options, progress);
     }
 
     private static Verdict recheck(Path round) throws IOException {
