@@ -34,14 +34,7 @@ answers. A majority that is sealed or confirmed is never held up. A status carri
 
 If the command lines are as old as the disks, and no later voter calls, the nodes hold and hear exactly what they would
 after a power cut before the change. They must go on. `EarlierVotersTest.norDoTheyLeadIfTheirCommandLinesAreOldToo` is
-expected to fail. The rule only withholds votes, and was not put through the model.
-
-A founder that was removed and then added again is not awaited (`vote-founders-added-again-are-not-awaited`), since a command
-line that names it again looks like one that was never changed. Two fixes are left, and neither has been tried:
-
-- Await founders too. Every cluster that has replaced one and kept its `--voters`, as `kestrel up` and `torture` do, would
-  then need an operator after a power cut.
-- Refuse to add a removed founder under its old id. The simulation does that at random, and so may operators.
+expected to fail. The rule only withholds votes, and has been [through the model](../paths/rejoin-seal/README.md#later-voters).
 
 ## Test
 
@@ -59,7 +52,8 @@ added node that has since been removed, or one that is not added yet and does no
 
 ## Review
 
-A second tester attacked the fix on real processes, and got past it in four ways. One is left, above.
+A second tester attacked the fix on real processes, and got past it in four ways. One was
+[a founder that is added again](founders-added-again-are-not-awaited.md).
 
 | Way | Mended by | Test that fails without it |
 |---|---|---|
@@ -70,6 +64,5 @@ A second tester attacked the fix on real processes, and got past it in four ways
 That tester also planted six bugs under both forms of `anOldDoubtIsNoSupport`, which caught the same three. Neither notices
 a missing filter by round or age alone. A third tester got past the last of those mends: a later voter that had only been
 paused was still condemned by its scrubber, and so was one whose checkpoint did not name it yet. Both now ask too, and the test
-has a paused case, which failed before. So a node that is no voter keeps a differing log until it is emptied. A later voter that can call, but cannot be
-called, is not heard; that is by reading.
-Nobody has attacked that last mend.
+has a paused case, which failed before. So a node that is no voter keeps a differing log until it is emptied. Nobody has attacked that last mend.
+A later voter that [can call, but cannot be called](later-voter-that-cannot-be-called-is-not-heard.md), was not heard.

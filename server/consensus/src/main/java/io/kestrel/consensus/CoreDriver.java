@@ -65,7 +65,7 @@ final class CoreDriver {
         context.network().serve(ConsensusServices.PEER_STATUS, request -> {
             PeerStatus caller = PeerStatus.parse(request);
             if (caller.history() != null) lastCaller = caller;
-            step(core -> core.onAskedForStatusBy(caller.id()));
+            step(core -> core.onAskedForStatusBy(caller));
             return CompletableFuture.completedFuture(status().asToldTo(caller).toBytes());
         });
         context.network().serve(ConsensusServices.ECHO, CompletableFuture::completedFuture);

@@ -6,6 +6,7 @@ import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.raft.CommitListener;
 import java.util.Collection;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,8 +68,8 @@ record RunningNode(
     }
 
     @Override
-    public boolean isInHistory(String node) {
-        return context.addresses().isInHistory(node);
+    public Set<String> nodesInHistory() {
+        return context.addresses().inHistory();
     }
 
     @Override

@@ -97,6 +97,25 @@ class EarlierVotersTest {
         cluster.assertAllHold("a", "sold");
     }
 
+    @Test
+    void evenIfItCannotBeCalledBack() {
+        added.getLast().kill();
+        cluster.wires.mend();
+        cluster.wires.shutPort(added.getFirst().address);
+
+        founders.subList(0, 2).forEach(TestNode::start);
+        for (TestNode node : founders.subList(0, 2))
+            cluster.await("it to say so", () -> node.waitingFor().contains("n4 has a later log"));
+        added.getFirst().kill();
+        founders.getLast().start();
+
+        cluster.assertNobodyIsConfirmed(founders);
+        cluster.wires.mend();
+        added.forEach(TestNode::start);
+        cluster.awaitAllConfirmed();
+        cluster.assertAllHold("a", "sold");
+    }
+
     /** Expected to fail: they hold and hear just what three voters do after a power cut. */
     @Test
     void norDoTheyLeadIfTheirCommandLinesAreOldToo() {

@@ -2,6 +2,7 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.model.Member;
@@ -117,6 +118,31 @@ class MembershipTest {
             Eventually.result(leader.consensus().addVoter(removed.id, removed.address));
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a");
+        }
+    }
+
+    /** Old disks would not wait for it, since a command line that names it again looks like one that was never changed. */
+    @ParameterizedTest
+    @CsvSource({"4, 0", "3, 1"})
+    void butNotAFounderOfAClusterThatHasHadMoreThanThreeNodes(int founders, int added) {
+        try (var cluster = TestCluster.founded(directory, founders)) {
+            for (int i = 0; i < added; i++) {
+                TestNode node = cluster.newNode().start();
+                HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(node.id, node.address));
+            }
+            TestNode removed = cluster.nodes.getFirst();
+            HistoryTest.change(cluster, () -> cluster.leader().consensus().removeVoter(removed.id));
+
+            cluster.await("a refusal", () -> {
+                Throwable refusal = catchThrowable(
+                        () -> Eventually.result(cluster.leader().consensus().addVoter(removed.id, removed.address)));
+                assertThat(refusal).as("the refusal").isNotNull();
+                return refusal.toString().contains("with a new id");
+            });
+
+            TestNode renamed = cluster.newNode().start();
+            HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(renamed.id, renamed.address));
+            cluster.commit("a");
         }
     }
 

@@ -97,6 +97,22 @@ class OutgrownDiskTest {
                 () -> founder.consensus().members().size() == 3);
     }
 
+    @Test
+    void alsoIfTheyCanCallItButCannotBeCalled() {
+        cluster.isolate(founder);
+        cluster.commitAmong(List.of(founder.start()), "forked");
+        // With no leader among them, only their questions reach it.
+        third.kill();
+        second.kill();
+        cluster.wires.mend();
+        cluster.wires.shutPort(second.address);
+
+        second.start();
+
+        cluster.await("it to give up its standing", () -> founder.applied().forfeited);
+        assertThat(founder.consensus().confirmed()).isFalse();
+    }
+
     /** A fork that is longer than the cluster's log holds the point of any barrier. The process dies before it forfeits. */
     @Test
     @EnabledOnOs(OS.LINUX)

@@ -1,6 +1,7 @@
 package io.kestrel.consensus.core;
 
 import java.util.Collection;
+import java.util.Set;
 
 /** What the core knows of the node that it runs in. No method blocks. */
 public interface CoreHost {
@@ -33,8 +34,12 @@ public interface CoreHost {
     /** The voters on its command line. */
     Collection<String> namedVoters();
 
-    /** Whether that node founded the cluster, or the log has begun to add it. */
-    boolean isInHistory(String node);
+    /** The founders, and the nodes that the log has begun to add. */
+    Set<String> nodesInHistory();
+
+    default boolean isInHistory(String node) {
+        return nodesInHistory().contains(node);
+    }
 
     /** Whether another voter's log contradicts this one's, and no majority has said which is right. */
     boolean isLogDisputed();

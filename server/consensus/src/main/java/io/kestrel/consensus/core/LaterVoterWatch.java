@@ -2,10 +2,13 @@ package io.kestrel.consensus.core;
 
 import io.kestrel.consensus.core.Misgivings.LaterLog;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /**
  * Rejoin rule 12. The discount of rule 3 goes by the voters in the candidate's log. If voters have been added or replaced
@@ -13,16 +16,23 @@ import java.util.TreeMap;
  * is emptied. As for a {@link SoleVoter}, only the command line and the later voters can tell.
  */
 final class LaterVoterWatch {
+    private static final Comparator<LaterLog> BY_END = Comparator.comparing(LaterLog::end);
+
     private final Environment env;
     private final PeerPoller poller;
+    private final RecentCallers callers;
     private final long startedNanos;
 
     /** Each peer's last word. A node that is not trusted keeps it when that peer falls silent. */
     private final Map<String, LaterLog> logs = new TreeMap<>();
 
-    LaterVoterWatch(Environment env, PeerPoller poller) {
+    /** Those whose word came in answer to a question, and so is no older than this process. */
+    private final Set<String> answered = new HashSet<>();
+
+    LaterVoterWatch(Environment env, PeerPoller poller, RecentCallers callers) {
         this.env = env;
         this.poller = poller;
+        this.callers = callers;
         startedNanos = env.now();
     }
 
@@ -30,19 +40,28 @@ final class LaterVoterWatch {
         if (env.quorum().rollbackTolerance() == 0) return Misgivings.NONE;
         boolean trusted = own.standing().trusted();
         Map<String, PeerStatus> peers = poller.latest();
-        if (trusted) logs.clear();
+        if (trusted) {
+            logs.clear();
+            answered.clear();
+        }
         for (PeerStatus peer : peers.values()) {
-            if (hasReadLogOf(own, peer)) logs.put(peer.id(), LaterLog.of(peer));
+            if (!hasReadLogOf(own, peer)) continue;
+            logs.put(peer.id(), LaterLog.of(peer));
+            answered.add(peer.id());
+        }
+        for (PeerStatus caller : callers.otherThan(peers)) {
+            LaterLog log = LaterLog.of(caller);
+            if (log.hasGoneOnFrom(own)) logs.merge(caller.id(), log, BinaryOperator.maxBy(BY_END));
         }
         LaterLog later = logs.values().stream()
                 .filter(log -> log.hasGoneOnFrom(own))
-                .max(Comparator.comparing(LaterLog::end))
+                .max(BY_END)
                 .orElse(LaterLog.NONE);
         if (trusted) return new Misgivings(false, List.of(), later);
         List<String> unheard = env.node().namedVoters().stream()
                 .filter(node -> !node.equals(own.id()) && !own.founders().containsKey(node))
                 .filter(node ->
-                        !logs.containsKey(node) && !(peers.get(node) instanceof PeerStatus peer && isEmpty(peer)))
+                        !answered.contains(node) && !(peers.get(node) instanceof PeerStatus peer && isEmpty(peer)))
                 .toList();
         return new Misgivings(env.now() - startedNanos < SoleVoter.LISTEN_NANOS, unheard, later);
     }

@@ -104,7 +104,25 @@ public final class MembershipChange {
         if (id.equals(env.id())) settle();
         // A repeated request waits too, for its caller may remove another voter next.
         else if (voters().contains(id)) next(() -> awaitFit(0, this::settle));
+        else if (wouldNotBeAwaited()) refuseFounder();
         else propose(new Barrier(Set.of(), Map.of(id, address)), index -> next(() -> feed(index)));
+    }
+
+    /**
+     * Rejoin rule 12 awaits no founder, since a command line that names one again looks like one that was never changed. So
+     * disks from while it was away could elect a leader without it. Among three nodes they cannot: a log that lacks one of
+     * them needs the vote of each other one, and only one disk may be old.
+     */
+    private boolean wouldNotBeAwaited() {
+        return env.node().profile().founders().containsKey(id)
+                && env.node().nodesInHistory().size() > 3;
+    }
+
+    private void refuseFounder() {
+        end(new Completion.Impossible(
+                ("%s founded this cluster and was removed. It cannot return under that id, since old disks would not wait for it. "
+                                + "Start it on an empty folder with a new id, and add that.")
+                        .formatted(id)));
     }
 
     private void feed(long addressIndex) {
@@ -134,6 +152,11 @@ public final class MembershipChange {
     }
 
     private void promote() {
+        // A fourth node may have come while this one caught up.
+        if (wouldNotBeAwaited()) {
+            refuseFounder();
+            return;
+        }
         changeVoters(Stream.concat(voters().stream(), Stream.of(id)).toList());
         next(this::nudge);
     }

@@ -20,6 +20,7 @@ public final class SoleVoter {
 
     private final Environment env;
     private final PeerPoller poller;
+    private final RecentCallers callers;
     private final long startedNanos;
 
     /** The last word of a peer whose log is later, or of another membership that this log has missed. */
@@ -28,9 +29,10 @@ public final class SoleVoter {
     private List<String> awaited = List.of();
     private boolean outgrown;
 
-    SoleVoter(Environment env, PeerPoller poller) {
+    SoleVoter(Environment env, PeerPoller poller, RecentCallers callers) {
         this.env = env;
         this.poller = poller;
+        this.callers = callers;
         startedNanos = env.now();
     }
 
@@ -45,6 +47,7 @@ public final class SoleVoter {
         Map<String, PeerStatus> peers = poller.latest();
         if (ahead != null && !outgrown && !isLater(ahead)) ahead = null;
         peers.values().forEach(this::learnFrom);
+        callers.otherThan(peers).forEach(this::learnFrom);
         LogPoint last = env.raft().lastEntry();
         // It may have committed entries of its own by now. The mark outlasts the process, and the others judge its log.
         // A marked one has a seal if its last process died between hearing of its barrier and this step.

@@ -19,6 +19,7 @@ public final class VoterCore {
     private final ElectionTimer timer;
     private final Fitness fitness;
     private final LeaderSearch search;
+    private final RecentCallers callers;
     private final SoleVoter soleVoter;
     private final LaterVoterWatch laterVoters;
     private final MembershipChanges changes;
@@ -42,8 +43,9 @@ public final class VoterCore {
         search = new LeaderSearch(env, poller, this::status);
         changes = new MembershipChanges(env);
         callWatch = new CallWatch(env);
-        soleVoter = new SoleVoter(env, poller);
-        laterVoters = new LaterVoterWatch(env, poller);
+        callers = new RecentCallers(env);
+        soleVoter = new SoleVoter(env, poller, callers);
+        laterVoters = new LaterVoterWatch(env, poller, callers);
     }
 
     /** Call it every few milliseconds. */
@@ -104,8 +106,9 @@ public final class VoterCore {
         if (term == env.raft().term()) timer.onCandidateBehind(term);
     }
 
-    public void onAskedForStatusBy(String peer) {
-        callWatch.onAskedBy(peer);
+    public void onAskedForStatusBy(PeerStatus caller) {
+        callWatch.onAskedBy(caller.id());
+        callers.onCall(caller);
     }
 
     /** The first sign that a peer's process has died. */

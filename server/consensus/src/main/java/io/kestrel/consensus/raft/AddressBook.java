@@ -47,9 +47,11 @@ public final class AddressBook {
         return ids;
     }
 
-    /** Whether the history, as far as this log has it, knows of that node. */
-    public boolean isInHistory(String id) {
-        return founders.containsKey(id) || added.containsKey(id);
+    /** The nodes that the history knows of, as far as this log has it. */
+    public Set<String> inHistory() {
+        Set<String> ids = new TreeSet<>(founders.keySet());
+        ids.addAll(added.keySet());
+        return ids;
     }
 
     public void setFounders(Map<String, String> addresses) {

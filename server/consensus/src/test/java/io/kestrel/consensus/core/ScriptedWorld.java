@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -295,8 +296,8 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     }
 
     @Override
-    public boolean isInHistory(String node) {
-        return List.of("n1", "n2", "n3").contains(node);
+    public Set<String> nodesInHistory() {
+        return Set.of("n1", "n2", "n3");
     }
 
     @Override

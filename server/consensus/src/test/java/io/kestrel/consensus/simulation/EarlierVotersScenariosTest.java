@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.MembershipChange;
+import io.kestrel.consensus.core.Misgivings;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,6 +58,50 @@ class EarlierVotersScenariosTest {
 
     @ParameterizedTest
     @EnumSource
+    void alsoFromOneThatCannotBeCalledBack(Change change) {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = forgetting(change, seed);
+            Machine added = cluster.machine("n4");
+            added.uncallable = true;
+            cluster.network.cut(added, cluster.machine("n2"));
+
+            added.start();
+            founders(cluster).forEach(Machine::start);
+            cluster.runFor(3000);
+            added.kill();
+
+            cluster.runFor(5000);
+            added.cure();
+            heal(cluster);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anOperatorsWordOutweighsSuchACallerOnlyOnceItHasFallenSilent(Change change) {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = forgetting(change, seed);
+            Machine added = cluster.machine("n4");
+            added.uncallable = true;
+            added.diskStalled = true;
+            added.start();
+            founders(cluster).forEach(Machine::start);
+            cluster.runFor(700);
+
+            founders(cluster).forEach(machine -> machine.running().vouch());
+
+            cluster.runFor(5000);
+            assertThat(founders(cluster)).noneMatch(Machine::leads);
+            // So that nothing is sold on that wrong word.
+            cluster.machines.forEach(cluster.network::isolate);
+            cluster.runFor(1100);
+            assertThat(cluster.machine("n1").running().core.status().misgivings())
+                    .isEqualTo(Misgivings.NONE);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void norDoesAnOperatorsWordOutweighALaterVoterThatAnswers(Change change) {
         Seeds.of(SEEDS).forEach(seed -> {
             var cluster = forgetting(change, seed);
@@ -96,6 +142,68 @@ class EarlierVotersScenariosTest {
             cluster.runFor(5000);
             heal(cluster);
         });
+    }
+
+    /** They are not awaited, so whichever additions are accepted must leave no room for two old disks. */
+    @Test
+    void fiveFoundersThatShrankToThreeDoNotGrowBackUnderTheSameIds() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = namingItsFounders(seed, 5);
+            List<String> left = List.of("n4", "n5");
+            left.forEach(id -> retire(cluster, id));
+            List<Disk> copies =
+                    founders(cluster).stream().map(machine -> machine.disk).toList();
+            cluster.machine("n3").kill();
+            cluster.runFor(2000);
+
+            List<Completion> ends = left.stream()
+                    .map(id -> cluster.awaitEnd(cluster.ask(cluster.leader(), MembershipChange.Kind.ADD, id)))
+                    .toList();
+
+            if (ends.contains(Completion.DONE)) {
+                cluster.machines.forEach(Machine::cutPower);
+                for (int i = 0; i < 2; i++) cluster.machines.get(i).disk = copies.get(i);
+                founders(cluster).forEach(Machine::start);
+                cluster.runFor(5000);
+            }
+            assertThat(ends).allMatch(Completion.Impossible.class::isInstance);
+        });
+    }
+
+    @Test
+    void norDoesOneOfThreeReturnIfAFourthNodeIsAddedWhileItCatchesUp() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = namingItsFounders(seed, 3);
+            retire(cluster, "n3");
+            cluster.machine("n3").cannotServe = true;
+            List<Completion> returning = cluster.ask(cluster.leader(), MembershipChange.Kind.ADD, "n3");
+            cluster.runFor(1000);
+            assertThat(returning).isEmpty();
+
+            ask(cluster, MembershipChange.Kind.ADD, cluster.newMachine().id);
+            cluster.machine("n3").cure();
+
+            assertThat(cluster.awaitEnd(returning)).isInstanceOf(Completion.Impossible.class);
+        });
+    }
+
+    private static SimulatedCluster namingItsFounders(long seed, int voters) {
+        var cluster = SimulatedCluster.of(seed, voters);
+        cluster.foundersInStatuses = cluster.founders.all().stream().collect(Collectors.toMap(id -> id, id -> id));
+        cluster.machines.forEach(machine -> machine.namedVoters = cluster.founders.all());
+        return cluster;
+    }
+
+    /** It then runs on an empty disk. */
+    private static void retire(SimulatedCluster cluster, String id) {
+        if (cluster.leader().id.equals(id)) ask(cluster, MembershipChange.Kind.TRANSFER, "n1");
+        cluster.runFor(500);
+        ask(cluster, MembershipChange.Kind.REMOVE, id);
+        Machine machine = cluster.machine(id);
+        machine.cutPower();
+        machine.disk = Disk.EMPTY;
+        machine.start();
+        cluster.runFor(1000);
     }
 
     /** Every node is down when this returns. */

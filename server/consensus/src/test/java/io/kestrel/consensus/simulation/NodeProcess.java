@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -253,7 +255,11 @@ final class NodeProcess implements CoreHost, CoreTransport {
         Map<String, LogPoint> starts = new TreeMap<>();
         rejoin.unsealedStarts().forEach((node, start) -> starts.put(node, start.at()));
         return new PeerStatus.Profile(
-                null, Map.of(), startedMillis, cluster.quorum, new SealEvidence(false, starts, rejoin.forgotten()));
+                null,
+                cluster.foundersInStatuses,
+                startedMillis,
+                cluster.quorum,
+                new SealEvidence(false, starts, rejoin.forgotten()));
     }
 
     @Override
@@ -262,11 +268,13 @@ final class NodeProcess implements CoreHost, CoreTransport {
     }
 
     @Override
-    public boolean isInHistory(String node) {
-        return cluster.founders.contains(node)
-                || raft.log.entries().stream()
-                        .anyMatch(entry -> entry.barrier() instanceof Barrier barrier
-                                && barrier.addresses().containsKey(node));
+    public Set<String> nodesInHistory() {
+        Set<String> nodes = new TreeSet<>(cluster.founders.all());
+        for (Entry entry : raft.log.entries()) {
+            if (entry.barrier() instanceof Barrier barrier)
+                nodes.addAll(barrier.addresses().keySet());
+        }
+        return nodes;
     }
 
     @Override
@@ -297,11 +305,12 @@ final class NodeProcess implements CoreHost, CoreTransport {
     @Override
     public void askStatus(String peer, Consumer<@Nullable PeerStatus> onStatus) {
         cluster.polls++;
+        PeerStatus own = core.status();
         cluster.network.<PeerStatus>call(
                 this,
                 peer,
                 (asked, reply) -> {
-                    asked.core.onAskedForStatusBy(machine.id);
+                    asked.core.onAskedForStatusBy(own);
                     reply.accept(asked.core.status());
                 },
                 onStatus);

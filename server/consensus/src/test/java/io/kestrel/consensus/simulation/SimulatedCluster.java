@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -33,6 +34,9 @@ final class SimulatedCluster {
     Runnable whenVotersChange = () -> {};
     boolean hasClients = true;
     boolean dropsBarriers;
+
+    /** Unless statuses name the founders, each counts as a node that was added, and so may be added again. */
+    Map<String, String> foundersInStatuses = Map.of();
 
     /** While it is not 0, each leader is offered a sale that takes this long to send. */
     long hugeSaleNanos;
