@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.*;
 import java.util.stream.IntStream;
 
 /**
- * Usage: Check exhaust|walk|script [file=F voters=ABC,ABCD reads=1 seals=1 floors=1 resumes=0 hides=0 mixes=0 proofs=0 unaware=0 freezes=0 laggardSeals=0 movers=0 m=1 terms=3 perTerm=2 log=3 flaw=NONE expect=holds|loss
+ * Usage: Check exhaust|walk|script [file=F voters=ABC,ABCD reads=1 seals=1 floors=1 resumes=0 hides=0 mixes=0 proofs=0 unaware=0 freezes=0 laggardSeals=0 later=0 movers=0 m=1 terms=3 perTerm=2 log=3 flaw=NONE expect=holds|loss
  *     walks=100000 threads=8 bits=28]. Exits 0 if the outcome is the expected one.
  * In traces, ? marks an unconfirmed node, $ a sealed one, ^ one that has heard of its barrier, ! a rolled-back or wiped one
  * and # a marked one. >3@2 is a floor at entry 3 of term 2, and c a change of membership.
@@ -36,6 +36,7 @@ public final class Check {
         model.proofs = option("proofs", 0) == 1;
         model.unaware = option("unaware", 0) == 1;
         model.laggardSeals = option("laggardSeals", 0) == 1;
+        model.later = option("later", 0) == 1;
         model.freezes = option("freezes", 0) == 1;
         model.movers = option("movers", 0);
         model.m = option("m", 1);
@@ -127,6 +128,11 @@ public final class Check {
         // Two wipes stop a cluster for good, so most walks go without.
         if (random.nextInt(3) > 0) kind[Model.Kind.WIPE.ordinal()] = 0;
         Path p = new Path(null, null, model.initial());
+        if (model.later) {
+            p = withBadDisks(model, throughChanges(model, random), random);
+            if (random.nextBoolean()) sides = model.groups[random.nextInt(model.groups.length)];
+            drift /= 10;
+        }
         List<Model.Step> steps = new ArrayList<>();
         for (int i = 0; i < 160 && p.state.violation == null; i++) {
             Model.State s = p.state;
@@ -152,6 +158,7 @@ public final class Check {
                     if (step.kind() == Model.Kind.APPEND && step.arg() == Logs.len(c.log) && s.nodes[n].log != c.log)
                         weight *= 2 * Logs.len(c.log);
                 }
+                if (model.later && step.kind() == Model.Kind.APPEND && !s.campaigns[step.campaign()].live()) weight *= 0.02;
                 sum[j] = total += weight;
             }
             double pick = random.nextDouble(total);
@@ -160,6 +167,46 @@ public final class Check {
             p = p.then(model, steps.get(j));
             if (EnumSet.of(Model.Kind.ROLLBACK, Model.Kind.WIPE, Model.Kind.RETURN, Model.Kind.WAKE).contains(steps.get(j).kind()) && random.nextBoolean()) sides ^= 1 << steps.get(j).node();
             if (random.nextDouble() < drift) sides ^= 1 << random.nextInt(model.voters);
+        }
+        return p;
+    }
+
+    /** A walk would use up its terms and its log long before the last change. So it begins with one leader, whom some nodes stop hearing. */
+    static Path throughChanges(Model model, SplittableRandom random) {
+        int last = 2 * model.groups.length - 2, until = random.nextBoolean() ? last : random.nextInt(last);
+        int[] deafFrom = new int[model.voters];
+        for (int n = 0; n < model.voters; n++) deafFrom[n] = random.nextInt(3) == 0 ? random.nextInt(last + 2) : 99;
+        Path p = new Path(null, null, model.initial());
+        List<Model.Step> steps = new ArrayList<>();
+        while (model.committedChanges(p.state) < until) {
+            Model.State s = p.state;
+            steps.clear();
+            model.steps(s, step -> {
+                Model.Campaign c = step.campaign() < 0 ? null : s.campaigns[step.campaign()];
+                Model.Node x = s.nodes[step.node()];
+                boolean helps = switch (step.kind()) {
+                    case STAND -> s.campaigns.length == 0 && step.arg() == 1;
+                    case VOTE, WIN, COMMIT, CHANGE -> true;
+                    case PROPOSE -> c.log == 0;
+                    case APPEND -> step.arg() == Logs.len(c.log) && (step.node() == c.owner || step.arg() <= deafFrom[step.node()])
+                        && (x.log != c.log || c.commit > 0 && x.standing != Model.Standing.CONFIRMED);
+                    default -> false;
+                };
+                if (helps) steps.add(step);
+            });
+            if (steps.isEmpty()) break;
+            p = p.then(model, steps.get(random.nextInt(steps.size())));
+        }
+        return p;
+    }
+
+    static Path withBadDisks(Model model, Path p, SplittableRandom random) {
+        for (int i = random.nextInt(12); i > 0; i--) {
+            int node = random.nextInt(model.voters);
+            Model.Kind kind = random.nextInt(3) == 0 ? Model.Kind.WIPE : Model.Kind.ROLLBACK;
+            List<Model.Step> steps = new ArrayList<>();
+            model.steps(p.state, step -> { if (step.kind() == kind && step.node() == node) steps.add(step); });
+            if (!steps.isEmpty()) p = p.then(model, steps.get(random.nextInt(steps.size())));
         }
         return p;
     }

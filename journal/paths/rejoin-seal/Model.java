@@ -35,7 +35,9 @@ final class Model {
         SUPERSEDED_GOES_ON,  // it stores the entry that shows so, and keeps its standing and its seal
         STANDS_ALONE_UNASKED, // a node whose log names it alone stands without asking the others
         LAST_VOTER_IS_BELIEVED, // the voter that a removal leaves alone counts although it is in doubt
-        LAST_ENTRY_IS_IGNORED // a node stands although the seals of a majority name entries that it lacks
+        LAST_ENTRY_IS_IGNORED, // a node stands although the seals of a majority name entries that it lacks
+        LATER_VOTERS_IGNORED, // a node in doubt backs a log without asking the nodes on its command line that the log lacks
+        FOUNDERS_RETURN      // a removed founder is added again, although there have been more than three nodes
     }
 
     int voters, m = 1, maxTerm = 3, maxPerTerm = 2, maxLog = 3;
@@ -52,6 +54,8 @@ final class Model {
     boolean unaware;
     /** Whether a laggard that hears of its barrier keeps a seal from then on, whose point is that barrier. */
     boolean laggardSeals;
+    /** Whether bad disks are counted among the voters of the day, so that a larger cluster has more, and retired nodes are emptied. */
+    boolean later;
     Flaw flaw = Flaw.NONE;
     /** Report only a lost entry or a stale read, and roll back only to a prefix of the node's own log. */
     boolean lossOnly;
@@ -71,6 +75,9 @@ final class Model {
         int since;
         /** The last entry of a seal that proved its disk old, and knew of no commit. */
         int forgotten;
+        /** The voters when it booted, which its command line names, and the earliest log that each node has had since. */
+        int named;
+        long[] heard;
         /** Its disk and seal on the machine that it left. */
         Node away;
         int votesAs() { return Math.max(floor, Logs.lastId(log)); }
@@ -80,6 +87,7 @@ final class Model {
         long hash() {
             long h = Logs.mix(log) + ((long) sealedAt + 1 << 32 | floor << 20 | term << 12 | votedIn << 4 | standing.ordinal() << 2 | (lost ? 2 : 0) | (bad ? 1 : 0));
             if (forgotten > 0) h = Logs.mix(h) + forgotten;
+            if (heard != null) for (long log : heard) h = Logs.mix(h) + log + named;
             if (frozen) h = Logs.mix(h) + since;
             return Logs.mix(Logs.mix(h) + (away == null ? 0 : away.hash()));
         }
@@ -152,6 +160,7 @@ final class Model {
             Node x = s.nodes[n] = new Node();
             if (in(groups[0], n)) x.standing = Standing.CONFIRMED;
             else x.lost = true;
+            if (later) x.heard = new long[voters];
         }
         return s;
     }
@@ -166,14 +175,14 @@ final class Model {
             Campaign c = s.campaigns[i];
             int len = Logs.len(c.log), changes = Logs.changes(c.log);
             if (c.phase == Phase.CANDIDATE) {
-                for (int n = 0; n < voters; n++) if (grants(s.nodes[n], c) && n != c.owner) out.accept(new Step(Kind.VOTE, n, i, 0));
+                for (int n = 0; n < voters; n++) if (grants(s.nodes[n], c) && n != c.owner && !hasMisgivings(s.nodes[n], n, c.log)) out.accept(new Step(Kind.VOTE, n, i, 0));
                 if (quorum(c.promises, 1, changes) && !restsOnDoubtedLastVoter(c)) out.accept(new Step(Kind.WIN, c.owner, i, 0));
             }
             if (c.phase == Phase.LEADER) {
                 boolean started = Logs.writer(c.log, c.commit) == c.id;
                 if (len < maxLog && (len < maxPerTerm || Logs.writer(c.log, len - maxPerTerm + 1) != c.id)) {
                     out.accept(new Step(Kind.PROPOSE, c.owner, i, 0));
-                    if (started && changes < 2 * (groups.length - 1) && changes == Logs.changes(Logs.prefix(c.log, c.commit)))
+                    if (started && changes < 2 * (groups.length - 1) && changes == Logs.changes(Logs.prefix(c.log, c.commit)) && mayChange(s, changes))
                         out.accept(new Step(Kind.CHANGE, c.owner, i, 0));
                 }
                 if (committable(c) > c.commit) out.accept(new Step(Kind.COMMIT, c.owner, i, 0));
@@ -215,6 +224,10 @@ final class Model {
             if (x.away != null ? movers > 0 : Arrays.stream(s.nodes).filter(p -> p.away != null).count() < movers)
                 out.accept(new Step(Kind.LEAVE, n, -1, 0));
         }
+        if (later) {
+            faultsAmongTodaysVoters(s, n, out);
+            return;
+        }
         // While a node votes alone, no other need hold what its disk forgets.
         for (int g = 0; g < groups.length; g++) {
             int grown = 2 * g + 2;
@@ -250,6 +263,62 @@ final class Model {
             for (Campaign c : s.campaigns)
                 for (int k = Logs.len(c.log); c.won() && Logs.writer(c.log, k) == c.id; k--)
                     out.accept(new Step(Kind.ROLLBACK, n, -1, Logs.prefix(c.log, k)));
+        }
+    }
+
+    /** Rule 12. Each node is taken to have answered at the worst moment since this one booted, and nobody to have called. */
+    private boolean hasMisgivings(Node x, int n, long log) {
+        if (!later || flaw == Flaw.LATER_VOTERS_IGNORED || x.standing != Standing.UNCONFIRMED) return false;
+        for (int p = 0; p < voters; p++) {
+            if (p == n || !in(x.named & ~groups[0] & ~votersBy(log), p)) continue;
+            if (Logs.lastId(x.heard[p]) > Logs.lastId(log) && (votersBy(x.heard[p]) & ~votersBy(log)) != 0) return true;
+        }
+        return false;
+    }
+
+    private int votersBy(long log) { return current(Logs.changes(log)) | outgoing(Logs.changes(log)); }
+
+    int committedChanges(State s) {
+        return Arrays.stream(s.campaigns).mapToInt(c -> Logs.changes(Logs.prefix(c.log, c.commit))).max().orElse(0);
+    }
+
+    /** A newcomer is confirmed first, a founder returns only among three nodes, and the next voters must tolerate the bad disks. */
+    private boolean mayChange(State s, int changes) {
+        if (!later || changes % 2 == 1) return true;
+        int next = current(changes + 1), joining = next & ~current(changes), known = 0;
+        for (int g = 0; g <= changes / 2; g++) known |= groups[g];
+        if ((joining & groups[0]) != 0 && Integer.bitCount(known) > 3 && flaw != Flaw.FOUNDERS_RETURN) return false;
+        for (int p = 0; p < voters; p++) if (in(joining, p) && s.nodes[p].standing != Standing.CONFIRMED) return false;
+        return tolerates(s, next, -1, false);
+    }
+
+    /** With node n emptied or rolled back. An old disk counts wherever it is, and an empty one only among that group. */
+    private boolean tolerates(State s, int group, int n, boolean emptied) {
+        int bad = 0;
+        for (int p = 0; p < voters; p++)
+            if (p == n ? !emptied || in(group, p) : s.nodes[p].bad && (!s.nodes[p].lost || in(group, p))) bad++;
+        return bad <= Math.min(m, (Integer.bitCount(group) - 1) / 2);
+    }
+
+    private void faultsAmongTodaysVoters(State s, int n, Consumer<Step> out) {
+        int written = Arrays.stream(s.campaigns).mapToInt(c -> Logs.changes(c.log)).max().orElse(0);
+        boolean wipe = true, rollBack = true;
+        for (int g = committedChanges(s) / 2; g <= (written + 1) / 2; g++) {
+            wipe &= tolerates(s, groups[g], n, true);
+            rollBack &= tolerates(s, groups[g], n, false);
+        }
+        long log = s.nodes[n].log;
+        if (wipe) out.accept(new Step(Kind.WIPE, n, -1, 0));
+        // A node that founded nothing has no disk that is both blank and unmarked.
+        for (int k = in(groups[0], n) ? 0 : 1; rollBack && k <= Logs.len(log); k++) out.accept(new Step(Kind.ROLLBACK, n, -1, Logs.prefix(log, k)));
+    }
+
+    private void noteEarliestLog(State s, int p) {
+        for (int n = 0; n < voters; n++) {
+            if (Logs.lastId(s.nodes[p].log) >= Logs.lastId(s.nodes[n].heard[p])) continue;
+            Node x = s.nodes[n] = s.nodes[n].copy();
+            x.heard = x.heard.clone();
+            x.heard[p] = s.nodes[p].log;
         }
     }
 
@@ -489,6 +558,7 @@ final class Model {
             }
         }
         if (Logs.lastId(x.log) >= x.floor && Logs.lastTerm(x.log) == maxTerm) x.floor = 0; // it can no longer matter
+        if (later) noteEarliestLog(s, n);
         if (step.kind == Kind.WIN || step.kind == Kind.COMMIT) check(s);
         return s;
     }
@@ -521,7 +591,7 @@ final class Model {
         c.log = x.log;
         for (int p = 0; p < voters; p++) if (doubtful(s.nodes[p]) && (!heir || p == n)) c.roster = Logs.set(c.roster, p, 1);
         boolean trusted = trusted(s, x.log, n) || flaw == Flaw.OWN_SEAL_UNCHECKED && x.standing == Standing.SEALED;
-        c.promises = c.promises.with(n, x, trusted, true, 1);
+        if (!hasMisgivings(x, n, x.log)) c.promises = c.promises.with(n, x, trusted, true, 1);
         resign(s, n);
         s.campaigns = Arrays.copyOf(s.campaigns, s.campaigns.length + 1);
         s.campaigns[s.campaigns.length - 1] = c;
@@ -533,6 +603,10 @@ final class Model {
     private void boot(State s, int n, int seal) {
         Node x = s.nodes[n];
         x.frozen = false;
+        if (later) {
+            x.named = current(committedChanges(s)) | outgoing(committedChanges(s));
+            x.heard = Arrays.stream(s.nodes).mapToLong(p -> p.log).toArray();
+        }
         if (flaw == Flaw.FLOOR_NOT_STORED) x.floor = 0;
         x.term = Math.max(Math.max(x.votedIn, Logs.lastTerm(x.log)), flaw == Flaw.FLOOR_WITHOUT_TERM ? 0 : x.floor / 16);
         x.sealedAt = seal == NO_SEAL || movers > 0 ? seal : 0;

@@ -63,4 +63,18 @@ They were made when only a laggard whose floor covered its log could resume. The
 were made before empty disks were added to the discount, which changes only those with five voters and M = 1.
 The three searches with `unaware=1`, in which seals know of no commit, were added later, and follow those in that file. Then come those of a voter that is left alone, and of restarts.
 
+## Later voters
+
+`./later-voters.sh` runs the searches for [rule 12](../../bugs/old-disks-revive-earlier-voters.md), and `later-voters.txt` has its output. With `later=1`, bad disks are
+counted among the voters of the day, and retired nodes may be emptied at will. A command line names the voters at its process's start. Each node that it names answers
+with the earliest log that it has had since, and nobody calls unasked. A walk begins with one leader that makes the changes while some nodes stop hearing it, and with a few bad disks.
+
+| Without this rule | An entry is lost with the voters |
+|---|---|
+| A node in doubt waits for the added nodes on its command line | ABC, ABCD, ABCDE; and ABC, ABCD, ABD |
+| A founder does not return [once there have been four nodes](../../bugs/founders-added-again-are-not-awaited.md) | ABCDE, ABCD, ABC, ABCD, ABCDE; ABCD, ABC, ABCD, ABD; and ABC, ABCD, ABD, ABCD, ACD |
+
+With both, nothing was lost in 200,000 walks for each of those, for four in which one of three founders returns, and for three longer replacements. A log has nine entries, so
+there are at most four changes. These searches have no second machines, frozen processes or seals that prove a disk old, and no command line is out of date.
+
 **Not checked here:** JRaft, timers, `vouch`, the seal's file, and whether the cluster makes progress.
