@@ -105,6 +105,17 @@ class DecideFaultsTest extends DecideFixture {
     }
 
     @Test
+    void invalidEventsFromALaggingNodesAnswerAreCheckedAgainstAFreshRead() {
+        cluster.log.add(Event.of("Noted"), Event.of("Opened"));
+        cluster.nodes.get(0).headAtMost = 1;
+
+        assertThat(client.decide(saleTaggedAfter("Opened"))).isInstanceOf(Accepted.class);
+        assertThat(client.decide(saleTaggedAfter("NeverOpened")))
+                .isInstanceOfSatisfying(
+                        Failed.class, failed -> assertThat(failed.answer()).isInstanceOf(AppendResult.Invalid.class));
+    }
+
+    @Test
     void anExceptionOverAnEarlierMemberWaitsToSeeWhetherThatOneCommits() {
         cluster.log.rules = List.of(Rule.onTag("banned", "fan:eve", 0, "Invoice"));
         Fact<List<Event>> issued = Fact.events(INVOICES);
@@ -131,6 +142,14 @@ class DecideFaultsTest extends DecideFixture {
     private static Decision<String> invoiceFor(String order, List<String> types) {
         return Decision.given(Fact.count(INVOICES), Fact.exists(Query.of(new Query.Item(types, List.of(order)))))
                 .then(facts -> Verdict.append(Event.of("Invoice", order)));
+    }
+
+    /** A tag may not be empty. */
+    private static Decision<String> saleTaggedAfter(String type) {
+        Fact<Optional<Event>> opened = Fact.latest(Query.ofTypes(type));
+        return Decision.given(opened)
+                .then(facts -> Verdict.append(
+                        Event.of("Sold", facts.get(opened).map(Event::type).orElse(""))));
     }
 
     private static Decision<String> saleAfter(String type) {

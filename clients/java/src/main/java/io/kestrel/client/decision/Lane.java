@@ -193,7 +193,7 @@ final class Lane {
         }
         decider.store
                 .append(group, lastDeadline(members))
-                .thenAccept(answers -> step(() -> settle(group, members, answers)));
+                .thenAccept(answers -> step(() -> settle(group, members, answers, freshHead != null)));
     }
 
     /** Returns whether the call became a member of the group. */
@@ -245,7 +245,8 @@ final class Lane {
         claims = List.of();
     }
 
-    private void settle(Group group, List<PendingDecision<?>> members, List<AppendResult> answers) {
+    private void settle(
+            Group group, List<PendingDecision<?>> members, List<AppendResult> answers, boolean readWasFresh) {
         boolean caughtUp = answers.get(0) instanceof Conflict conflict && catchUp(group, conflict);
         if (!caughtUp) readings = Readings.NONE;
         boolean lostToARival = false;
@@ -263,6 +264,11 @@ final class Lane {
                     && invalid.kind() != Invalid.Kind.KEY_REUSED
                     && members.size() > 1) {
                 call.alone = true;
+            } else if (answer instanceof Invalid invalid
+                    && PendingDecision.isAboutItsVerdict(invalid)
+                    && !readWasFresh) {
+                // Its condition was never judged, so like an exception it stands only on a fresh read.
+                call.needsFreshRead = true;
             } else {
                 call.onAnswer(answer);
             }

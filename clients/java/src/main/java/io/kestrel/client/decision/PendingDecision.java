@@ -119,7 +119,7 @@ public final class PendingDecision<R> extends Task {
         unlessCommitted(() -> rethrow(fromItsCode));
     }
 
-    private static boolean isAboutItsVerdict(Invalid invalid) {
+    static boolean isAboutItsVerdict(Invalid invalid) {
         return invalid.kind() == Invalid.Kind.MALFORMED || invalid.kind() == Invalid.Kind.TOO_LARGE;
     }
 
