@@ -46,6 +46,17 @@ class UpAndDownTest extends RealProcessTest {
     }
 
     @Test
+    void aClusterThatHasLostAMemberIsResumed() {
+        inDir("up", "--detach", "--base-port", "0").succeeded();
+        inDir("member", "remove", "n3", "--timeout", "120").succeeded();
+        inDir("down").succeeded();
+
+        inDir("up", "--detach").succeeded();
+
+        inDir("append", "SeatSold", "--timeout", "120").succeeded();
+    }
+
+    @Test
     void downEndsANodeThatAScriptRestartedAndSparesAStrangerWithItsOldPid() throws IOException {
         inDir("up", "--detach", "--nodes", "1", "--base-port", "0").succeeded();
         ClusterFile.Node node = ClusterFile.readFrom(dir).orElseThrow().nodes().getFirst();

@@ -113,6 +113,9 @@ public final class UpCommand implements Callable<Integer> {
         output.note((resuming ? "Resuming" : "Founding") + " a cluster of "
                 + cluster.nodes().size() + " in " + cluster.dir() + " ...");
         start(cluster, resuming);
+        cluster.voters().stream()
+                .filter(cluster::isRemoved)
+                .forEach(node -> output.note(node + " is not a voter, and serves nothing."));
         cluster.secrets()
                 .ifPresent(secrets ->
                         output.note("Clients need " + secrets.authority() + " and one of the tokens beside it."));
@@ -204,7 +207,7 @@ public final class UpCommand implements Callable<Integer> {
                     () -> {
                         cluster.startAll();
                         cluster.found();
-                        cluster.awaitReady(STARTUP_LIMIT);
+                        cluster.awaitMembers(STARTUP_LIMIT);
                     },
                     output,
                     () -> waitingFor(cluster));

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -152,15 +153,31 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits for every node but those killed or stopped on purpose. Fails at once if one ends by itself. */
     public void awaitReady() {
-        awaitReady(Waiting.TIMEOUT);
+        awaitEach(LocalNode::isReady, Waiting.TIMEOUT);
     }
 
-    public void awaitReady(Duration limit) {
+    /** Like {@link #awaitReady}, but not for a voter that was removed, which never gets ready. */
+    public void awaitMembers(Duration limit) {
+        awaitEach(node -> node.isReady() || isRemoved(node), limit);
+    }
+
+    /** By the word of a ready leader. */
+    public boolean isRemoved(LocalNode node) {
+        return !node.spec().isReplica()
+                && findLeader()
+                        .flatMap(LocalNode::status)
+                        .filter(status -> status.members().stream()
+                                .noneMatch(
+                                        member -> member.voter() && member.id().equals(node.id())))
+                        .isPresent();
+    }
+
+    private void awaitEach(Predicate<LocalNode> done, Duration limit) {
         Waiting.untilTrue(
                 limit,
                 () -> {
                     requireNoneEnded();
-                    return nodes.stream().filter(LocalNode::isAlive).allMatch(LocalNode::isReady);
+                    return nodes.stream().filter(LocalNode::isAlive).allMatch(done);
                 },
                 () -> "The cluster is still not ready.\n" + describe());
     }
