@@ -7,6 +7,8 @@ import io.kestrel.model.Event;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DcbRoutesTest extends GatewayTest {
@@ -26,6 +28,20 @@ class DcbRoutesTest extends GatewayTest {
                         .get("position")
                         .asInt())
                 .isEqualTo(2);
+    }
+
+    @Test
+    void aResendIsRecognisedByItsIdsAndARivalIsNot() {
+        String plain = "{'events':[{'type':'Paid','id':'%s'}]}".formatted(UUID.randomUUID());
+        String sale =
+                "{'events':[{'type':'Sold','tags':['a'],'id':'%s'}],'condition':{'failIfEventsMatch':{'items':[{'tags':['a']}]}}}";
+        String own = sale.formatted(UUID.randomUUID());
+        String nameless = sale.replace("['a']", "['b']").formatted(new UUID(0, 0));
+
+        assertThat(Stream.of(plain, plain, own, own, sale.formatted(UUID.randomUUID()), nameless, nameless))
+                .map(body -> post("/dcb/append", body).json().path("position").asInt())
+                .containsExactly(1, 1, 2, 2, 0, 3, 0);
+        assertThat(store.events()).hasSize(3);
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.kestrel.gateway.umadb.Uma;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
+import io.kestrel.model.Position;
 import io.kestrel.node.api.Caller;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -194,6 +195,19 @@ class UmaDbTest extends GatewayTest {
                         .getEvents(0)
                         .getPosition())
                 .isEqualTo(9);
+    }
+
+    @Test
+    void aResendThatMeetsAMarkerAndThenItsOwnEventGetsItsPosition() {
+        append(tracked(1));
+        Uma.AppendRequest.Builder sale = unless(ALL, 0).addEvents(sold());
+        assertThat(append(sale)).isEqualTo(2);
+
+        // The store judged the resend before the first copy had got past the marker.
+        store.nextAnswers.add(new AppendResult.Conflict(new AppendResult.BrokenClause(0, Position.of(1))));
+
+        assertThat(append(sale)).isEqualTo(2);
+        assertThat(store.events()).hasSize(2);
     }
 
     @Test

@@ -15,19 +15,25 @@ import io.grpc.protobuf.ProtoUtils;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.stub.ClientCalls;
 import io.kestrel.cli.common.ExitCode;
+import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.client.NodeHandle;
 import io.kestrel.client.Subscription;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Token;
 import io.kestrel.gateway.umadb.DCBGrpc;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.StoreGrpc;
+import io.kestrel.protocol.ToWire;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -42,6 +48,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -240,6 +248,33 @@ class TokensTest extends SecureProcessTest {
                 .doesNotContain(doomed, pasted, admin, "PRIVATE KEY");
         assertThat(Files.readString(secrets().tokens().path())).doesNotContain(admin);
         assertThat(Files.readString(cluster.dir().resolve("cluster.json"))).doesNotContain(admin);
+    }
+
+    @Test
+    void aReadThatWaitedIsNotAnsweredWithWhatWasWrittenAfterItsTokenWasRevoked() throws IOException {
+        startSecure(1);
+        String doomed = addToken("doomed", "read");
+        NodeHandle node = closedAfterwards(NodeHandle.open(
+                closedAfterwards(ClientRuntime.start(1)), first().spec().grpc(), showing(doomed)));
+        Consistency later = Consistency.atLeast(Position.of(1));
+        Read read = new Read(List.of(Selection.events(SALES)), later);
+        var store = StoreGrpc.newFutureStub(channel(doomed)).withDeadlineAfter(PATIENCE);
+        List<Future<?>> waiting = List.of(
+                node.read(read, PATIENCE), node.lookUp("order", later, PATIENCE), store.read(ToWire.read(read)));
+        // Each follows those on its connection.
+        Read now = Read.of(Selection.events(SALES));
+        assertThat(List.<Future<?>>of(node.read(now, PATIENCE), store.read(ToWire.read(now))))
+                .allSatisfy(answer -> assertThat(answer).succeedsWithin(PATIENCE));
+
+        secrets().tokens().revoke("doomed");
+        await("the revocation", () -> statusOf("GET /v1/status", doomed) == 401);
+        committed(client().append(sale("A1", "ada").withKey("order")));
+
+        assertThat(waiting)
+                .allSatisfy(answer -> assertThat(answer)
+                        .failsWithin(PATIENCE)
+                        .withThrowableOfType(ExecutionException.class)
+                        .withMessageContaining("token"));
     }
 
     @Test

@@ -1,8 +1,10 @@
 package io.kestrel.gateway.access;
 
 import io.kestrel.model.Causes;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
 import java.net.SocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,15 @@ public record Permit(
             audit.denied(token, call, from, String.valueOf(denial.getMessage()));
             throw denial;
         }
+    }
+
+    /** A read can wait for a position that does not exist yet, and must not show it to a token that was revoked meanwhile. */
+    public <T> CompletableFuture<T> stillHoldsFor(Consistency reach, CompletableFuture<T> answer) {
+        if (needed != Grant.READ || !(reach instanceof Consistency.AtLeast) || answer.isDone()) return answer;
+        return answer.thenApply(result -> {
+            require();
+            return result;
+        });
     }
 
     /** Does the call's work. If that takes admin rights it is logged first, so that not even a crash hides it. */

@@ -203,7 +203,8 @@ public final class Call {
     }
 
     public RuleList rules(String afterName, Consistency consistency) {
-        RuleList page = admission.store().rules(afterName, consistency, caller).join();
+        RuleList page = permit.stillHoldsFor(consistency, admission.store().rules(afterName, consistency, caller))
+                .join();
         // A call holds one page at a time, so it pays for its largest.
         long bytes = AnswerSize.of(page);
         if (!AnswerSize.tryCharge(caller.charge(), bytes - largestRulePageBytes)) throw AdmissionControl.overloaded();
@@ -228,7 +229,8 @@ public final class Call {
     /** Does not block. The future completes on one of the node's threads. */
     public CompletableFuture<ReadResult> submit(Read read) {
         Limits.validate(read);
-        CompletableFuture<ReadResult> answer = admission.store().read(read, caller);
+        CompletableFuture<ReadResult> answer =
+                permit.stillHoldsFor(read.consistency(), admission.store().read(read, caller));
         Charge charge = caller.charge().retain();
         return answer.handle((result, failure) -> {
             try {
@@ -243,11 +245,13 @@ public final class Call {
 
     public KeyLookup lookUp(String key, Consistency consistency) {
         Limits.validateKey(key);
-        return admission.store().lookUp(key, consistency, caller).join();
+        return permit.stillHoldsFor(consistency, admission.store().lookUp(key, consistency, caller))
+                .join();
     }
 
     public Snapshot snapshot(Consistency consistency) {
-        return admission.store().snapshot(consistency, caller).join();
+        return permit.stillHoldsFor(consistency, admission.store().snapshot(consistency, caller))
+                .join();
     }
 
     /** A count in a stream, which may take longer than the call's timeout. */

@@ -69,7 +69,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
             boolean appends = request.ask().writes();
             permit.require(appends ? Grant.APPEND : Grant.READ);
             id = request.id();
-            outcome = ask(request, new Caller(client, arrivalNanos + timeoutNanos(request), charge));
+            outcome = ask(request, permit, new Caller(client, arrivalNanos + timeoutNanos(request), charge));
             isAppend = appends;
         } catch (RuntimeException e) {
             id = bytes.id();
@@ -95,7 +95,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
     }
 
     /** Throws only if the request has not reached the store. */
-    private CompletableFuture<?> ask(ExchangeRequest request, Caller caller) {
+    private CompletableFuture<?> ask(ExchangeRequest request, Permit permit, Caller caller) {
         return switch (request.ask()) {
             case ExchangeRequest.Appending appending -> {
                 Group group = appending.group();
@@ -112,11 +112,11 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
             }
             case ExchangeRequest.Reading(Read read) -> {
                 Limits.validate(read);
-                yield admission.store().read(read, caller);
+                yield permit.stillHoldsFor(read.consistency(), admission.store().read(read, caller));
             }
             case ExchangeRequest.LookingUp(String key, Consistency consistency) -> {
                 Limits.validateKey(key);
-                yield admission.store().lookUp(key, consistency, caller);
+                yield permit.stillHoldsFor(consistency, admission.store().lookUp(key, consistency, caller));
             }
         };
     }

@@ -2,6 +2,7 @@ package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.call.ResendKey;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
@@ -14,6 +15,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.node.api.Snapshot;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The two routes that the DCB project's test suite calls. Its reads are fresh, and a conflict is a 200. */
 final class DcbRoutes {
@@ -37,7 +39,7 @@ final class DcbRoutes {
     private static void append(Request request, Call call, Response response) {
         long startNanos = System.nanoTime();
         Append append = request.json(DcbRoutes::append);
-        if (request.idempotencyKey() instanceof String key) append = append.withKey(key);
+        if (keyOf(request, append) instanceof String key) append = append.withKey(key);
         AppendResult answer = call.settle(append);
         boolean failed = answer instanceof AppendResult.Conflict;
         if (!failed && !(answer instanceof AppendResult.Committed)) {
@@ -49,6 +51,16 @@ final class DcbRoutes {
                     .field("durationInMicroseconds", (System.nanoTime() - startNanos) / 1000);
             if (answer instanceof AppendResult.Committed committed) out.field("position", committed.last());
         }));
+    }
+
+    private static @Nullable String keyOf(Request request, Append append) {
+        if (request.idempotencyKey() instanceof String given) return given;
+        // Two rivals may send the very same bytes, if these have no identity.
+        if (append.events().stream().anyMatch(event -> ResendKey.NIL.equals(event.id()))) return null;
+        // Before anything is done with it whose cost only the limits bound.
+        Limits.validate(append);
+        List<Clause> clauses = append.condition().clauses();
+        return ResendKey.of("dcb", request::body, append.events(), clauses.isEmpty() ? null : clauses.getFirst());
     }
 
     private static Selection narrow(Selection everything, JsonIn in) {

@@ -62,6 +62,10 @@ final class Request {
         return utf8(IDEMPOTENCY_KEY, values.getFirst());
     }
 
+    byte[] body() {
+        return body;
+    }
+
     /** For the audit log. */
     String bodyText() {
         return new String(body, StandardCharsets.UTF_8);

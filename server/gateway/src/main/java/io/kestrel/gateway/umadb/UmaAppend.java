@@ -1,6 +1,7 @@
 package io.kestrel.gateway.umadb;
 
 import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.call.ResendKey;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
@@ -17,6 +18,7 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.FromWire;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -48,12 +50,31 @@ final class UmaAppend {
     }
 
     private String keyFor(Uma.AppendRequest request) {
-        String asSent = ResendKey.of(request, events, condition);
+        String asSent = ResendKey.of("umadb", request::toByteArray, events, condition);
         if (asSent == null) return Keys.next();
-        Uma.AppendRequest sorted = ResendKey.withSortedMetadata(request);
+        Uma.AppendRequest sorted = withSortedMetadata(request);
         // Earlier builds made the key from the request as it was sent, and a key holds for the life of the log.
         if (sorted.equals(request) || isSettled(asSent, Consistency.FRESH)) return asSent;
-        return Objects.requireNonNull(ResendKey.of(sorted, events, condition));
+        return Objects.requireNonNull(ResendKey.of("umadb", sorted::toByteArray, events, condition));
+    }
+
+    /**
+     * UmaDB's clients keep metadata in a hash map, so its order changes each time an event is made. The caller chooses every
+     * other order.
+     */
+    private static Uma.AppendRequest withSortedMetadata(Uma.AppendRequest request) {
+        Uma.AppendRequest.Builder sorted = null;
+        for (int i = 0; i < request.getEventsCount(); i++) {
+            Uma.Event event = request.getEvents(i);
+            if (event.getMetadataCount() < 2) continue;
+            List<Uma.Event.Entry> entries = event.getMetadataList().stream()
+                    .sorted(Comparator.comparing(Uma.Event.Entry::getKey))
+                    .toList();
+            if (entries.equals(event.getMetadataList())) continue;
+            if (sorted == null) sorted = request.toBuilder();
+            sorted.setEvents(i, event.toBuilder().clearMetadata().addAllMetadata(entries));
+        }
+        return sorted == null ? request : sorted.build();
     }
 
     /** The position of the last event, or 0 if there are none. */
@@ -107,8 +128,10 @@ final class UmaAppend {
     private Clause lookPastMarkers(Clause clause) {
         var view = new UmaView(call);
         StoredEvent match = view.first(Selection.events(clause.query()).after(clause.after()));
-        if (match != null) throw broken(match.position());
-        return Clause.noneAfter(clause.query(), view.head());
+        if (match == null) return Clause.noneAfter(clause.query(), view.head());
+        // The match may be this very append, if another copy of it got past the markers first. The store then says so.
+        if (isSettled(key, Consistency.atLeast(view.head()))) return clause;
+        throw broken(match.position());
     }
 
     private static RuntimeException broken(Position position) {

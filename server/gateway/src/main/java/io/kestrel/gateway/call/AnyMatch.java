@@ -1,4 +1,4 @@
-package io.kestrel.gateway.umadb;
+package io.kestrel.gateway.call;
 
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;

@@ -1,4 +1,4 @@
-package io.kestrel.gateway.umadb;
+package io.kestrel.gateway.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
