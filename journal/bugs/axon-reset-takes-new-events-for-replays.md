@@ -26,5 +26,6 @@ A stored token has one more field, `committedMillis`. `latestToken` and `tokenAt
 
 ## Limits
 
-A token that was stored before this has no time until its processor's next event, and goes by position. If the restored
+A token that was stored before this has no time until its processor's next event, and
+[is refused](axon-token-without-a-time-takes-new-events-for-replays.md). If the restored
 cluster's clocks are behind the token's time, new events count as replays until they have passed it.

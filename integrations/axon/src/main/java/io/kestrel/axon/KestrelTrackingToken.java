@@ -3,6 +3,7 @@ package io.kestrel.axon;
 import java.beans.ConstructorProperties;
 import java.util.Objects;
 import java.util.UUID;
+import org.axonframework.eventsourcing.eventstore.EventStoreException;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.GlobalSequenceTrackingToken;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +39,20 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
         return history;
     }
 
+    /** @throws EventStoreException for tokens of two histories if one has no time, since their positions prove nothing */
     @Override
     public boolean covers(@Nullable TrackingToken other) {
-        if (other instanceof KestrelTrackingToken token
-                && !token.history.equals(history)
-                && committedMillis != null
-                && token.committedMillis != null
-                && !committedMillis.equals(token.committedMillis)) return committedMillis > token.committedMillis;
-        return super.covers(other);
+        if (!(other instanceof KestrelTrackingToken token)
+                || token.history.equals(history)
+                || Math.min(getGlobalIndex(), token.getGlobalIndex()) <= 0) return super.covers(other);
+        if (committedMillis == null || token.committedMillis == null) {
+            throw new EventStoreException(
+                    "The token at %s has no time, so replays cannot be told from new events. Reset the processor from a token of the new history, at that position or at the last that the restore kept, whichever is lower. See docs/integrations.md."
+                            .formatted(committedMillis == null ? this : token));
+        }
+        return committedMillis.equals(token.committedMillis)
+                ? super.covers(other)
+                : committedMillis > token.committedMillis;
     }
 
     @Override

@@ -234,6 +234,29 @@ class EngineTest {
     }
 
     @Test
+    void aResetFromATokenWithoutItsTimeIsRefusedUntilItSaysWhatTheRestoreKept() {
+        append(AppendCondition.none(), List.of(event("Kept", seat), event("New", seat), event("New", seat)));
+        List<TrackingToken> tokens = tokensOf(engine, 3);
+        long kept = tokens.getFirst().position().orElseThrow();
+        KestrelTrackingToken first =
+                (KestrelTrackingToken) engine.firstToken(null).join();
+        KestrelTrackingToken old = new KestrelTrackingToken(UUID.randomUUID(), kept + 5);
+
+        TrackingToken unknown = ReplayToken.createReplayToken(old, first);
+        assertThatThrownBy(() -> WrappedToken.advance(unknown, tokens.getLast()))
+                .hasMessageContaining("has no time");
+
+        TrackingToken token = ReplayToken.createReplayToken(
+                new KestrelTrackingToken(first.getHistory(), Math.min(old.getGlobalIndex(), kept)), first);
+        List<Boolean> replays = new ArrayList<>();
+        for (TrackingToken next : tokens) {
+            token = WrappedToken.advance(token, next);
+            replays.add(ReplayToken.isReplay(token));
+        }
+        assertThat(replays).containsExactly(true, false, false);
+    }
+
+    @Test
     void aTokenThatWasStoredWithoutItsTimeStillResumes() {
         UUID history = UUID.randomUUID();
         String stored = "{\"history\":\"%s\",\"globalIndex\":7}".formatted(history);
