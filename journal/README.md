@@ -125,7 +125,7 @@ Nothing here is part of the build.
 - [import-source](paths/import-source/Source.java): the lines that imports were timed with
 - [spare-cores](paths/spare-cores/README.md): catching up at idle priority
 - [paced-copy](paths/paced-copy/README.md): copying files at a fixed rate, which doubled the time
-- [h2-after-a-crash](paths/h2-after-a-crash): a script that crashes a view on H2 two hundred times, and reads what is left
+- [h2-after-a-crash](paths/h2-after-a-crash): programs that crash an H2 file again and again, and read what is left
 - [accept-loss-after-a-reboot](paths/accept-loss-after-a-reboot): the script of L4, for a laggard that keeps a seal
 - [http-backlog](paths/http-backlog/pool.c): a pool of HTTP connections that is offered more than a node can do
 - [one-way-partition](paths/one-way-partition/run.py): a script that repeats a slow recovery of five voters

@@ -195,8 +195,8 @@ no violation.
 
 On `4d28809a`, 115 of the 123 scripts that reproduce the bugs of `a69ddc4f` passed, and one more once the machine had the
 Python package that it lacked. Six showed their bug: H3, H6, H8 and H14, which are [open](../lab/known-bugs/README.md).
-The script for views on H2 gave no verdict, since it takes a reader's error for a failed set-up. It has
-[a replacement](paths/h2-after-a-crash), which passes.
+The script for views on H2 gave no verdict, since it takes a reader's error for a failed set-up. It had
+a replacement, which passed, until [the final fix](bugs/W10-view-on-h2-is-not-exactly-once-after-a-crash.md) let it pass too.
 
 ## Changes to the new schedules after they had failed
 

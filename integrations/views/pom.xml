@@ -39,7 +39,7 @@
       <artifactId>kestrel-postgres</artifactId>
       <scope>test</scope>
     </dependency>
-    <!-- For one trigger, which is used only on an H2 file. -->
+    <!-- For H2Saves, which is used only on an H2 file. -->
     <dependency>
       <groupId>com.h2database</groupId>
       <artifactId>h2</artifactId>

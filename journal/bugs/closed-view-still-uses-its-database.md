@@ -20,8 +20,7 @@ It waits for those threads too, within the same ten seconds.
 
 ## Cost
 
-While the cluster is silent, closing can take as long as the view's lease, and at most ten seconds. If that uses up the
-time in which an H2 file is marked as closed, its view may need a rebuild.
+While the cluster is silent, closing can take as long as the view's lease, and at most ten seconds.
 
 ## Review
 

@@ -37,5 +37,5 @@ Four in `ViewFailureBehaviour`, on H2 and PostgreSQL: `aTransactionThatIsRolledB
 One more statement in each transaction, which was not timed. A handler that runs DDL on H2, against the guide, used to
 work until something failed. It now stops its view at once.
 
-A forbidden commit that follows a rollback in the same run of the handler leaves no mark, so what it commits can still
-take effect twice.
+A forbidden commit that follows a rollback in the same run of the handler leaves no mark. That has
+[a fix of its own](commit-after-a-rollback-takes-effect-twice.md).

@@ -107,8 +107,19 @@ record Checkpoints(String view, int version) {
     void advance(Sql sql, Dialect dialect, int partition, Position to) throws SQLException {
         String text = "UPDATE kestrel_view_checkpoints SET log_position = ?, failure = NULL" + ONE + " AND failure = "
                 + markOf(dialect);
-        if (sql.update(text, to.value(), view, version, partition) == 0)
-            throw new SQLTransactionRollbackException("the transaction has ended under its handler", "40000");
+        if (sql.update(text, to.value(), view, version, partition) == 0) throw ended();
+    }
+
+    /** For the handler of the transaction that has just made its {@link #mark}. */
+    CommitGuard guard(Sql sql, Dialect dialect, int partition) {
+        return new CommitGuard(() -> {
+            String text = "SELECT 1 FROM kestrel_view_checkpoints" + ONE + " AND failure = " + markOf(dialect);
+            if (sql.query(text, row -> true, view, version, partition).isEmpty()) throw ended();
+        });
+    }
+
+    private static SQLException ended() {
+        return new SQLTransactionRollbackException("the transaction has ended under its handler", "40000");
     }
 
     void recordFailure(Sql sql, int partition, String owner, String failure) throws SQLException {

@@ -1,17 +1,12 @@
 package io.kestrel.views;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLRecoverableException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import javax.sql.DataSource;
 
 /** The user's database, as one instance of one view uses it. A connection is borrowed for each piece of work. */
@@ -33,28 +28,19 @@ final class Database {
     /** The session of each transaction that is under way. */
     private final Map<Object, Integer> sessionsInUse = new ConcurrentHashMap<>();
 
-    /** Shared by each piece of work, and taken for the last. */
-    private final ReadWriteLock use = new ReentrantReadWriteLock();
-
-    private volatile Dialect dialect;
-    private boolean ended;
+    private final Dialect dialect;
 
     Database(DataSource source, String view, String instance) throws SQLException {
         this.source = source;
         this.view = view;
         this.instance = instance;
         try (Connection connection = source.getConnection()) {
-            dialect = Dialect.of(connection.getMetaData().getDatabaseProductName());
+            dialect = Dialect.of(connection);
         }
     }
 
     Dialect dialect() {
         return dialect;
-    }
-
-    /** For what is found out only once the database is in use. */
-    void use(Dialect finer) {
-        dialect = finer;
     }
 
     /** Each statement commits by itself, so a process that freezes here holds no lock. */
@@ -97,38 +83,15 @@ final class Database {
         }
     }
 
-    /** Runs {@code last} once no other work is under way, and refuses any after it. It gives up at the deadline. */
-    void end(long deadlineNanos, Work<?> last) throws Exception {
-        if (!use.writeLock().tryLock(deadlineNanos - System.nanoTime(), NANOSECONDS))
-            throw new TimeoutException("a transaction is still under way");
-        try {
-            autoCommitted(last);
-        } finally {
-            ended = true;
-            use.writeLock().unlock();
-        }
-    }
-
     private <T> T committing(Work<T> work) throws Exception {
         return borrowing(false, sql -> {
             T result = work.run(sql);
-            dialect.beforeCommit(sql);
             sql.connection().commit();
             return result;
         });
     }
 
     private <T> T borrowing(boolean autoCommit, Work<T> work) throws Exception {
-        use.readLock().lock();
-        try {
-            if (ended) throw new BlockedException("the view is closed");
-            return onAConnection(autoCommit, work);
-        } finally {
-            use.readLock().unlock();
-        }
-    }
-
-    private <T> T onAConnection(boolean autoCommit, Work<T> work) throws Exception {
         try (Connection connection = connect()) {
             boolean before = autoCommit;
             T result;

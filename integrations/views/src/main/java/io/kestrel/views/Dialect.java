@@ -1,6 +1,7 @@
 package io.kestrel.views;
 
 import io.kestrel.model.Position;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -11,10 +12,10 @@ interface Dialect {
 
     String SNAPSHOT_TOO_OLD = "This transaction began before the view was rebuilt. Try it again.";
 
-    static Dialect of(String product) {
-        return switch (product) {
+    static Dialect of(Connection connection) throws SQLException {
+        return switch (connection.getMetaData().getDatabaseProductName()) {
             case "PostgreSQL" -> new PostgresDialect();
-            case "H2" -> new H2Dialect();
+            case "H2" -> H2File.isFile(connection) ? new H2File() : new H2Dialect();
             default -> STANDARD;
         };
     }
@@ -26,9 +27,6 @@ interface Dialect {
     default String transactionId() {
         return "'unknown'";
     }
-
-    /** Comes after a transaction's last statement. */
-    default void beforeCommit(Sql sql) throws SQLException {}
 
     /**
      * Labels the current transaction as this instance's, for {@link #endTransactionsExcept}, and limits its waits for locks.
@@ -57,8 +55,8 @@ interface Dialect {
         return Set.of();
     }
 
-    /** Follows the making of a version's copy of a table, before anything is written to it. */
-    default void created(Sql sql, String table) throws SQLException {}
+    /** Comes first in the schema change with which a view starts. */
+    default void beforeRegistering(Sql sql, View view) throws SQLException {}
 
     default boolean hasSchemaLock() {
         return false;

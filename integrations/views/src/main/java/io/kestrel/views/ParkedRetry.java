@@ -91,10 +91,11 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
                     .filter(row -> history.equals(row.history()))
                     .orElseThrow(() -> new BlockedException(view + " is retired, or belongs to another history"));
             Checkpoints.of(view).mark(sql, database.dialect(), partition);
+            CommitGuard commits = Checkpoints.of(view).guard(sql, database.dialect(), partition);
             int applied = 0;
             for (ParkedEvent parked : which.run(sql)) {
                 if (!new Parking(view).remove(sql, parked.position())) continue;
-                PartitionWriter.handle(view, sql, List.of(read(parked.position())));
+                PartitionWriter.handle(view, sql, commits, List.of(read(parked.position())));
                 applied++;
             }
             Checkpoints.of(view).advance(sql, database.dialect(), partition, checkpoint.position());

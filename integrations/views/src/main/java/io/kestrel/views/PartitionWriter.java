@@ -49,7 +49,7 @@ final class PartitionWriter {
             if (!holdsCheckpointAt(sql, from)) return false;
             checkpoints.mark(sql, database.dialect(), partition);
             List<StoredEvent> due = mayHaveParked && !events.isEmpty() ? parkThoseHeldUp(sql, events) : events;
-            handle(view, sql, due);
+            handle(view, sql, checkpoints.guard(sql, database.dialect(), partition), due);
             checkpoints.advance(sql, database.dialect(), partition, to);
             return true;
         };
@@ -77,11 +77,11 @@ final class PartitionWriter {
         });
     }
 
-    static void handle(View view, Sql sql, List<StoredEvent> events) throws Exception {
+    static void handle(View view, Sql sql, CommitGuard commits, List<StoredEvent> events) throws Exception {
         if (events.isEmpty()) return;
         for (StoredEvent event : events) view.partitioning().requireOneTagAtMost(event.event());
         ViewTransaction.run(
-                view, sql.connection(), transaction -> view.handler().handle(events, transaction));
+                view, sql.connection(), commits, transaction -> view.handler().handle(events, transaction));
     }
 
     private boolean holdsCheckpointAt(Sql sql, Position position) throws SQLException {

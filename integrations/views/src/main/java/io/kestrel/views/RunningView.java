@@ -40,9 +40,8 @@ public final class RunningView implements AutoCloseable {
     private final View view;
     private final KestrelClient client;
     private final String instance =
-            UUID.randomUUID().toString().replace("-", "").substring(0, 12);
+            UUID.randomUUID().toString().replace("-", "").substring(0, 11) + H2File.ATOMIC;
     private final Database database;
-    private final @Nullable H2File file;
     private final Monitor monitor;
     private final Coordinator coordinator;
     private final PositionWatcher watcher;
@@ -55,21 +54,14 @@ public final class RunningView implements AutoCloseable {
         this.view = view;
         this.client = client;
         database = new Database(source, view.name(), instance);
-        file = H2File.open(view, instance, source, database).orElse(null);
         Leases leases = new Leases(view, instance);
-        try {
-            Schema.ensure(database);
-            database.schemaChange(sql -> {
-                if (file != null) H2File.dropIfInDoubt(sql, view);
-                new Versions(view, database.dialect()).register(sql);
-                return true;
-            });
-            if (file != null) file.sync();
-            monitor = new Monitor(view, client, database, leases);
-        } catch (Exception e) {
-            if (file != null) file.close(System.nanoTime());
-            throw e;
-        }
+        Schema.ensure(database);
+        database.schemaChange(sql -> {
+            database.dialect().beforeRegistering(sql, view);
+            new Versions(view, database.dialect()).register(sql);
+            return true;
+        });
+        monitor = new Monitor(view, client, database, leases);
         watcher = new PositionWatcher(view, client, database);
         coordinator = new Coordinator(view, client, database, leases, watcher::committed);
         // A thread for each task, so that neither a silent cluster nor a switch-over delays the lease.
@@ -208,10 +200,7 @@ public final class RunningView implements AutoCloseable {
         } catch (InterruptedException e) {
             interrupted = true;
         }
-        synchronized (timers) {
-            if (!closed && file != null) file.close(deadlineNanos);
-            closed = true;
-        }
+        closed = true;
         if (interrupted) Thread.currentThread().interrupt();
     }
 

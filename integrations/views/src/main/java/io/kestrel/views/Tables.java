@@ -18,11 +18,10 @@ final class Tables {
         return resolved;
     }
 
-    static void create(Sql sql, View view, Dialect dialect) throws SQLException {
+    static void create(Sql sql, View view) throws SQLException {
         for (Map.Entry<String, String> table : view.tables().entrySet()) {
             String copy = copyName(table.getKey(), view.version());
             sql.execute("CREATE TABLE IF NOT EXISTS " + copy + " (" + resolve(view, table.getValue()) + ")");
-            dialect.created(sql, copy);
             if (!sql.query("SELECT 1 FROM " + copy + " FETCH FIRST 1 ROW ONLY", row -> true)
                     .isEmpty()) {
                 throw new ViewException("The table " + copy + " has rows, but " + view

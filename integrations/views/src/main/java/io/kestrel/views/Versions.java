@@ -53,7 +53,7 @@ record Versions(View view, Dialect dialect) {
         if (known.stream().anyMatch(row -> row.version() > view.version() && row.stage() != Stage.BUILDING)) return;
 
         requireOwnTables(sql, "kestrel_view_versions", view);
-        Tables.create(sql, view, dialect);
+        Tables.create(sql, view);
         Checkpoints.of(view).create(sql, view.partitioning().count());
         sql.update(
                 """
@@ -79,7 +79,7 @@ record Versions(View view, Dialect dialect) {
             String copy = Tables.copyName(table, view.version());
             dialect.replaceSqlView(sql, table, dialect.forReaders(copy, Checkpoints.of(view), floor));
         }
-        ViewTransaction.run(view, sql.connection(), view.onSwitch());
+        ViewTransaction.run(view, sql.connection(), CommitGuard.NONE, view.onSwitch());
         setStage(sql, view.version(), Stage.LIVE);
     }
 

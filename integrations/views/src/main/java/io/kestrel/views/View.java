@@ -64,7 +64,7 @@ public final class View {
      *
      * @param database should be a pool, with a connection for each partition and three more
      * @throws ViewException if the database cannot be reached, knows this version with another definition, or is an H2
-     *     file that has crashed and the view lacks {@link Builder#rebuildAfterACrash}
+     *     file on which the view would not be exactly once
      */
     public RunningView start(KestrelClient client, DataSource database) {
         return RunningView.start(this, client, database);
@@ -232,9 +232,9 @@ public final class View {
         }
 
         /**
-         * For an H2 file, where a crash can leave a part of a transaction behind. Without this, {@code start} then refuses the
-         * view. With it, {@code start} empties the view's {@linkplain #table tables} and applies the log again, so the handler
-         * must write to no others.
+         * For an H2 file that a build up to {@code a69ddc4f} has left unclosed, and which may hold a part of a transaction.
+         * Without this, {@code start} then refuses the view. With it, {@code start} empties the view's {@linkplain #table tables}
+         * and applies the log again, so the handler must write to no others. Later crashes need no rebuild.
          *
          * <p>The gain is a start with no operator, and was not measured. Off because a rebuild would repeat what the
          * handler has written to other tables. Turn it on if it writes to none. See

@@ -1,12 +1,12 @@
 package io.kestrel.views;
 
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +25,7 @@ public final class ViewTransaction {
 
     private final View view;
     private final Connection connection;
+    private final CommitGuard commits;
     private final Map<String, PreparedStatement> prepared = new HashMap<>();
     private @Nullable PreparedStatement unsent;
     private @Nullable SQLException failedBatch;
@@ -33,14 +34,15 @@ public final class ViewTransaction {
     /** The handler may hold statements of its own, which nothing here could keep behind an unsent update. */
     private boolean connectionWasUsed;
 
-    private ViewTransaction(View view, Connection connection) {
+    private ViewTransaction(View view, Connection connection, CommitGuard commits) {
         this.view = view;
         this.connection = connection;
+        this.commits = commits;
     }
 
     /** Runs {@code work} and sends what it has left unsent. The caller commits. */
-    static void run(View view, Connection connection, View.SwitchHandler work) throws Exception {
-        ViewTransaction transaction = new ViewTransaction(view, connection);
+    static void run(View view, Connection connection, CommitGuard commits, View.SwitchHandler work) throws Exception {
+        ViewTransaction transaction = new ViewTransaction(view, connection, commits);
         try {
             work.handle(transaction);
             transaction.flush();
@@ -58,6 +60,8 @@ public final class ViewTransaction {
         PreparedStatement next = prepared.get(statement);
         if (next == null) {
             next = connection.prepareStatement(Tables.resolve(view, statement));
+            if (CommitGuard.mightCommit(statement))
+                next = (PreparedStatement) commits.around(PreparedStatement.class, next, statement, connection());
             prepared.put(statement, next);
         }
         if (!next.equals(unsent)) flush();
@@ -70,6 +74,7 @@ public final class ViewTransaction {
     /** It sees all earlier updates. */
     public <T> List<T> query(String statement, RowMapper<T> mapper, @Nullable Object... arguments) throws SQLException {
         flush();
+        commits.before(statement);
         return new Sql(connection).query(Tables.resolve(view, statement), mapper, arguments);
     }
 
@@ -112,11 +117,10 @@ public final class ViewTransaction {
             connectionWasUsed = true;
             flush();
         }
-        try {
-            return method.invoke(connection, arguments);
-        } catch (InvocationTargetException e) {
-            throw e.getCause();
-        }
+        Object result = CommitGuard.invoke(method, connection, arguments);
+        if (!(result instanceof Statement statement)) return result;
+        String text = name.startsWith("prepare") ? (String) arguments[0] : null;
+        return commits.around(method.getReturnType(), statement, text, (Connection) proxy);
     }
 
     private void flush() throws SQLException {

@@ -3,12 +3,9 @@ package io.kestrel.views;
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.SQLTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +17,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.h2.api.Trigger;
 import org.h2.engine.SessionLocal;
 import org.h2.jdbc.JdbcConnection;
-import org.h2.tools.Server;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,27 +42,27 @@ class BusyH2FileTest extends ViewFixture {
     }
 
     @Test
-    void aStatementGoesOnWhileItsTableGetsAGuard() throws Throwable {
+    void aStatementGoesOnWhileAViewFirstWritesToItsTable() throws Throwable {
         RunningView running = start(writingToTheOutbox());
 
         inTheMiddleOf("INSERT INTO outbox VALUES ('own')", () -> awaitRows(running, append("A:1")));
 
         assertThat(database.select("SELECT step FROM outbox ORDER BY step")).containsExactly("1", "own");
-        assertThat(guards()).isEqualTo(2);
+        assertThat(triggersOfViews()).isZero();
     }
 
     @Test
-    void aStatementGoesOnWhileItsTableLosesItsGuard() throws Throwable {
+    void aStatementGoesOnWhileAViewThatWritesToItsTableCloses() throws Throwable {
         RunningView running = start(writingToTheOutbox());
         awaitRows(running, append("A:1"));
 
         inTheMiddleOf("INSERT INTO outbox VALUES ('own')", running::close);
 
-        assertThat(guards()).isZero();
+        assertThat(triggersOfViews()).isZero();
         database.execute("ALTER TABLE outbox ALTER COLUMN step SET DATA TYPE CHAR(3)");
         database.close();
         database = newDatabase();
-        assertThat(guards()).isZero();
+        assertThat(triggersOfViews()).isZero();
         inTheMiddleOf("INSERT INTO outbox VALUES ('own')", () -> {});
     }
 
@@ -79,18 +74,18 @@ class BusyH2FileTest extends ViewFixture {
         addPauses("SELECT", "seats_v1");
 
         inTheMiddleOf("SELECT * FROM seats", first::close);
-        inTheMiddleOf("SELECT * FROM seats", () -> start(view));
+        // Another query, since H2 would answer the same one from its cache.
+        inTheMiddleOf("SELECT steps FROM seats", () -> start(view));
 
-        assertThat(guards()).isOne();
+        assertThat(triggersOfViews()).isZero();
     }
 
     @Test
-    void aReaderWithAnOldSnapshotIsNotRefusedByAGuardThatIsNew() throws Throwable {
+    void aReaderWithAnOldSnapshotIsNotRefusedOnceTheViewHasStarted() throws Throwable {
         View view = seats().onEvent(this::apply);
         RunningView first = start(view);
         awaitRows(first, append("A:1"), "A:1");
         first.close();
-        addPauses("SELECT", "seats_v1");
 
         try (Connection reader = database.pool().getConnection()) {
             reader.setAutoCommit(false);
@@ -98,28 +93,27 @@ class BusyH2FileTest extends ViewFixture {
             Executable read = () -> new Sql(reader).execute("SELECT * FROM seats");
             read.execute();
 
-            // The view's own first query of the table is held, so the reader is the first to meet the guard.
-            inTheMiddleOf(() -> start(view), read);
+            start(view);
+
+            read.execute();
         }
     }
 
     @Test
-    @Tag("slow")
-    void aGuardStaysWhileItsTableIsAlteredAndGoesAtALaterClose() throws Throwable {
+    void aViewClosesInTheMiddleOfAChangeOfItsTable() throws Throwable {
         View view = writingToTheOutbox();
         RunningView running = start(view);
         awaitRows(running, append("A:1"));
         addPauses("SELECT", "outbox");
 
-        // It is held as it copies the rows, for longer than the view waits.
+        // It is held as it copies the rows.
         inTheMiddleOf("ALTER TABLE outbox ADD more INTEGER", running::close);
-        start(view).close();
 
         requireACleanFile(view);
     }
 
     @Test
-    void closingWaitsForOtherDdl() throws Throwable {
+    void aViewClosesDuringOtherDdl() throws Exception {
         View view = writingToTheOutbox();
         RunningView running = start(view);
         awaitRows(running, append("A:1"));
@@ -127,35 +121,29 @@ class BusyH2FileTest extends ViewFixture {
         try (Connection other = database.pool().getConnection()) {
             SessionLocal ddl = (SessionLocal) other.unwrap(JdbcConnection.class).getSession();
             ddl.getDatabase().lockMeta(ddl);
-            CompletableFuture<Void> closing = CompletableFuture.runAsync(running::close);
-            // Twice as long as H2 waits for a lock.
-            closing.copy().completeOnTimeout(null, 4, SECONDS).join();
+            running.close();
             ddl.getDatabase().unlockMeta(ddl);
-            closing.get(PATIENCE.toSeconds(), SECONDS);
         }
 
         requireACleanFile(view);
     }
 
     @Test
-    void aGrantThatWaitedInVainCanBeRepeated() throws Exception {
-        database.execute("CREATE TABLE own (id INTEGER)");
-        try (Connection other = database.pool().getConnection();
-                Connection connection = database.pool().getConnection()) {
-            Sql sql = new Sql(connection);
-            sql.execute("SET LOCK_TIMEOUT 10");
-            String grant = "GRANT SELECT ON own TO PUBLIC";
-            SessionLocal ddl = (SessionLocal) other.unwrap(JdbcConnection.class).getSession();
+    void aViewStartsAsATableThatItDeclaresIsAltered() throws Exception {
+        View view = writingToTheOutbox();
+        RunningView first = start(view);
+        awaitRows(first, append("A:1"));
+        first.close();
+        for (int round = 0; round < 20; round++) {
+            String change = "ALTER TABLE seats_v1 ADD more_" + round + " INTEGER";
 
-            ddl.getDatabase().lockMeta(ddl);
-            assertThatThrownBy(() -> H2Triggers.executeUnderTheLock(sql, grant))
-                    .isInstanceOf(SQLTimeoutException.class);
-            ddl.getDatabase().unlockMeta(ddl);
+            CompletableFuture<Void> altering = CompletableFuture.runAsync(() -> database.execute(change));
+            RunningView running = start(view);
+            altering.get(PATIENCE.toSeconds(), SECONDS);
+            running.close();
 
-            H2Triggers.executeUnderTheLock(sql, grant);
+            requireACleanFile(view);
         }
-        assertThat(database.number("SELECT COUNT(*) FROM INFORMATION_SCHEMA.RIGHTS WHERE TABLE_NAME = 'OWN'"))
-                .isOne();
     }
 
     @Test
@@ -176,23 +164,8 @@ class BusyH2FileTest extends ViewFixture {
     }
 
     @Test
-    @Tag("slow")
-    void aFileCanBeReadThoughOtherDdlOutlastedTheLastClose() throws Throwable {
-        RunningView running = start(writingToTheOutbox());
-        awaitRows(running, append("A:1"));
-        addPauses("SELECT", "outbox");
-
-        inTheMiddleOf("ALTER TABLE outbox ADD more INTEGER", running::close);
-        database.close();
-        database = newDatabase();
-
-        if (guards() > 0) abort("expected failure: the guards stay if DDL outlasts the close");
-    }
-
-    @Test
     void aFileIsRecognisedWhileOtherSessionsCommit() throws Exception {
         database.execute("CREATE TABLE own (id INTEGER PRIMARY KEY, n INTEGER) AS VALUES (0, 0), (1, 0), (2, 0)");
-        View view = seats().onEvent(this::apply);
         AtomicBoolean done = new AtomicBoolean();
         List<Future<?>> writers = new ArrayList<>();
         try (ExecutorService threads = Executors.newCachedThreadPool();
@@ -205,7 +178,7 @@ class BusyH2FileTest extends ViewFixture {
                     }));
                 }
                 for (int i = 0; i < 50_000; i++)
-                    assertThat(H2File.isFile(new Sql(connection), view)).isTrue();
+                    assertThat(H2File.isFile(connection)).isTrue();
             } finally {
                 done.set(true);
             }
@@ -213,23 +186,10 @@ class BusyH2FileTest extends ViewFixture {
         for (Future<?> writer : writers) writer.get();
     }
 
-    @Test
-    void aFileBehindAServerIsRefused() throws Exception {
-        Server server = Server.createTcpServer("-tcpPort", "0", "-ifNotExists").start();
-        try (TestDatabase remote =
-                TestDatabase.at("jdbc:h2:tcp://localhost:" + server.getPort() + "/" + folder.resolve("served"))) {
-            assertThatThrownBy(() -> start(seats().onEvent(this::apply), remote.pool()))
-                    .isInstanceOf(ViewException.class)
-                    .hasMessageContaining("H2 server");
-        } finally {
-            server.stop();
-        }
-    }
-
     private void requireACleanFile(View view) {
         database.close();
         database = newDatabase();
-        assertThat(guards()).isZero();
+        assertThat(triggersOfViews()).isZero();
         assertThat(database.number("SELECT COUNT(*) FROM outbox")).isPositive();
         start(view).close();
     }
@@ -271,7 +231,7 @@ class BusyH2FileTest extends ViewFixture {
         }
     }
 
-    private long guards() {
+    private long triggersOfViews() {
         return database.number(
                 "SELECT COUNT(DISTINCT TRIGGER_NAME) FROM INFORMATION_SCHEMA.TRIGGERS WHERE TRIGGER_NAME LIKE 'KESTREL%'");
     }

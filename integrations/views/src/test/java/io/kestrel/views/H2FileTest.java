@@ -1,29 +1,30 @@
 package io.kestrel.views;
 
 import static io.kestrel.views.TestCluster.PATIENCE;
-import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.model.Event;
 import io.kestrel.model.Position;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.h2.jdbcx.JdbcDataSource;
+import org.h2.tools.Server;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** After a crash, an H2 file may hold a part of a transaction. */
+/** Left to itself, H2 can recover a part of a transaction from its file. */
 class H2FileTest extends ViewFixture {
-    private static final String TORN = "may hold a part of a transaction";
-
     private final AtomicInteger handled = new AtomicInteger();
 
     @TempDir
@@ -31,95 +32,59 @@ class H2FileTest extends ViewFixture {
 
     @Override
     TestDatabase newDatabase() {
-        return TestDatabase.at("jdbc:h2:" + folder.resolve("views"));
+        return TestDatabase.at("jdbc:h2:" + folder.resolve("views") + SlowSaves.NO_OTHER_SAVES);
     }
 
     @Test
-    void aViewThatMayNotBeRebuiltIsRefusedAfterACrashWhateverOtherViewsDo() throws Exception {
-        View plain = seats().onEvent(this::apply);
-        View other = View.named("other", plain.query()).rebuildAfterACrash().onEvent((_, _) -> {});
-        start(other);
-        Position last = append("A:1");
-        awaitRows(start(plain), last, "A:1");
-        crash();
-        start(other).close();
+    void aCrashInTheFirstTransactionThatWritesToOtherTablesLeavesNoPartOfIt() throws Exception {
+        View view = writingElsewhere();
+        Position last = crashInASave(start(view), "A:1");
 
-        assertThatThrownBy(() -> start(plain))
-                .isInstanceOf(ViewException.class)
-                .hasMessageContaining("rebuildAfterACrash");
-        assertReadersFail();
-        database.execute("DROP TRIGGER kestrel_guard_seats_v1");
-        assertThat(database.select("SELECT steps FROM seats_v1")).containsExactly("1");
-        awaitRows(start(counting()), last, "A:1");
+        assertThat(rows()).isEmpty();
+        assertThat(database.select("SELECT step FROM outbox")).isEmpty();
+        assertThat(database.select("SELECT id FROM shop.lines")).containsExactly("1");
+        assertThat(database.select("SCRIPT TABLE outbox")).noneMatch(line -> line.startsWith("INSERT"));
+        database.execute("CREATE TABLE copied (step VARCHAR REFERENCES outbox)");
+        database.execute("MERGE INTO copied USING outbox o ON FALSE WHEN NOT MATCHED THEN INSERT VALUES (o.step)");
+        assertThat(database.select("SELECT step FROM copied")).isEmpty();
+        assertThatThrownBy(() -> database.execute("INSERT INTO copied VALUES '1'"))
+                .hasMessageContaining("Referential integrity");
+
+        awaitRows(start(view), last, "A:1");
+        assertThat(database.select("SELECT step FROM outbox")).containsExactly("1");
+        assertThat(database.select("SELECT id FROM shop.lines")).isEmpty();
     }
 
     @Test
-    void aViewOfAnotherNameCannotVouchForWhatACrashHasLeft() throws Exception {
-        View plain = seats().onEvent(this::apply);
-        awaitRows(start(plain), append("A:1"), "A:1");
+    void aViewCarriesOnAfterACrashAndIsNotRebuilt() throws Exception {
+        RunningView running = start(counting());
+        awaitRows(running, append("A:1"), "A:1");
+        start(counting()).close();
         crash();
-        View renamed = View.named("renamed", plain.query())
-                .table("seats", "seat VARCHAR PRIMARY KEY, steps VARCHAR")
-                .onEvent(this::apply);
-
-        Throwable refusal = catchThrowable(() -> start(renamed));
-
-        assertReadersFail();
-        assertThat(refusal).isInstanceOf(ViewException.class).hasMessageContaining("needs other names");
-    }
-
-    @Test
-    void aFileThatAnEarlierBuildClosedIsTrusted() throws Exception {
-        View plain = seats().onEvent(this::apply);
-        RunningView first = start(plain);
-        awaitRows(first, append("A:1"), "A:1");
-        first.close();
-        database.execute("CREATE OR REPLACE VIEW seats AS SELECT * FROM seats_v1");
-        database.execute(
-                "DROP TABLE kestrel_view_closed, kestrel_view_in_doubt, kestrel_view_users, kestrel_view_sound");
-
-        awaitRows(start(plain), append("A:2"), "A:12");
-        crash();
-        assertReadersFail();
-    }
-
-    @Test
-    void readersGetNoAnswerBetweenACrashAndTheRebuildButDoAfterAClose() throws Exception {
-        Position last = append("A:1");
-        awaitRows(start(counting()), last, "A:1");
-        crash();
-        assertReadersFail();
-
-        RunningView rebuilt = start(counting());
-        awaitRows(rebuilt, last, "A:1");
-        rebuilt.close();
-        database.close();
-        database = newDatabase();
         assertThat(rows()).containsExactly("A:1");
+
+        awaitRows(start(counting()), append("A:2"), "A:12");
+        assertThat(handled).hasValue(2);
     }
 
     @Test
-    void aFileThatH2HasClosedUnderAViewCountsAsCrashed() throws Exception {
-        RunningView before = start(counting(), unpooled());
-        awaitRows(before, append("A:1"), "A:1");
-        database.execute("UPDATE seats_v1 SET steps = 'torn'");
-        String url = database.pool().getJdbcUrl();
-        database.close();
-        // As H2 does after a failed write, but at a moment when it tears nothing more.
-        try (Connection connection = DriverManager.getConnection(url)) {
+    void savesAreAtomicAgainOnceH2HasClosedTheFileUnderAView() throws Exception {
+        View view = writingElsewhere();
+        RunningView running = start(view, unpooled());
+        try (Connection connection = DriverManager.getConnection(database.pool().getJdbcUrl())) {
+            database.close();
             new Sql(connection).execute("SHUTDOWN");
         }
         database = newDatabase();
 
-        Position last = append("A:2");
-        eventually().until(() -> String.valueOf(before.status().problem()).contains("closed its file"));
-        assertReadersFail();
-        before.close();
-        awaitRows(start(counting()), last, "A:12");
+        Position last = crashInASave(running, "A:1");
+
+        assertThat(database.select("SELECT step FROM outbox")).isEmpty();
+        awaitRows(start(view), last, "A:1");
     }
 
     @Test
-    void aFileStaysOpenThoughItsSourceKeepsNoConnection() throws Exception {
+    void aSourceNeedKeepNoConnection() throws Exception {
         DataSource source = unpooled();
         database.close();
         RunningView running = start(counting(), source);
@@ -132,177 +97,111 @@ class H2FileTest extends ViewFixture {
     }
 
     @Test
-    void aViewIsRebuiltAfterACrashThoughAnotherInstanceHadClosed() throws Exception {
-        RunningView running = start(counting());
-        awaitRows(running, append("A:1"), "A:1");
-        start(counting()).close();
-        // What H2 can recover: an event's effect, without the checkpoint that was to commit with it.
-        database.execute("UPDATE seats_v1 SET steps = '12'");
-        crash();
-        Position last = append("A:2");
-
-        awaitRows(start(counting()), last, "A:12");
-    }
-
-    @Test
-    void aViewThatWasClosedCarriesOnButOnlyUntilTheNextCrash() throws Exception {
+    void aFileThatAnEarlierBuildClosedIsTrusted() throws Exception {
         RunningView first = start(counting());
         awaitRows(first, append("A:1"), "A:1");
         first.close();
         database.close();
         database = newDatabase();
 
+        awaitRows(start(counting()), append("A:2"), "A:12");
+        assertThat(handled).hasValue(2);
+    }
+
+    @Test
+    void aViewThatMayNotBeRebuiltIsRefusedAfterAnEarlierBuildsCrashWhateverOtherViewsDo() throws Exception {
+        View plain = seats().onEvent(this::apply);
+        View other = View.named("other", plain.query()).rebuildAfterACrash().onEvent((_, _) -> {});
+        start(other);
+        awaitRows(start(plain), append("A:1"), "A:1");
+        // What H2 could recover: an event's effect, without the checkpoint that was to commit with it.
+        database.execute("UPDATE seats_v1 SET steps = '12'");
+        crashAsAnEarlierBuild();
+        start(other).close();
+
+        assertThatThrownBy(() -> start(plain))
+                .isInstanceOf(ViewException.class)
+                .hasMessageContaining("rebuildAfterACrash");
+        assertReadersFail();
+        assertThat(database.select("SELECT steps FROM seats_v1")).containsExactly("12");
         Position last = append("A:2");
         awaitRows(start(counting()), last, "A:12");
-        assertThat(handled).hasValue(2);
-
-        database.execute("DELETE FROM seats_v1");
-        crash();
-        awaitRows(start(counting()), last, "A:12");
+        start(plain).close();
     }
 
     @Test
-    void aReaderOfAVersionsOwnTableGetsNoAnswerAfterACrashEither() throws Exception {
-        awaitRows(start(counting()), append("A:1"), "A:1");
-        crash();
+    void aViewOfAnotherNameCannotTakeOverWhatAnEarlierBuildsCrashHasLeft() throws Exception {
+        View plain = seats().onEvent(this::apply);
+        awaitRows(start(plain), append("A:1"), "A:1");
+        crashAsAnEarlierBuild();
+        View renamed = View.named("renamed", plain.query())
+                .table("seats", "seat VARCHAR PRIMARY KEY, steps VARCHAR")
+                .onEvent(this::apply);
 
-        assertThatThrownBy(() -> database.select("SELECT steps FROM seats_v1")).hasMessageContaining("must be rebuilt");
-        assertThatThrownBy(() -> database.number("SELECT COUNT(*) FROM seats_v1"))
-                .hasMessageContaining("must be rebuilt");
-    }
-
-    @Test
-    void aGuardedTableCanBeAlteredAndReadByAnyUserAndAClosedFileHasNoGuard() throws Exception {
-        RunningView running = start(counting());
-        awaitRows(running, append("A:1"), "A:1");
-        database.execute("ALTER TABLE seats_v1 ALTER COLUMN steps SET DATA TYPE CHAR(3)");
-        database.execute("CREATE USER reader PASSWORD ''; GRANT SELECT ON seats TO reader");
-
-        try (Connection reader = DriverManager.getConnection(database.pool().getJdbcUrl(), "reader", "")) {
-            assertThat(new Sql(reader).query("SELECT steps FROM seats", row -> row.getString(1)))
-                    .containsExactly("1  ");
-        }
-        running.close();
-        assertThat(database.select("SELECT TRIGGER_NAME FROM INFORMATION_SCHEMA.TRIGGERS"))
-                .isEmpty();
-    }
-
-    @Test
-    void aChangeOfAViewsTableGetsNoAnswerAfterACrashEither() throws Exception {
-        awaitRows(start(counting()), append("A:1"), "A:1");
-        crash();
-
-        for (String change : List.of(
-                "UPDATE seats_v1 SET steps = steps WHERE seat = 'Z'",
-                "SELECT steps FROM OLD TABLE (UPDATE seats_v1 SET steps = steps)",
-                "SELECT steps FROM OLD TABLE (DELETE FROM seats_v1)",
-                "INSERT INTO seats_v1 VALUES ('B', '1')",
-                "MERGE INTO seats_v1 VALUES ('A', '2')",
-                "MERGE INTO seats_v1 USING (VALUES 'A') AS t(s) ON seat = s WHEN MATCHED THEN DELETE"))
-            assertThatThrownBy(() -> database.execute(change), change).hasMessageContaining("must be rebuilt");
-    }
-
-    @Test
-    void aReaderOfATableThatTheViewDoesNotDeclareGetsNoAnswerAfterACrashEither() throws Exception {
-        awaitRows(start(writingElsewhere()), append("A:1"));
-        assertThat(database.select("SELECT step FROM outbox")).containsExactly("1");
-        crash();
-
-        for (String table : List.of("outbox", "shop.\"Orders\"", "shop.lines"))
-            assertThatThrownBy(() -> database.select("SELECT * FROM " + table)).hasMessageContaining(TORN);
-        assertThat(database.select("SELECT step FROM steps"))
-                .as("it only read this")
-                .hasSize(2);
-        dropTheGuardOf("outbox");
-        assertThat(database.select("SELECT step FROM outbox")).containsExactly("1");
-    }
-
-    @Test
-    void aRebuildWaitsForAnUndeclaredTableToBeMendedAndParksNothing() throws Exception {
-        database.execute("CREATE TABLE outbox (step VARCHAR)");
-        View view = seats().rebuildAfterACrash()
-                .onFailure(FailurePolicy.park().withAttempts(1))
-                .onEvent((event, sql) -> sql.update("INSERT INTO outbox VALUES (?)", data(event)));
-        Position last = append("A:1");
-        awaitRows(start(view), last);
-        crash();
-
-        RunningView rebuilt = start(view);
-        eventually().until(() -> String.valueOf(rebuilt.status().problem()).contains(TORN));
-        database.execute("TRUNCATE TABLE outbox");
-        dropTheGuardOf("outbox");
-
-        awaitRows(rebuilt, last);
-        assertThat(database.select("SELECT step FROM outbox")).containsExactly("1");
-    }
-
-    @Test
-    void anUndeclaredTableCanBeAlteredAndHasNoGuardOnceTheViewIsClosed() throws Exception {
-        RunningView running = start(writingElsewhere());
-        awaitRows(running, append("A:1"));
-        database.execute("ALTER TABLE shop.lines ADD COLUMN price INTEGER");
-        assertThat(database.select("SELECT id FROM shop.lines")).isEmpty();
-        awaitRows(running, append("A:2"));
-
-        running.close();
-
-        assertThat(database.select("SELECT TRIGGER_NAME FROM INFORMATION_SCHEMA.TRIGGERS"))
-                .isEmpty();
-        assertThat(database.select("SELECT step FROM outbox")).containsExactly("1", "2");
-    }
-
-    @Test
-    void aDatabaseThatIsLoadedFromTheDumpOfACrashedFileGivesNoAnswerEither() throws Exception {
-        awaitRows(start(counting()), append("A:1"), "A:1");
-        crash();
-        database.execute("SCRIPT TO '" + folder.resolve("dump.sql") + "'");
-        database.close();
-
-        database = TestDatabase.at("jdbc:h2:" + folder.resolve("loaded"));
-        database.execute("RUNSCRIPT FROM '" + folder.resolve("dump.sql") + "'");
+        Throwable refusal = catchThrowable(() -> start(renamed));
 
         assertReadersFail();
+        assertThat(refusal).isInstanceOf(ViewException.class).hasMessageContaining("needs other names");
     }
 
-    /** Expected to fail: H2 fires no trigger for a table that is named as the source of a MERGE. */
     @Test
-    void aMergeFromAVersionsOwnTableGetsNoAnswerAfterACrashEither() throws Exception {
-        awaitRows(start(counting()), append("A:1"), "A:1");
-        crash();
-        database.execute("CREATE TABLE copied (seat VARCHAR)");
-        String merge = "MERGE INTO copied USING %s s ON FALSE WHEN NOT MATCHED THEN INSERT VALUES (s.seat)";
-        assertThatThrownBy(() -> database.execute(merge.formatted("seats"))).hasMessageContaining("must be rebuilt");
-
-        Throwable refusal = catchThrowable(() -> database.execute(merge.formatted("seats_v1")));
-        assumeTrue(refusal != null, "expected failure: the table is merged from, though the crash may have torn it");
-        assertThat(refusal).hasMessageContaining("must be rebuilt");
+    void aFileBehindAServerIsRefused() throws Exception {
+        Server server = Server.createTcpServer("-tcpPort", "0", "-ifNotExists").start();
+        try (TestDatabase remote =
+                TestDatabase.at("jdbc:h2:tcp://localhost:" + server.getPort() + "/" + folder.resolve("served"))) {
+            assertThatThrownBy(() -> start(counting(), remote.pool()))
+                    .isInstanceOf(ViewException.class)
+                    .hasMessageContaining("H2 server");
+        } finally {
+            server.stop();
+        }
     }
 
-    /** Expected to fail: H2 tells which tables a transaction writes to only once it has done so. */
     @Test
-    void anUndeclaredTableIsGuardedAlsoAgainstACrashInTheFirstTransactionThatWritesToIt() throws Exception {
-        database.execute("CREATE TABLE outbox (step VARCHAR)");
-        View view = seats().onEvent((event, sql) -> {
-            sql.update("INSERT INTO outbox VALUES (?)", data(event));
-            sql.query("SELECT 1", row -> true);
-            takeImage();
+    void aPoolWhoseConnectionsCannotBeUnwrappedIsRefused() {
+        DataSource opaque = changed(
+                DataSource.class,
+                database.pool(),
+                "getConnection",
+                () -> changed(Connection.class, database.pool().getConnection(), "unwrap", () -> {
+                    throw new SQLException("not a wrapper");
+                }));
+
+        assertThatThrownBy(() -> start(counting(), opaque))
+                .isInstanceOf(ViewException.class)
+                .hasStackTraceContaining("must let it unwrap");
+    }
+
+    @Test
+    void anUnknownReleaseOfH2IsRefused() {
+        DataSource newer = changed(DataSource.class, database.pool(), "getConnection", () -> {
+            Connection real = database.pool().getConnection();
+            DatabaseMetaData product = real.getMetaData();
+            return changed(
+                    Connection.class,
+                    real,
+                    "getMetaData",
+                    () -> changed(
+                            DatabaseMetaData.class,
+                            product,
+                            "getDatabaseProductVersion",
+                            () -> "9.9.999 (2099-01-01)"));
         });
-        awaitRows(start(view), append("A:1"));
-        goOnWithImage();
 
-        Throwable refusal = catchThrowable(() -> database.select("SELECT step FROM outbox"));
-        assumeTrue(refusal != null, "expected failure: the table is read, though the crash may have torn it");
+        assertThatThrownBy(() -> start(counting(), newer))
+                .isInstanceOf(ViewException.class)
+                .hasMessageContaining("H2 9.9.999");
     }
 
-    /** Expected to fail: H2 fires no trigger for a dump. */
-    @Test
-    void aDumpGetsNoAnswerAfterACrashEither() throws Exception {
-        awaitRows(start(counting()), append("A:1"), "A:1");
-        crash();
-
-        Throwable refusal = catchThrowable(() -> database.select("SCRIPT TABLE seats_v1"));
-        assumeTrue(refusal != null, "expected failure: the table is dumped, though the crash may have torn it");
-        assertThat(refusal).hasMessageContaining("must be rebuilt");
+    private static <T> T changed(Class<T> type, T real, String name, Callable<?> instead) {
+        return type.cast(Proxy.newProxyInstance(
+                H2FileTest.class.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    try {
+                        return method.getName().equals(name) ? instead.call() : method.invoke(real, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }));
     }
 
     /** Even one who asks for a row that is not there, since a crash may have lost it. */
@@ -318,41 +217,55 @@ class H2FileTest extends ViewFixture {
         return source;
     }
 
-    /** Goes on with a copy of the file, as it is while its views run. */
+    /** The event comes once the save has the view's own tables, and before it has the others. */
+    private Position crashInASave(RunningView running, String step) throws Exception {
+        assertThat(running.await(cluster.append(List.of(Event.of("Other"))), PATIENCE))
+                .isTrue();
+        Position[] last = new Position[1];
+        try (Connection connection = database.pool().getConnection()) {
+            SlowSaves saves = SlowSaves.in(connection);
+            database.execute("""
+                    CREATE TABLE outbox (step VARCHAR PRIMARY KEY);
+                    CREATE SCHEMA shop;
+                    CREATE TABLE shop."Orders" (id INTEGER PRIMARY KEY) AS VALUES 1;
+                    CREATE TABLE shop.lines (id INTEGER REFERENCES shop."Orders" ON DELETE CASCADE) AS VALUES 1""");
+            saves.crashInASave(image(), () -> {
+                last[0] = append(step);
+                running.reached(last[0]).join();
+            });
+        }
+        goOnWithImage();
+        return last[0];
+    }
+
     private void crash() throws Exception {
-        takeImage();
+        database.execute("CHECKPOINT");
+        try (Connection connection = database.pool().getConnection()) {
+            SlowSaves.copy(SlowSaves.storeOf(connection).getMvStore(), image());
+        }
         goOnWithImage();
     }
 
-    private void takeImage() throws Exception {
-        database.execute("BACKUP TO '" + folder.resolve("image.zip") + "'");
+    private void crashAsAnEarlierBuild() throws Exception {
+        crash();
+        database.execute("UPDATE kestrel_view_leases SET instance_id = '0123456789ab'");
     }
 
-    private void goOnWithImage() throws Exception {
-        try (var image = FileSystems.newFileSystem(folder.resolve("image.zip"))) {
-            Files.copy(image.getPath("views.mv.db"), folder.resolve("crashed.mv.db"));
-        }
+    private Path image() {
+        return folder.resolve("crashed.mv.db");
+    }
+
+    private void goOnWithImage() {
         started.forEach(RunningView::close);
         database.close();
         database = TestDatabase.at("jdbc:h2:" + folder.resolve("crashed"));
     }
 
-    /** As its error advises. */
-    private void dropTheGuardOf(String table) throws Exception {
-        String advice = Failures.describe(catchThrowable(() -> database.select("SELECT * FROM " + table)));
-        database.execute(advice.substring(advice.indexOf("DROP TRIGGER")));
-    }
-
-    /** It only reads {@code steps}, and writes to {@code lines} only through a foreign key. */
-    private View writingElsewhere() throws Exception {
-        database.execute("""
-                CREATE TABLE steps (step VARCHAR PRIMARY KEY) AS VALUES '1', '2';
-                CREATE TABLE outbox (step VARCHAR REFERENCES steps);
-                CREATE SCHEMA shop;
-                CREATE TABLE shop."Orders" (id INTEGER PRIMARY KEY) AS VALUES 1;
-                CREATE TABLE shop.lines (id INTEGER REFERENCES shop."Orders" ON DELETE CASCADE) AS VALUES 1""");
+    /** It writes to {@code lines} only through a foreign key. */
+    private View writingElsewhere() {
         return seats().onEvent((event, sql) -> {
-            sql.update("INSERT INTO outbox SELECT step FROM steps WHERE step = ?", data(event));
+            apply(event, sql);
+            sql.update("INSERT INTO outbox VALUES (?)", data(event));
             sql.update("DELETE FROM shop.\"Orders\"");
         });
     }

@@ -22,7 +22,6 @@ record Instance(Process process, String id) implements AutoCloseable {
     /** {@code applied} has no unique key, so that it shows every effect, in the order in which they were made. */
     static final View LEDGER = View.named("ledger", Query.ofTypes("Paid"))
             .table("applied", "arrival BIGINT GENERATED ALWAYS AS IDENTITY, account VARCHAR, log_position BIGINT")
-            .rebuildAfterACrash()
             .partitionedBy("account:", PARTITIONS)
             .lease(Duration.ofSeconds(2))
             .onFailure(FailurePolicy.park().withAttempts(1))

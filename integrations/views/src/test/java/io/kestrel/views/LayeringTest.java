@@ -1,7 +1,5 @@
 package io.kestrel.views;
 
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -27,39 +25,32 @@ class LayeringTest {
                         "org.jspecify..",
                         "java..",
                         "javax.sql",
-                        "org.h2..")
+                        "org.h2.engine",
+                        "org.h2.jdbc",
+                        "org.h2.mvstore",
+                        "org.h2.mvstore.db",
+                        "org.h2.mvstore.tx",
+                        "org.h2.mvstore.type",
+                        "org.h2.value")
                 .check(views);
     }
 
-    /** It is a trigger. Whatever loads it needs H2, so only the code for an H2 file may. */
+    /** Whatever loads that class needs H2, so only the code for an H2 file may. */
     @Test
-    void onlyTheGuardOfAnH2FileNeedsH2() {
+    void onlyTheSavesOfAnH2FileNeedH2() {
         noClasses()
                 .that()
-                .haveNameNotMatching(".*\\.H2(Guard|Triggers(\\$.*)?)")
+                .haveNameNotMatching(".*\\.H2Saves(\\$.*)?")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.h2..")
                 .check(views);
         noClasses()
                 .that()
-                .haveSimpleName("H2Guard")
-                .should()
-                .dependOnClassesThat(resideInAPackage("org.h2..").and(resideOutsideOfPackage("org.h2.api")))
-                .check(views);
-        noClasses()
-                .that()
-                .haveNameNotMatching(".*\\.H2(Guard|Triggers(\\$.*)?)")
+                .haveNameNotMatching(".*\\.H2(File|Saves(\\$.*)?)")
                 .should()
                 .dependOnClassesThat()
-                .haveSimpleName("H2Triggers")
-                .check(views);
-        noClasses()
-                .that()
-                .haveNameNotMatching(".*\\.H2(File|Guard)")
-                .should()
-                .dependOnClassesThat()
-                .haveSimpleName("H2Guard")
+                .haveSimpleName("H2Saves")
                 .check(views);
     }
 }

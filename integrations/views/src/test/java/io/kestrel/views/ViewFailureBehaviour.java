@@ -14,7 +14,9 @@ import io.kestrel.views.ViewStatus.State;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +25,8 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On any database, an event that fails is retried, and then stops its partition or is parked. */
 abstract class ViewFailureBehaviour extends ViewFixture {
@@ -257,6 +261,37 @@ abstract class ViewFailureBehaviour extends ViewFixture {
         RunningView rebuilt = start(seats().version(2).onEvent(this::apply));
         eventually().until(() -> rebuilt.status().state() == State.LIVE);
         awaitRows(rebuilt, last, "A:12");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"statement", "update", "prepared", "batch", "connection", "script"})
+    void aCommitAfterARollbackIsRefusedSoNothingTakesEffectTwice(String way) throws Exception {
+        AtomicInteger commits = new AtomicInteger(1);
+        Position last = append("A:1");
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            if (commits.getAndDecrement() <= 0) {
+                apply(event, sql);
+                return;
+            }
+            try (Statement plain = sql.connection().createStatement();
+                    PreparedStatement prepared = sql.connection().prepareStatement("COMMIT")) {
+                if (way.equals("script")) plain.execute("ROLLBACK; INSERT INTO seats_v1 VALUES ('A', '1'); COMMIT");
+                plain.execute("ROLLBACK");
+                apply(event, sql);
+                switch (way) {
+                    case "statement" -> plain.execute("/* as DDL does on H2 */ COMMIT");
+                    case "update" -> sql.update("COMMIT");
+                    case "prepared" -> prepared.execute();
+                    case "connection" -> plain.getConnection().commit();
+                    case "batch" -> {
+                        plain.addBatch("COMMIT");
+                        plain.executeBatch();
+                    }
+                    default -> {}
+                }
+            }
+        }));
+        awaitRows(view, last, "A:1");
     }
 
     private static void execute(ViewTransaction sql, String statement) throws SQLException {

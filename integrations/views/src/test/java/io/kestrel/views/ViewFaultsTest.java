@@ -3,7 +3,6 @@ package io.kestrel.views;
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.model.Append;
@@ -103,14 +102,9 @@ class ViewFaultsTest {
             assertThat(instance.reaches(Position.of(wanted))).isTrue();
             instance.close();
         }
-        try (TestDatabase database = TestDatabase.at(url)) {
-            // Until a view has started, nobody can vouch for what the kill has left.
-            assertThatThrownBy(() -> database.number("SELECT COUNT(*) FROM applied"))
-                    .hasMessageContaining("must be rebuilt");
-        }
         try (TestDatabase database = TestDatabase.at(url);
                 RunningView _ = Instance.LEDGER.start(cluster.client(), database.pool())) {
-            eventually().until(() -> database.number("SELECT COUNT(*) FROM applied") > 0);
+            assertThat(database.number("SELECT COUNT(*) FROM applied")).isPositive();
             requireViewEqualsLog(database);
         }
     }

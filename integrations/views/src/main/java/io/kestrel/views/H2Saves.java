@@ -1,0 +1,303 @@
+package io.kestrel.views;
+
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.AbstractCollection;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.h2.engine.SessionLocal;
+import org.h2.jdbc.JdbcConnection;
+import org.h2.mvstore.MVMap;
+import org.h2.mvstore.MVStore;
+import org.h2.mvstore.RootReference;
+import org.h2.mvstore.db.Store;
+import org.h2.mvstore.tx.Transaction;
+import org.h2.mvstore.tx.TransactionStore;
+import org.h2.value.VersionedValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes each version that H2 saves show the database at one instant, from which it recovers whole transactions.
+ *
+ * <p>H2 keeps each table, index and undo log in a map. To save, {@code MVStore.collectChangedMapRoots} takes their roots one after
+ * another while transactions go on. This takes the place of the store's list of maps, and holds H2's own lock of every root for
+ * as long as that method goes through the list. No file is written meanwhile. It is the only class that reaches into H2.
+ */
+final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
+    private static final long serialVersionUID = 1;
+
+    private static final Class<?> UNDO_RECORD = find(() -> Class.forName("org.h2.mvstore.tx.Record"));
+    private static final Field MAPS = open(() -> MVStore.class.getDeclaredField("maps"));
+    private static final Field MOST_UNSAVED = open(() -> MVStore.class.getDeclaredField("autoCommitMemory"));
+    private static final Field CREATE_VERSION = open(() -> MVMap.class.getDeclaredField("createVersion"));
+    private static final Method TRY_LOCK = open(() -> RootReference.class.getDeclaredMethod("tryLock", int.class));
+    private static final Method UNLOCK = open(() -> MVMap.class.getDeclaredMethod("unlockRoot"));
+    private static final Method SWAP_ROOT =
+            open(() -> MVMap.class.getDeclaredMethod("compareAndSetRoot", RootReference.class, RootReference.class));
+    private static final Field MAP_ID = open(() -> UNDO_RECORD.getDeclaredField("mapId"));
+    private static final Field KEY = open(() -> UNDO_RECORD.getDeclaredField("key"));
+    private static final Field OLD_VALUE = open(() -> UNDO_RECORD.getDeclaredField("oldValue"));
+
+    /** An operation's id has that of its transaction above these bits. */
+    private static final int LOG_ID_BITS = 40;
+
+    private static final int SPINS = 1_000;
+    private static final long PAUSE_NANOS = 200_000;
+
+    /** At least a tenth of a second. The rollback may itself be waiting for this save, which then goes on as H2's own would. */
+    private static final int MOST_PAUSES_FOR_A_ROLLBACK = 500;
+
+    /** At least a second in all. An undo record that stays stale for so long is of a table that was emptied under it. */
+    private static final int MOST_PAUSES_FOR_A_RECORD = 5_000;
+
+    @FunctionalInterface
+    private interface Reflection<T> {
+        T run() throws ReflectiveOperationException;
+    }
+
+    private enum Locking {
+        DONE,
+        BUSY,
+        ROLLING_BACK
+    }
+
+    private record Lock(RootReference<?, ?> before, RootReference<?, ?> after) {}
+
+    private final transient MVStore store;
+    private final transient TransactionStore transactions;
+    private final int mostUnsavedBytes;
+
+    /** H2's own list stays in use, since another thread may be adding to it as this takes its place. */
+    private final transient ConcurrentHashMap<Integer, MVMap<?, ?>> maps;
+
+    /** Used only under the store's lock for saves, by the thread that is {@link #saver}. */
+    private final transient Map<MVMap<?, ?>, Lock> locked = new LinkedHashMap<>();
+
+    private transient volatile @Nullable Thread saver;
+
+    private H2Saves(Store file) {
+        store = file.getMvStore();
+        transactions = file.getTransactionStore();
+        mostUnsavedBytes = store.getAutoCommitMemory();
+        maps = mapsOf(store);
+    }
+
+    /** It lasts until H2 closes the file. The connection must be to a file that this process has open. */
+    static void makeAtomic(Connection connection) throws SQLException {
+        SessionLocal session =
+                (SessionLocal) connection.unwrap(JdbcConnection.class).getSession();
+        Store file = session.getDatabase().getStore();
+        MVStore store = file.getMvStore();
+        if (mapsOf(store) instanceof H2Saves) return;
+        // Under the lock for saves, so that none is under way.
+        store.executeFilestoreOperation(() -> {
+            if (!(mapsOf(store) instanceof H2Saves)) set(MAPS, store, new H2Saves(file));
+        });
+    }
+
+    @Override
+    public Collection<MVMap<?, ?>> values() {
+        // A save that has failed goes on to close the store, which asks for the maps again.
+        if (Thread.currentThread().equals(saver)) unlockAll();
+        boolean saving = StackWalker.getInstance()
+                .walk(frames -> frames.skip(1).findFirst())
+                .filter(caller -> caller.getMethodName().equals("collectChangedMapRoots"))
+                .isPresent();
+        if (!saving) return maps.values();
+        return new AbstractCollection<>() {
+            @Override
+            public Iterator<MVMap<?, ?>> iterator() {
+                return atOneInstant();
+            }
+
+            @Override
+            public int size() {
+                return maps.size();
+            }
+        };
+    }
+
+    private Iterator<MVMap<?, ?>> atOneInstant() {
+        // A rollback that meets a lock goes on to hold its undo log. If it then waited for a save, for want of memory,
+        // no save could end.
+        set(MOST_UNSAVED, store, 0);
+        lockAll();
+        long version = store.getCurrentVersion();
+        for (MVMap<?, ?> map : locked.keySet()) {
+            // H2 would leave out a map that was made since the save began, though it may be the undo log of rows that
+            // it saves.
+            if ((Long) get(CREATE_VERSION, map) >= version) set(CREATE_VERSION, map, version - 1);
+        }
+        Iterator<MVMap<?, ?>> each = List.copyOf(locked.keySet()).iterator();
+        return new Iterator<>() {
+            private int id;
+
+            @Override
+            public boolean hasNext() {
+                if (each.hasNext()) return true;
+                unlockAll();
+                for (int pauses = 0; pauses < MOST_PAUSES_FOR_A_ROLLBACK && isRollingBack(); pauses++)
+                    LockSupport.parkNanos(PAUSE_NANOS);
+                set(MOST_UNSAVED, store, mostUnsavedBytes);
+                return false;
+            }
+
+            @Override
+            public MVMap<?, ?> next() {
+                MVMap<?, ?> map = each.next();
+                id = map.getId();
+                return map;
+            }
+
+            @Override
+            public void remove() {
+                maps.remove(id);
+            }
+        };
+    }
+
+    /** A writer may hold one root and wait for another, in either order. So this never waits while it holds any. */
+    private void lockAll() {
+        for (int pauses = 0; ; ) {
+            saver = Thread.currentThread();
+            Locking outcome = tryLockAll(pauses < MOST_PAUSES_FOR_A_ROLLBACK);
+            if (outcome == Locking.DONE && (pauses >= MOST_PAUSES_FOR_A_RECORD || !hasAStaleUndoRecord())) return;
+            if (outcome != Locking.BUSY) pauses++;
+            undoLocks();
+            LockSupport.parkNanos(PAUSE_NANOS);
+        }
+    }
+
+    /**
+     * A rollback repeats its step if the root of its undo log changes meanwhile, though another writer may have the row by then. It
+     * cannot restore a row while the tables are locked, so those come first. Maps that are made meanwhile take another round.
+     */
+    private Locking tryLockAll(boolean mindRollbacks) {
+        while (true) {
+            List<MVMap<?, ?>> rest = new ArrayList<>(maps.values());
+            rest.removeAll(locked.keySet());
+            for (MVMap<?, ?> map : rest) if (!isUndoLog(map) && !tryLock(map)) return Locking.BUSY;
+            if (mindRollbacks && isRollingBack()) return Locking.ROLLING_BACK;
+            if (rest.isEmpty()) return Locking.DONE;
+            for (MVMap<?, ?> map : rest) if (isUndoLog(map) && !tryLock(map)) return Locking.BUSY;
+        }
+    }
+
+    private boolean tryLock(MVMap<?, ?> map) {
+        for (int spins = 0; spins < SPINS; spins++) {
+            RootReference<?, ?> before = map.getRoot();
+            if (find(() -> TRY_LOCK.invoke(before, 1)) instanceof RootReference<?, ?> after) {
+                locked.put(map, new Lock(before, after));
+                return true;
+            }
+            Thread.onSpinWait();
+        }
+        return false;
+    }
+
+    private boolean isRollingBack() {
+        return transactions.getOpenTransactions().stream()
+                .anyMatch(transaction -> transaction.getStatus() > Transaction.STATUS_COMMITTED);
+    }
+
+    /** Each undo log that is unchanged gets its very root back, before any table is free. */
+    private void undoLocks() {
+        locked.entrySet().removeIf(each -> isUndoLog(each.getKey()) && putBack(each.getKey(), each.getValue()));
+        unlockAll();
+    }
+
+    private static boolean putBack(MVMap<?, ?> map, Lock lock) {
+        return (Boolean) find(() -> SWAP_ROOT.invoke(map, lock.after(), lock.before()));
+    }
+
+    private void unlockAll() {
+        for (MVMap<?, ?> map : locked.keySet()) find(() -> UNLOCK.invoke(map));
+        locked.clear();
+        saver = null;
+    }
+
+    /**
+     * A writer logs a row's old value before it owns the row, and takes the record back if another has come first. A rollback
+     * gives the row up before the record. Recovery would put that old value over what the other has committed.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean hasAStaleUndoRecord() {
+        for (MVMap<?, ?> log : locked.keySet()) {
+            if (!isUndoLog(log) || !(log.lastKey() instanceof Long operation)) continue;
+            Object last = log.get(operation);
+            if (last == null) continue;
+            // The record of a commit names no map.
+            MVMap<?, ?> table = maps.get(get(MAP_ID, last));
+            if (table == null || table.isClosed()) continue;
+            VersionedValue<?> row = (VersionedValue<?>) table.get(get(KEY, last));
+            boolean isOwned = row != null && row.getOperationId() >>> LOG_ID_BITS == operation >>> LOG_ID_BITS;
+            if (!isOwned && row != get(OLD_VALUE, last)) return true;
+        }
+        return false;
+    }
+
+    private static boolean isUndoLog(MVMap<?, ?> map) {
+        return UNDO_RECORD.equals(map.getValueType().getClass().getEnclosingClass());
+    }
+
+    // These are the only other methods that the store calls.
+
+    @Override
+    public @Nullable MVMap<?, ?> get(Object id) {
+        return maps.get(id);
+    }
+
+    @Override
+    public @Nullable MVMap<?, ?> putIfAbsent(Integer id, MVMap<?, ?> map) {
+        return maps.putIfAbsent(id, map);
+    }
+
+    @Override
+    public @Nullable MVMap<?, ?> remove(Object id) {
+        return maps.remove(id);
+    }
+
+    @Override
+    public void clear() {
+        maps.clear();
+    }
+
+    @SuppressWarnings("unchecked")
+    private static ConcurrentHashMap<Integer, MVMap<?, ?>> mapsOf(MVStore store) {
+        return (ConcurrentHashMap<Integer, MVMap<?, ?>>) get(MAPS, store);
+    }
+
+    private static Object get(Field field, Object of) {
+        return find(() -> field.get(of));
+    }
+
+    private static void set(Field field, Object of, Object value) {
+        find(() -> {
+            field.set(of, value);
+            return true;
+        });
+    }
+
+    private static <T extends AccessibleObject> T open(Reflection<T> member) {
+        T found = find(member);
+        found.setAccessible(true);
+        return found;
+    }
+
+    private static <T> T find(Reflection<T> reflection) {
+        try {
+            return reflection.run();
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("H2 is not as expected", e);
+        }
+    }
+}

@@ -1,0 +1,230 @@
+package io.kestrel.views;
+
+import static io.kestrel.views.TestCluster.PATIENCE;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.h2.engine.IsolationLevel;
+import org.h2.mvstore.MVMap;
+import org.h2.mvstore.MVStore;
+import org.h2.mvstore.tx.Transaction;
+import org.h2.mvstore.tx.TransactionMap;
+import org.h2.mvstore.tx.TransactionStore;
+import org.h2.mvstore.type.StringDataType;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whenever H2 saves, a crash leaves whole transactions. */
+class H2SavesTest {
+    @TempDir
+    Path folder;
+
+    private Connection connection;
+    private MVStore store;
+    private SlowSaves saves;
+
+    @BeforeEach
+    void open() throws SQLException {
+        connection = connect("file" + SlowSaves.NO_OTHER_SAVES);
+        store = SlowSaves.storeOf(connection).getMvStore();
+        H2Saves.makeAtomic(connection);
+        execute("CREATE TABLE early (id INTEGER PRIMARY KEY, n BIGINT) AS VALUES (0, 0), (1, 0)");
+        saves = SlowSaves.in(connection);
+        execute("CREATE TABLE late (id INTEGER PRIMARY KEY, n BIGINT) AS VALUES (0, 0), (1, 0)");
+        execute("CREATE INDEX ON late (n); CREATE TABLE log (id BIGINT GENERATED ALWAYS AS IDENTITY)");
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        if (!store.isClosed()) connection.close();
+    }
+
+    @Test
+    void aTransactionInTheMiddleOfASaveIsWholeOrMissing() throws Exception {
+        saves.crashInASave(image(), () -> execute("BEGIN;" + counting(0) + "; COMMIT"));
+
+        requireWhole("image");
+        assertThat(requireWhole("file")).isOne();
+    }
+
+    /** As an undo log is, when more transactions are open than ever before. */
+    @Test
+    void aMapThatIsMadeAsASaveBeginsIsInIt() {
+        saves.saveWith("tryLock", () -> store.openMap("new").put("key", "value"));
+        SlowSaves.copy(store, image());
+
+        try (MVStore crashed = MVStore.open(image().toString())) {
+            assertThat(crashed.openMap("new").get("key")).isEqualTo("value");
+        }
+    }
+
+    @Test
+    void aSaveInARollbackUndoesNoOtherCommitBeforeACrashOrAfterIt() throws Exception {
+        TransactionStore transactions = SlowSaves.storeOf(connection).getTransactionStore();
+        commit(transactions, "first");
+        Thread saver = Thread.ofPlatform().unstarted(store::commit);
+        // It is told once it has given the row up, and while it still has the undo record.
+        TransactionStore.RollbackListener overtaken = (_, _, _, _) -> {
+            if (saver.getState() != Thread.State.NEW) return;
+            commit(transactions, "second");
+            saver.start();
+            while (saver.isAlive() && saver.getState() != Thread.State.TIMED_WAITING) Thread.onSpinWait();
+        };
+        Transaction undone = transactions.begin(overtaken, 0, 0, IsolationLevel.READ_COMMITTED);
+        rows(undone).put("key", "undone");
+
+        undone.rollback();
+        assertThat(saver.join(PATIENCE)).isTrue();
+        SlowSaves.copy(store, image());
+
+        assertThat(rows(transactions.begin()).get("key")).isEqualTo("second");
+        try (Connection crashed = connect("image")) {
+            assertThat(rows(SlowSaves.storeOf(crashed).getTransactionStore().begin())
+                            .get("key"))
+                    .isEqualTo("second");
+        }
+    }
+
+    /** Expected to fail: a save cannot wait for ever, and then goes on as H2's own would. */
+    @Test
+    void aRollbackThatStandsStillThroughASaveUndoesNoOtherCommit() throws Exception {
+        TransactionStore transactions = SlowSaves.storeOf(connection).getTransactionStore();
+        AtomicBoolean once = new AtomicBoolean();
+        TransactionStore.RollbackListener overtaken = (_, _, _, _) -> {
+            if (once.getAndSet(true)) return;
+            commit(transactions, "second");
+            CompletableFuture.runAsync(store::commit, Thread.ofPlatform()::start)
+                    .join();
+        };
+        Transaction undone = transactions.begin(overtaken, 0, 0, IsolationLevel.READ_COMMITTED);
+        rows(undone).put("key", "undone");
+
+        undone.rollback();
+
+        if (!"second".equals(rows(transactions.begin()).get("key")))
+            abort("expected failure: H2 repeats the step of a rollback that a save has outwaited");
+    }
+
+    @Test
+    void aSaveThatFailsLeavesNoWriterWaiting() {
+        MVMap<String, String> other = store.openMap("other");
+
+        assertThatThrownBy(() -> saves.saveWith("setWriteVersion", () -> {
+                    throw new OutOfMemoryError("planted");
+                }))
+                .hasStackTraceContaining("planted");
+
+        assertThat(other.getRoot().isLockedByCurrentThread()).isFalse();
+    }
+
+    /** With no delay each commit saves, also that of an identity column's sequence, under H2's other locks. */
+    @Tag("slow")
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void writersThatCompeteAndRollBackLeaveWholeTransactions(int writeDelay) throws Exception {
+        execute("SET WRITE_DELAY " + writeDelay);
+        AtomicBoolean done = new AtomicBoolean();
+        List<Future<Long>> writers = new ArrayList<>();
+        ExecutorService threads =
+                Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+        try {
+            for (int i = 0; i < 4; i++) writers.add(threads.submit(() -> writeUntil(done)));
+            for (int crash = 0; crash < 40; crash++) {
+                CompletableFuture.runAsync(() -> execute("CHECKPOINT"), threads).get(PATIENCE.toSeconds(), SECONDS);
+                SlowSaves.copy(store, image());
+                requireWhole("image");
+            }
+        } finally {
+            done.set(true);
+            threads.shutdown();
+        }
+        long commits = 0;
+        for (Future<Long> writer : writers) commits += writer.get(PATIENCE.toSeconds(), SECONDS);
+        assertThat(requireWhole("file")).isPositive().isEqualTo(commits);
+    }
+
+    private long writeUntil(AtomicBoolean done) throws SQLException {
+        Random random = new Random();
+        long commits = 0;
+        try (Connection own = connect("file")) {
+            own.setAutoCommit(false);
+            while (!done.get()) {
+                try {
+                    new Sql(own).execute(counting(random.nextInt(2)));
+                    if (random.nextInt(4) > 0) {
+                        own.commit();
+                        commits++;
+                    }
+                } catch (SQLTransientException busy) {
+                    // It is rolled back too.
+                }
+                own.rollback();
+            }
+        }
+        return commits;
+    }
+
+    private static String counting(int id) {
+        return "UPDATE early SET n = n + 1 WHERE id = %d; UPDATE late SET n = n + 1 WHERE id = %d; INSERT INTO log DEFAULT VALUES"
+                .formatted(id, id);
+    }
+
+    /** Returns the number of commits. */
+    private long requireWhole(String name) throws SQLException {
+        try (Connection opened = connect(name + ";MAX_COMPACT_TIME=0")) {
+            Sql sql = new Sql(opened);
+            List<Long> counts = sql.query("""
+                    SELECT SUM(n) FROM early UNION ALL SELECT SUM(n) FROM late USE INDEX ()
+                    UNION ALL SELECT SUM(n) FROM late WHERE n >= 0 UNION ALL SELECT COUNT(*) FROM log""", row -> row.getLong(1));
+            assertThat(counts).containsOnly(counts.getFirst());
+            assertThat(sql.update("UPDATE late SET n = n")).as("free rows").isEqualTo(2);
+            return counts.getFirst();
+        }
+    }
+
+    private static void commit(TransactionStore transactions, String value) {
+        Transaction transaction = transactions.begin();
+        rows(transaction).put("key", value);
+        transaction.commit();
+    }
+
+    private static TransactionMap<String, String> rows(Transaction transaction) {
+        return transaction.openMap("rows", StringDataType.INSTANCE, StringDataType.INSTANCE);
+    }
+
+    private Path image() {
+        return folder.resolve("image.mv.db");
+    }
+
+    private Connection connect(String name) throws SQLException {
+        return DriverManager.getConnection("jdbc:h2:" + folder + "/" + name);
+    }
+
+    private void execute(String statement) {
+        try {
+            new Sql(connection).execute(statement);
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

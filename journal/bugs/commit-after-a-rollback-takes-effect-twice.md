@@ -1,0 +1,29 @@
+# What a handler committed after a rollback took effect twice
+
+## How it showed
+
+The author of [the fix before](transaction-ends-under-the-view.md) saw it in the code. The test below then applied one event
+twice, on H2 and on PostgreSQL, in each of six ways.
+
+## Cause
+
+A handler's commit is noticed by the mark that it commits. A rollback has taken that mark away, so a commit after it left
+no trace, and the transaction was made again.
+
+## Fix
+
+`CommitGuard` stands before the handler's statements. One that might commit, which is any but a single query, change or
+rollback, runs only if the transaction still has its mark. A script that rolls back and goes on is refused, and a
+statement's `getConnection()` gives the guarded connection.
+
+## Test
+
+`ViewFailureBehaviour.aCommitAfterARollbackIsRefusedSoNothingTakesEffectTwice`. All twelve cases failed without the fix.
+
+## Cost
+
+One more query before such a statement, also one that begins with a comment or holds a semicolon. The statements of
+`sql.connection()` are proxies, so a driver's own class takes `unwrap`.
+
+A handler can still go round the guard, to the driver's own connection or through a function that commits. By reading, so
+can one JDBC batch on H2 that deadlocks and goes on to DDL. The guide forbids all of these.
