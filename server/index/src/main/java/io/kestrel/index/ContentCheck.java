@@ -11,6 +11,7 @@ import io.kestrel.index.encoding.TailCompactionMark;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.rocks.CheckedMark;
 import io.kestrel.index.rocks.IndexScrubber;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.RocksStore;
@@ -57,7 +58,7 @@ public final class ContentCheck {
     }
 
     /**
-     * @param folder of an index that is not open
+     * @param folder of an index that is not open. If it passes, it gets the {@link CheckedMark}.
      * @param onProgress runs often, on several threads, and may throw to end the check
      * @throws DamagedIndexException unless the index ends at {@code head} and has that digest
      */
@@ -81,6 +82,7 @@ public final class ContentCheck {
             whole.scan(store, 2 * options.threads() - 1, onProgress);
             whole.requireDigest(digest, _ -> false);
         }
+        CheckedMark.putIn(folder);
     }
 
     /** Once every entry has been added. See {@link EventIndex#scanContents(LongPredicate)}. */

@@ -69,6 +69,11 @@ public final class ContentScan implements AutoCloseable {
         return head;
     }
 
+    /** If so, the last step holds the contents against it. */
+    public boolean hasStoredDigest() {
+        return storedDigest.isPresent();
+    }
+
     public boolean isOver() {
         return nextKey == null;
     }

@@ -18,6 +18,7 @@ import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.query.LayeredView;
 import io.kestrel.index.query.WalkedBalances;
+import io.kestrel.index.rocks.CheckedMark;
 import io.kestrel.index.rocks.IndexFolder;
 import io.kestrel.index.rocks.IndexScrubber;
 import io.kestrel.index.rocks.IndexStore;
@@ -59,6 +60,7 @@ public final class EventIndex implements AutoCloseable {
     private final WalkedBalances walkedBalances = new WalkedBalances();
     private final CompletableFuture<UncheckedIOException> failure = new CompletableFuture<>();
     private final AtomicBoolean closed = new AtomicBoolean();
+    private volatile boolean checked;
 
     private EventIndex(IndexStore database, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
         this.database = database;
@@ -100,6 +102,13 @@ public final class EventIndex implements AutoCloseable {
     /** For a log that does not begin at position 1: {@code origin} is the head that its first batch follows. */
     public static EventIndex open(Path folder, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
         EventIndex index = openWithoutFlushing(folder, options, logDurableThrough, origin);
+        try {
+            index.checked = CheckedMark.isIn(folder);
+            if (index.files.checkpoint() == null) index.markChecked();
+        } catch (RuntimeException e) {
+            index.close(false);
+            throw e;
+        }
         index.flusher.start();
         return index;
     }
@@ -281,6 +290,17 @@ public final class EventIndex implements AutoCloseable {
     /** A further step of {@link #verify}. Returns the bytes read, which are none if the file has been compacted away. */
     public long verifyFile(long number) {
         return database.verifyFile(number);
+    }
+
+    /** False if an earlier release has written to the files, which it did unchecked, and they have had no audit since. */
+    public boolean isChecked() {
+        return checked;
+    }
+
+    /** For files that have passed an audit. */
+    public void markChecked() {
+        if (!checked) CheckedMark.putIn(database.folder());
+        checked = true;
     }
 
     /** Begins to read all that the files hold, to hold it against the log. Null if they hold nothing. */

@@ -123,6 +123,13 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
         }
 
         @Override
+        public <T> T readNewFile(String file, Scan<T> scan) {
+            NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+            Objects.requireNonNull(newFiles.get(file)).forEach(change -> entries.put(change.key, change.value));
+            return new Place(entries, new byte[0]).give(scan);
+        }
+
+        @Override
         public void ingest(List<String> files) {
             for (String file : files.subList(losesTheFirstFile ? 1 : 0, files.size()))
                 Objects.requireNonNull(newFiles.remove(file)).forEach(SimulatedFiles.this::apply);

@@ -72,6 +72,7 @@ record StatusReport(
         if (consensus.waitingFor() instanceof String reason) return reason;
         if (healing.waitingFor() instanceof String reason) return reason;
         if (verdict.waitingFor() instanceof String reason) return reason;
+        if (state.indexer().isAuditing()) return "it is auditing its index, as it does once after an upgrade.";
         if (!ready) return "it is indexing its log.";
         return state.log().hasRoom() ? null : "its disk is full; free some space, and it carries on by itself";
     }

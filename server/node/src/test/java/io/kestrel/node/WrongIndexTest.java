@@ -33,6 +33,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.StringAppendOperator;
 
 /** An index whose checksums are right, but which is not what the log says. No sample of batches can find these faults. */
 class WrongIndexTest {
@@ -141,6 +147,54 @@ class WrongIndexTest {
     }
 
     @Test
+    void oneThatAnEarlierReleaseHasWrittenToHidesNoSale(@TempDir Path scratch) throws Exception {
+        hideASeat(scratch);
+        openAsAnEarlierReleaseDoes();
+
+        try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
+            ScriptedNode.await(() -> node.store().status().ready());
+            assertThat(salesOf("seat:A1", node)).isEqualTo(1);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norDoesItInventOne(Fault fault) throws RocksDBException {
+        makeIndexWith(fault);
+        openAsAnEarlierReleaseDoes();
+        // A start that is cut short must not pass for an audit.
+        EventIndex.open(folder.resolve("index"), IndexOptions.TINY, () -> 0).close();
+
+        try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
+            ScriptedNode.await(() -> node.store().status().ready());
+            assertThat(salesOf("seat:Z9", node)).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSoundOneIsAuditedOnlyOnceAndKept(boolean hasADigest) throws RocksDBException {
+        sellSeats();
+        assertThat(isChecked()).isTrue();
+        try (var store = new RocksStore(folder.resolve("index"), IndexOptions.TINY)) {
+            store.call(rocks -> {
+                if (!hasADigest) rocks.delete(ContentDigest.key());
+                rocks.compactRange();
+                return true;
+            });
+        }
+        openAsAnEarlierReleaseDoes();
+        assertThat(isChecked()).isFalse();
+
+        try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
+            ScriptedNode.await(() -> node.store().status().ready());
+            assertThat(node.node.state().indexer().rebuilds()).isZero();
+        }
+        assertThat(isChecked()).isTrue();
+    }
+
+    /** The file is forged after this release has checked it. A bit that flips within a merge, between two checks, leaves the same. */
+    @Test
     void itGivesNoWrongAnswerBeforeItsAuditEnds(@TempDir Path scratch) throws Exception {
         hideASeat(scratch);
 
@@ -150,6 +204,28 @@ class WrongIndexTest {
                     node.read(Selection.events(Query.tagged("seat:A1"))).first().events();
 
             assumeFalse(sales.isEmpty(), "expected failure: a wrong index hides a sale until its audit ends");
+        }
+    }
+
+    private boolean isChecked() {
+        try (var index = EventIndex.open(folder.resolve("index"), IndexOptions.TINY, () -> 0)) {
+            return index.isChecked();
+        }
+    }
+
+    private static int salesOf(String seat, ScriptedNode node) {
+        return node.read(Selection.events(Query.tagged(seat))).first().events().size();
+    }
+
+    /** With none of the checks of new files. */
+    private void openAsAnEarlierReleaseDoes() throws RocksDBException {
+        try (var joining = new StringAppendOperator("");
+                var options = new Options()) {
+            options.setMergeOperator(joining)
+                    .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                    .setNumLevels(24)
+                    .setDisableAutoCompactions(true);
+            RocksDB.open(options, folder.resolve("index").toString()).close();
         }
     }
 

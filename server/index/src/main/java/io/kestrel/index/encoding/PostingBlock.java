@@ -75,6 +75,16 @@ public final class PostingBlock implements PostingRun {
         return out.take();
     }
 
+    /** Whether these bytes mean the same at the end of any tail, since they begin with a whole position. */
+    public static boolean isAddition(byte[] value) {
+        return (value[0] & 1) == 1;
+    }
+
+    /** Whether these bytes begin a block, and so replace a tail. */
+    public static boolean hasHeader(byte[] value) {
+        return value[0] == 0;
+    }
+
     /** Adds the run to this tail, seals all the full blocks that this makes, and returns the new tail. */
     public PostingBlock extended(PostingRun run, int blockPostings, Consumer<PostingBlock> sealedBlocks) {
         int total = size + run.size();

@@ -39,7 +39,7 @@ public final class FlushRateLimiter {
         this.nextMemtableFull = nextMemtableFull;
     }
 
-    /** So many names are written, or have their summaries brought up to date. */
+    /** So many names are written, or read back, or have their summaries brought up to date. */
     public void step(int names) {
         if (!flusher.equals(Thread.currentThread())) return;
         done += names;

@@ -188,7 +188,7 @@ public final class Flusher {
         // hours, and gets only the time that paced flushes leave.
         boolean hasOtherWork = files.termBloomFilter.isLoading();
         return new FlushRateLimiter(
-                2L * memtable.terms.size() + memtable.keys.size(),
+                3L * memtable.terms.size() + 2L * memtable.keys.size(),
                 () -> hasOtherWork || stopping || settling || memory.memtablesToFlush() > 1 ? 1 : memory.activeFull());
     }
 

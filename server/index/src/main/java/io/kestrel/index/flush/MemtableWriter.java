@@ -38,6 +38,7 @@ public final class MemtableWriter implements AutoCloseable {
     private final IndexStore database;
     private final IndexFiles files;
     private final TypeCodes typeCodes;
+    private final NewFilesCheck check;
     private final int blockPostings;
     private final int threads;
     /** Writing is shared between threads only for a memtable with many terms. */
@@ -49,6 +50,7 @@ public final class MemtableWriter implements AutoCloseable {
         this.database = database;
         this.files = files;
         this.typeCodes = typeCodes;
+        this.check = new NewFilesCheck(database);
         this.blockPostings = options.blockPostings();
         this.threads = options.threads();
         this.termsPerSlice = 1 + options.memtableBytes() / 256;
@@ -59,7 +61,7 @@ public final class MemtableWriter implements AutoCloseable {
     }
 
     /**
-     * Returns the files' paths. Every earlier memtable must have been ingested, since tails are read from the files.
+     * Returns the files' paths, once they have been read back. Every earlier memtable must have been ingested, since tails are read from the files.
      *
      * @param hurry whether other memtables are waiting for this one
      * @throws RocksDBException if a file cannot be written. That says nothing against the index itself.
@@ -85,12 +87,24 @@ public final class MemtableWriter implements AutoCloseable {
             }
             List<String> written = writeSlice(memtable, postings, 0, slices);
             for (var task : tasks) written.addAll(result(task));
+            readBack(written, frozen, pace, executor);
             return written;
         } finally {
             // Nothing may still be running when the caller tries again or closes the database.
             for (var task : tasks) task.exceptionally(_ -> List.of()).join();
             for (var share : sealings) share.exceptionally(_ -> null).join();
         }
+    }
+
+    private void readBack(List<String> written, ImmutableMemtable frozen, FlushRateLimiter pace, Executor executor)
+            throws RocksDBException {
+        List<CompletableFuture<Long>> reads = written.stream()
+                .map(file -> start(() -> check.addedBy(file, () -> pace.step(1)), executor))
+                .toList();
+        for (var read : reads) read.exceptionally(_ -> 0L).join();
+        long added = 0;
+        for (var read : reads) added += result(read);
+        check.requireEqual(added, NewFilesCheck.expectedOf(frozen, typeCodes));
     }
 
     private List<CompletableFuture<TailSealer>> startSealing(

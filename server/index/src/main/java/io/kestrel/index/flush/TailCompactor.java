@@ -84,6 +84,8 @@ final class TailCompactor {
             file.put(TailCompactionMark.key(), reached.encode());
             file.finish(written);
         }
+        var check = new NewFilesCheck(database);
+        check.requireEqual(check.addedBy(written.getFirst(), () -> {}), NewFilesCheck.expectedOf(reached));
         return new Step(written, reached);
     }
 

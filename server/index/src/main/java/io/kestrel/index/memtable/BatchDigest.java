@@ -28,8 +28,11 @@ public final class BatchDigest {
         return digest.finish(batch);
     }
 
-    void add(NameGroup names) {
+    /** Returns what they added. */
+    long add(NameGroup names) {
+        long before = sum;
         names.addTo(this);
+        return sum - before;
     }
 
     /** An event's type comes before its tags. */

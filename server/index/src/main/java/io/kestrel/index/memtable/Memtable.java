@@ -3,6 +3,7 @@ package io.kestrel.index.memtable;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.api.KeyState;
 import io.kestrel.index.encoding.ArrayGrowth;
+import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.encoding.Name;
@@ -39,6 +40,7 @@ public final class Memtable {
 
     private int closedCount;
     private long closedBytes;
+    private long digest;
 
     private volatile long newestKeyTime = KeyNames.NO_TIME;
 
@@ -76,6 +78,7 @@ public final class Memtable {
         if (closedCount == closedKeys.length)
             closedKeys = Arrays.copyOf(closedKeys, ArrayGrowth.toHold(closedCount + 1));
         closedKeys[closedCount] = value;
+        digest += ContentDigest.ofClosedKey(key.bytes, value);
         closedBytes += ARRAY_OVERHEAD_BYTES + value.length;
         addKey(key.bytes, 0, key.bytes.length, key.hash, ~(long) closedCount++);
     }
@@ -83,9 +86,28 @@ public final class Memtable {
     private void addKey(byte[] name, int offset, int length, long hash, long range) {
         int number = keys.add(name, offset, length, hash);
         if (number >= keyRanges.length) keyRanges = Arrays.copyOf(keyRanges, ArrayGrowth.toHold(number + 1));
+        if (keyRanges[number] != 0) digest -= digestOfKey(number);
         RANGE.setRelease(keyRanges, number, range);
         long time = KeyNames.time(name, offset);
         if (time > newestKeyTime) newestKeyTime = time;
+    }
+
+    /** A log may hold a key twice, and a memtable then keeps only the later. */
+    private long digestOfKey(int number) {
+        byte[] name = keys.name(number);
+        long range = keyRanges[number];
+        return range < 0
+                ? ContentDigest.ofClosedKey(name, closedKeys[(int) ~range])
+                : ContentDigest.ofKey(ContentDigest.ofBytes(name), after + (range >>> 32), after + (int) range);
+    }
+
+    void addToDigest(long ofNames) {
+        digest += ofNames;
+    }
+
+    /** Its share of the {@link ContentDigest}, taken from the batches and not from its arrays. Once it is immutable. */
+    public long digest() {
+        return digest;
     }
 
     /** The postings of the term with this number, which may be absent. The caller knows where this part ends. */

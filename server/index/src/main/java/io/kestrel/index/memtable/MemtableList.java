@@ -189,7 +189,7 @@ public final class MemtableList {
     /** Returns the group, emptied. */
     private NameGroup addNames(NameGroup names) {
         latestTypeCode = names.addTo(active, typeCodes, latestTypeCode);
-        batchDigest.add(names);
+        active.addToDigest(batchDigest.add(names));
         names.clear();
         return names;
     }

@@ -121,6 +121,13 @@ public interface IndexStore extends AutoCloseable {
         return newFile(name);
     }
 
+    /**
+     * Scans one that has been finished and not yet ingested. What it would append to a value appears as that value.
+     *
+     * @throws RocksDBException if it cannot be read. That says nothing against the store itself.
+     */
+    <T> T readNewFile(String file, Scan<T> scan) throws RocksDBException;
+
     /** Makes all of the files part of the store, or none. After a failure only {@link #reopen} tells which. */
     void ingest(List<String> files);
 

@@ -5,17 +5,18 @@ import io.kestrel.index.api.IndexOptions;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
-import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
@@ -50,6 +51,7 @@ final class RocksSettings implements AutoCloseable {
     /** For a flush's postings. Every look-up asks each such file, and a filter in one piece answers in half the time. */
     final Options freshPostings;
 
+    final Options readingBack;
     final EnvOptions newFiles;
     final IngestExternalFileOptions ingestion;
     final ReadOptions reads;
@@ -59,11 +61,12 @@ final class RocksSettings implements AutoCloseable {
         NativeLibrary.load();
 
         compactionRate = own(new RateLimiter(options.compactionBytesPerSecond(), RATE_REFILL_MICROS));
-        BlockBasedTableConfig format = tableFormat(options);
-        database = own(new Options())
+        var joining = own(new StringAppendOperator(""));
+        database = withTables(options, true)
                 .setCreateIfMissing(true)
-                .setMergeOperator(own(new StringAppendOperator("")))
-                .setTableFormatConfig(format)
+                .setMergeOperator(joining)
+                // A merge reads its files back, and compares them with what it meant to write, before it uses them.
+                .setParanoidFileChecks(true)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setCompactionOptionsUniversal(tiering())
@@ -91,9 +94,13 @@ final class RocksSettings implements AutoCloseable {
                 .setMaxLogFileSize(MIB)
                 .setKeepLogFileNum(2);
         // A filter that did not fit a shard of the cache would be read anew for each look-up.
-        if (options.cacheBytes() >= 4 * options.memtableBytes())
-            format.setIndexType(IndexType.kBinarySearch).setPartitionFilters(false);
-        freshPostings = own(new Options(database)).setTableFormatConfig(format);
+        boolean inPieces = options.cacheBytes() < 4 * options.memtableBytes();
+        freshPostings = withTables(options, inPieces)
+                .setMergeOperator(joining)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION);
+        readingBack = own(new Options())
+                .setMergeOperator(joining)
+                .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
         newFiles = own(new EnvOptions()).setBytesPerSync(WRITE_BACK_BYTES);
         ingestion = own(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
         reads = own(new ReadOptions());
@@ -117,21 +124,36 @@ final class RocksSettings implements AutoCloseable {
                 .setMaxSizeAmplificationPercent(Integer.MAX_VALUE / 100);
     }
 
-    private BlockBasedTableConfig tableFormat(IndexOptions options) {
-        return new BlockBasedTableConfig()
-                .setBlockCache(own(new LRUCache(options.cacheBytes(), shardBits(options.cacheBytes()), false, 0.5)))
-                .setBlockSize(4096)
-                .setBlockRestartInterval(8)
-                .setMetadataBlockSize(16 << 10)
-                .setFilterPolicy(own(new BloomFilter(10)))
-                // Filters and block indexes grow with the log, so they are cut up and compete for the cache.
-                .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true)
-                .setCacheIndexAndFilterBlocks(true)
-                .setCacheIndexAndFilterBlocksWithHighPriority(true)
-                // Every look-up asks each of the newest files, which are few and small.
-                .setPinL0FilterAndIndexBlocksInCache(true)
-                .setPinTopLevelIndexAndFilter(true);
+    /** As text, since the Java classes lack the two checks of memory. */
+    private Options withTables(IndexOptions options, boolean filtersInPieces) {
+        var family = new Properties();
+        // Each entry of a block in memory has a checksum, so neither a look-up nor a merge believes a bit that flips
+        // there.
+        family.setProperty("block_protection_bytes_per_key", "2");
+        family.setProperty(
+                "block_based_table_factory",
+                String.join(
+                                ";",
+                                "block_cache={capacity=" + options.cacheBytes() + ";num_shard_bits="
+                                        + shardBits(options.cacheBytes()) + ";high_pri_pool_ratio=0.5}",
+                                "block_size=4096",
+                                "block_restart_interval=8",
+                                "metadata_block_size=16384",
+                                "filter_policy=bloomfilter:10",
+                                // A filter is asked for each of its keys before it is written.
+                                "detect_filter_construct_corruption=true",
+                                // Filters and block indexes grow with the log, so they are cut up and compete for the
+                                // cache.
+                                "index_type=" + (filtersInPieces ? "kTwoLevelIndexSearch" : "kBinarySearch"),
+                                "partition_filters=" + filtersInPieces,
+                                "cache_index_and_filter_blocks=true",
+                                "cache_index_and_filter_blocks_with_high_priority=true",
+                                // Every look-up asks each of the newest files, which are few and small.
+                                "pin_l0_filter_and_index_blocks_in_cache=true",
+                                "pin_top_level_index_and_filter=true")
+                        .transform(all -> '{' + all + '}'));
+        ColumnFamilyOptions parsed = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(family);
+        return own(new Options(own(new DBOptions()), own(Objects.requireNonNull(parsed, "RocksDB refuses an option"))));
     }
 
     /** A shard must hold the filter of any file, also one that a larger node wrote, or each look-up reads it anew. */

@@ -63,6 +63,7 @@ public final class RocksStore implements IndexStore {
         this.folder = folder;
         this.settings = new RocksSettings(options);
         try {
+            if (!readOnly) CheckedMark.dropIfOutdated(folder);
             rocks = readOnly ? connectToRead() : connect();
         } catch (RuntimeException e) {
             settings.close();
@@ -303,6 +304,11 @@ public final class RocksStore implements IndexStore {
     @Override
     public SortedFile newPostingsFile(String name) {
         return new SstFile(IndexFolder.staging(folder).resolve(name), settings.newFiles, settings.freshPostings);
+    }
+
+    @Override
+    public <T> T readNewFile(String file, Scan<T> scan) throws RocksDBException {
+        return SstFile.read(file, settings, scan);
     }
 
     @Override

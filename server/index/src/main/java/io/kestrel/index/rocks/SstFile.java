@@ -5,9 +5,12 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.SstFileWriter;
 
 /** A new file in RocksDB's own format. */
@@ -19,6 +22,44 @@ final class SstFile implements SortedFile {
     SstFile(Path path, EnvOptions writing, Options format) {
         this.path = path;
         this.writer = new SstFileWriter(writing, format);
+    }
+
+    static <T> T read(String file, RocksSettings settings, IndexStore.Scan<T> scan) throws RocksDBException {
+        try (var reader = new SstFileReader(settings.readingBack)) {
+            reader.open(file);
+            try (SstFileReaderIterator iterator = reader.newIterator(settings.scans)) {
+                iterator.seekToFirst();
+                return scan.over(new Iterated(iterator));
+            }
+        }
+    }
+
+    private record Iterated(SstFileReaderIterator iterator) implements IndexStore.Entries {
+        @Override
+        public byte @Nullable [] key() throws RocksDBException {
+            if (iterator.isValid()) return iterator.key();
+            iterator.status();
+            return null;
+        }
+
+        @Override
+        public byte[] value() {
+            return iterator.value();
+        }
+
+        @Override
+        public MemorySegment largeValue(Arena arena) {
+            // RocksDB says how large the value is, and copies what fits.
+            MemorySegment value =
+                    arena.allocate(iterator.value(arena.allocate(1).asByteBuffer()));
+            if (value.byteSize() > 0) iterator.value(value.asByteBuffer());
+            return value;
+        }
+
+        @Override
+        public void next() {
+            iterator.next();
+        }
     }
 
     @Override

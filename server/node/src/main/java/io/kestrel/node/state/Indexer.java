@@ -57,6 +57,7 @@ public final class Indexer implements AutoCloseable {
     private volatile @Nullable EventIndex index;
     private volatile boolean held;
     private volatile boolean awaitsCopy;
+    private volatile @Nullable FirstAudit audit;
     private boolean awaitsRoom;
 
     /** Null until the index has been found to end on a batch of this log. */
@@ -134,6 +135,11 @@ public final class Indexer implements AutoCloseable {
         return index instanceof EventIndex open ? open.head().position() : 0;
     }
 
+    /** Whether the index answers nothing because it has yet to pass its {@link FirstAudit}. */
+    public boolean isAuditing() {
+        return audit != null;
+    }
+
     public long rebuilds() {
         return rebuilds.get();
     }
@@ -170,6 +176,7 @@ public final class Indexer implements AutoCloseable {
 
     private long follow(EventIndex open) {
         if (feed == null) {
+            if (audit instanceof FirstAudit begun) return goOnWith(begun, open);
             ChainHead end = open.furthestHead();
             // Once the node is confirmed it has applied all that its index could rightly hold.
             boolean caughtUp = confirmed.getAsBoolean();
@@ -179,16 +186,52 @@ public final class Indexer implements AutoCloseable {
                 rebuild("it was built from another log, which differs at or before position " + end.position());
                 return Loop.AGAIN;
             }
-            var batches = new AppliedBatches(applied, open.head());
-            // What is read ahead would be held out of turn.
-            feed = new BatchPrefetcher(batches::next, () -> !LargeEntryLock.IS_NEEDED && batches.isFarBehind(), reader);
-            indexed.publish(open.view());
+            if (!open.isChecked()) return beginAudit(open);
+            beginFeeding(open);
         }
         if (open.damage() instanceof DamagedIndexException damage) throw damage;
         // Waiting here and not inside add keeps this loop able to stop or to rebuild.
         if (!open.hasRoom()) return AWAIT_FLUSH_NANOS;
-        BatchPrefetcher batches = feed;
+        BatchPrefetcher batches = Objects.requireNonNull(feed);
         return LargeEntryLock.holding(() -> addNext(open, batches));
+    }
+
+    private void beginFeeding(EventIndex open) {
+        var batches = new AppliedBatches(applied, open.head());
+        // What is read ahead would be held out of turn.
+        feed = new BatchPrefetcher(batches::next, () -> !LargeEntryLock.IS_NEEDED && batches.isFarBehind(), reader);
+        indexed.publish(open.view());
+    }
+
+    private long beginAudit(EventIndex open) {
+        LOG.info("The index in {} has not been checked, as after an upgrade. It is audited before it answers.", folder);
+        return unlessShort(() -> audit = new FirstAudit(open, applied, origin));
+    }
+
+    private long goOnWith(FirstAudit begun, EventIndex open) {
+        return unlessShort(() -> {
+            if (!begun.step()) return;
+            endAudit();
+            beginFeeding(open);
+        });
+    }
+
+    /** After a shortage, of open files for one, the audit begins again. */
+    private long unlessShort(Runnable auditing) {
+        try {
+            auditing.run();
+            return Loop.AGAIN;
+        } catch (UncheckedIOException failure) {
+            if (Disk.hasFailed(failure)) throw failure;
+            LOG.warn("Cannot audit the index in {}, and will try again: {}", folder, failure.getMessage());
+            endAudit();
+            return AWAIT_ROOM_NANOS;
+        }
+    }
+
+    private void endAudit() {
+        if (audit instanceof FirstAudit begun) begun.close();
+        audit = null;
     }
 
     /** A large batch is not kept while its slices are flushed, which may take long. It is read again. */
@@ -224,6 +267,7 @@ public final class Indexer implements AutoCloseable {
     }
 
     private void closeIndex() {
+        endAudit();
         indexed.withdraw();
         if (index instanceof EventIndex open) open.close();
         index = null;

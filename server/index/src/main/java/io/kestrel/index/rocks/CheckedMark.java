@@ -1,0 +1,67 @@
+package io.kestrel.index.rocks;
+
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * An empty file which says that an index began empty or has passed an audit, and that each file was checked that has been written
+ * since. Its loss costs one audit.
+ */
+public final class CheckedMark {
+    private static final String NAME = "checked";
+    /** In the settings that RocksDB saves whenever it is opened for writing. No earlier release has it. */
+    private static final String CHECKS_ITS_FILES = "detect_filter_construct_corruption=true";
+
+    private static final int MOST_SETTINGS_BYTES = 64 << 10;
+
+    private CheckedMark() {}
+
+    public static boolean isIn(Path folder) {
+        return Files.exists(folder.resolve(NAME));
+    }
+
+    /** Unless there is a shortage. */
+    public static void putIn(Path folder) {
+        try {
+            Disk.openForWriting(folder.resolve(NAME)).close();
+            Disk.syncFile(folder.resolve(NAME));
+            Disk.syncDirectory(folder);
+        } catch (IOException e) {
+            if (Disk.hasFailed(e)) throw new UncheckedIOException(e);
+        }
+    }
+
+    /** An earlier release leaves the mark where it is. So this must come before RocksDB replaces that release's settings. */
+    static void dropIfOutdated(Path folder) {
+        if (!isIn(folder) || lastWriterCheckedItsFiles(folder)) return;
+        try {
+            Disk.deleteTree(folder.resolve(NAME));
+            Disk.syncDirectory(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean lastWriterCheckedItsFiles(Path folder) {
+        try (Stream<Path> files = Files.list(folder)) {
+            Optional<String> newest = files.map(file -> String.valueOf(file.getFileName()))
+                    .filter(name -> name.matches("OPTIONS-[0-9]+"))
+                    .max(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+            if (newest.isEmpty()) return false;
+            try (InputStream in = Files.newInputStream(folder.resolve(newest.get()))) {
+                return new String(in.readNBytes(MOST_SETTINGS_BYTES), StandardCharsets.ISO_8859_1)
+                        .contains(CHECKS_ITS_FILES);
+            }
+        } catch (IOException | UncheckedIOException _) {
+            return false;
+        }
+    }
+}

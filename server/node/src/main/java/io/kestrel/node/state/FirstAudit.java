@@ -1,0 +1,77 @@
+package io.kestrel.node.state;
+
+import io.kestrel.index.ContentScan;
+import io.kestrel.index.EventIndex;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.memtable.LogDigest;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.LargeEntryLock;
+import io.kestrel.log.read.DamagedLogException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Audits an index that is not {@linkplain EventIndex#isChecked checked}, before anything is answered from it. The digest that it
+ * stores was taken from the batches, so the log is read only if there is none. For the indexer's thread.
+ */
+final class FirstAudit implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FirstAudit.class);
+
+    private final EventIndex index;
+    /** Null if the files hold nothing. */
+    private final @Nullable ContentScan contents;
+
+    private final AppliedBatches batches;
+    private final LogDigest digest = new LogDigest();
+    private ChainHead digested;
+
+    /** The applied log must hold the index's head. */
+    FirstAudit(EventIndex index, AppliedLog applied, ChainHead origin) {
+        this.index = index;
+        batches = new AppliedBatches(applied, origin);
+        digested = origin;
+        contents = index.scanContents();
+    }
+
+    /**
+     * Returns whether it is over.
+     *
+     * @throws DamagedIndexException if the index is wrong
+     */
+    boolean step() {
+        if (contents != null && !contents.isOver()) {
+            contents.step();
+            return false;
+        }
+        if (contents != null && !contents.hasStoredDigest())
+            return LargeEntryLock.holding(() -> stepThroughLog(contents));
+        index.markChecked();
+        return true;
+    }
+
+    private boolean stepThroughLog(ContentScan scanned) {
+        if (digested.equals(scanned.head())) {
+            scanned.requireDigest(digest.value());
+            index.markChecked();
+            return true;
+        }
+        try {
+            if (batches.next() instanceof Batch batch) {
+                digest.add(batch);
+                digested = batch.head();
+            }
+            return false;
+        } catch (DamagedLogException damage) {
+            // Nobody may have a copy, and then no other index could be made either.
+            LOG.warn("The index is used without an audit, since the log is damaged: {}", damage.getMessage());
+            return true;
+        }
+    }
+
+    @Override
+    public void close() {
+        if (contents != null) contents.close();
+    }
+}
