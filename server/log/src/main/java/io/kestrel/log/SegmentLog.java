@@ -11,6 +11,7 @@ import io.kestrel.log.io.PendingReads;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.read.SequentialReadDetector;
+import io.kestrel.log.repair.EntriesWithoutDigests;
 import io.kestrel.log.repair.LogRepair;
 import io.kestrel.log.repair.RecoveryResult;
 import io.kestrel.log.repair.RedoRecord;
@@ -61,6 +62,7 @@ public final class SegmentLog implements AutoCloseable {
     private final LogReader reader;
     private final LogWriter writer;
     private final LogRepair repair;
+    private final EntriesWithoutDigests withoutDigests;
     private final SegmentCompressor compressor;
     private final DiskReserve reserve;
     private final SyncMark mark;
@@ -91,6 +93,7 @@ public final class SegmentLog implements AutoCloseable {
         reader.digestResolver.confirmTheFile();
         writer = new LogWriter(catalog, reader, options, mark, reserve, hiddenEnd, tail.endOffset, tail.leavesItsEnd);
         repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
+        withoutDigests = new EntriesWithoutDigests(tail, catalog, reader, damage);
         compressor = new SegmentCompressor(catalog, reader, damage, repair);
         upkeep = Thread.ofPlatform().daemon().name("log-upkeep").unstarted(this::keepUpUntilClosed);
     }
@@ -121,6 +124,10 @@ public final class SegmentLog implements AutoCloseable {
     /** A loss is reported after every restart, until {@link #forgetLoss}, unless {@link #lossMayPass}. */
     public RecoveryResult recovery() {
         return recovery;
+    }
+
+    public EntriesWithoutDigests withoutDigests() {
+        return withoutDigests;
     }
 
     /** Whether the only loss is an end that cannot be read. If it can at the next start, and nothing was written, there is none. */

@@ -3,6 +3,7 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
@@ -16,12 +17,16 @@ import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +55,56 @@ class ChangedEntryTest {
             await(() -> holds(voters, "n2", right));
             voters.start("n3");
             await(() -> holds(voters, "n3", right));
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    /** Nothing on its own disk shows the change. Its log is the longest, so no other voter can lead in its place. */
+    @Test
+    void norDoesAChangedBarrierThatHasNoDigest() throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            voters.sell(2);
+            stopAt(voters, "n1", 2);
+            long shorter = voters.node("n2").state().log().lastIndex();
+            voters.stop("n3");
+            voters.start("n3");
+            await(() -> voters.status("n3").ready()
+                    && voters.node("n2").state().log().lastIndex() > shorter);
+            stopAt(voters, "n2", 2);
+            voters.stop("n3");
+            LogEntry right = changeABarrier(voters, "n2");
+            deleteDigests(voters, "n2");
+            Disk.deleteTree(voters.folder("n3"));
+            voters.start("n1");
+            voters.start("n3");
+            voters.start("n2");
+
+            for (String id : List.of("n2", "n3")) await(() -> holds(voters, id, right));
+            assertThat(holds(voters, "n1", right)).isTrue();
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    /** The voter that is away might have the same. */
+    @Test
+    void aVoterWhoseEntryAnothersDigestContradictsKeepsItButDoesNotStand() throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            voters.sell(2);
+            for (String id : List.of("n1", "n2", "n3"))
+                await(() -> voters.status(id).head().value() == 2);
+            stopAt(voters, "n2", 2);
+            LogEntry right = changeABarrier(voters, "n2");
+            deleteDigests(voters, "n2");
+            voters.stop("n3");
+            voters.start("n2");
+
+            await(() -> voters.status("n2").details().toString().contains("does not stand for election meanwhile"));
+            await(() -> voters.status("n2").ready());
+            assertThat(voters.awaitOne(NodeStatus.Role.LEADER)).isEqualTo("n1");
+            assertThat(holds(voters, "n2", right)).isFalse();
+
+            voters.start("n3");
+            await(() -> holds(voters, "n2", right));
             assertThat(voters.fatal).isEmpty();
         }
     }
@@ -198,6 +253,39 @@ class ChangedEntryTest {
         System.arraycopy(changed.encode(at), 0, bytes, at, RecordHeader.BYTES);
         Files.write(segment.file(log), bytes);
         return old.fingerprint();
+    }
+
+    /** Flips a bit of each boot id in the last segment's first barrier that has one, and returns that entry as it was. */
+    private static LogEntry changeABarrier(InProcessVoters voters, String id) throws IOException {
+        Path log = voters.folder(id).resolve("log");
+        Path file = SegmentCatalog.list(log, ChainHead.EMPTY).getLast().file(log);
+        byte[] bytes = Files.readAllBytes(file);
+        for (int at = 0; ; at += (int) headerAt(bytes, at).recordBytes()) {
+            RecordHeader old = headerAt(bytes, at);
+            byte[] payload = Arrays.copyOfRange(bytes, at + RecordHeader.BYTES, at + (int) old.recordBytes());
+            if (old.kind() != LogEntry.Kind.BARRIER
+                    || Barrier.parse(payload).boots().isEmpty()) continue;
+            var right = new LogEntry(old.index(), old.fingerprint().term(), old.kind(), payload);
+            Barrier was = Barrier.parse(payload);
+            Set<Long> boots = was.boots().stream().map(boot -> boot ^ 1).collect(Collectors.toSet());
+            payload = new Barrier(boots, was.unsealed(), was.addresses(), was.format()).toBytes();
+            assertThat(payload).hasSameSizeAs(right.payload());
+            var entry = new LogEntry(right.index(), right.term(), right.kind(), payload);
+            RecordHeader changed =
+                    LogRecord.following(old.chain(), entry, old.syncedThrough()).header();
+            ByteBuffer.wrap(bytes).position(at).put(changed.encode(at)).put(payload);
+            Files.write(file, bytes);
+            return right;
+        }
+    }
+
+    private static boolean holds(InProcessVoters voters, String id, LogEntry entry) {
+        try {
+            return Arrays.equals(
+                    voters.node(id).state().log().entry(entry.index()).payload(), entry.payload());
+        } catch (RuntimeException restartingOrRepairing) {
+            return false;
+        }
     }
 
     /** Its checkpoints go too, so that it reads the memberships at its start. */

@@ -27,6 +27,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -70,6 +71,7 @@ public final class TailRecovery {
     public final boolean hasHoles;
     public final long brokenAtIndex;
     public final List<Long> suspects;
+    final BitSet withoutDigests;
 
     /** If so, the last file stays as it is, and the next entry must begin a new one. */
     public final boolean leavesItsEnd;
@@ -115,6 +117,7 @@ public final class TailRecovery {
         table = scan.table();
         table.truncateAfter(keep);
         brokenAtIndex = scan.brokenAtIndex() <= keep ? scan.brokenAtIndex() : 0;
+        withoutDigests = scan.withoutDigests();
         scan.compareWithNeighbours(directory, segments);
         suspects = Stream.concat(stale.disputed().stream(), scan.suspects().stream())
                 .filter(index -> index <= table.lastIndex())

@@ -18,7 +18,7 @@ import java.util.Arrays;
  * nothing. So appends never sync it, and the scrubber fills its gaps.
  */
 public final class EntryDigests {
-    static final int ROW_BYTES = 12;
+    public static final int ROW_BYTES = 12;
 
     private static final int DIGEST_AT = 4;
     private static final int CHECKSUM_AT = 8;
@@ -59,6 +59,19 @@ public final class EntryDigests {
         return new EntryDigests(directory, 1).on(index, own, 0) == Finding.OF_ANOTHER_CHAIN;
     }
 
+    /** Whether that entry's row is intact, among some from another log that begin with that of {@code firstIndex}. */
+    public static boolean isIntact(byte[] rows, long firstIndex, long index) {
+        int at = Math.toIntExact((index - firstIndex) * ROW_BYTES);
+        return Bytes.getInt(rows, at + CHECKSUM_AT) == checksum(rows, at, index);
+    }
+
+    /** For a row that {@link #isIntact}. */
+    public static boolean contradict(byte[] rows, long firstIndex, RecordHeader header) {
+        int at = Math.toIntExact((header.index() - firstIndex) * ROW_BYTES);
+        return Bytes.getInt(rows, at) == digestOf(header.chain())
+                && Bytes.getInt(rows, at + DIGEST_AT) != digestOf(header);
+    }
+
     /** The last entry for which the file has room, or 0. */
     public static long lastIndexIn(Path directory) throws IOException {
         try (var file = FileChannel.open(fileIn(directory))) {
@@ -89,7 +102,7 @@ public final class EntryDigests {
         return row;
     }
 
-    static byte[] rowsIn(Path directory, long firstIndex, long lastIndex) throws IOException {
+    public static byte[] rowsIn(Path directory, long firstIndex, long lastIndex) throws IOException {
         var digests = new EntryDigests(directory, Math.toIntExact(lastIndex - firstIndex + 1));
         digests.load(firstIndex);
         return digests.window;

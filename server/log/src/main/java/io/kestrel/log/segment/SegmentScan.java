@@ -258,6 +258,11 @@ public final class SegmentScan {
                 .toList();
     }
 
+    /** The table's entries that no digest vouches for, by their places in the segment. */
+    public BitSet withoutDigests() {
+        return withoutDigests.get(0, Math.max(0, placeOf(table.lastIndex() + 1)));
+    }
+
     /** The holes that these entries would leave, but for those that were not found. They must be in order. */
     public List<Hole> asHoles(List<Long> indexes) {
         List<Hole> runs = new ArrayList<>();

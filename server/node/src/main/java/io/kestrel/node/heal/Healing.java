@@ -45,7 +45,12 @@ public final class Healing implements AutoCloseable {
     private static final long AWAIT_REPAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long VERIFY_BYTES_PER_SECOND = 256 << 20;
 
-    private record Watchers(Consensus consensus, ChainVerifier chain, OutlineVerifier outlines, Scrubber scrubber) {}
+    private record Watchers(
+            Consensus consensus,
+            ChainVerifier chain,
+            DigestComparison digests,
+            OutlineVerifier outlines,
+            Scrubber scrubber) {}
 
     private final NodeConfig config;
     private final SegmentLog log;
@@ -147,7 +152,9 @@ public final class Healing implements AutoCloseable {
                 () -> log.head().position(),
                 System::nanoTime);
         var bookmark = new ScrubBookmark(config.folder(), System::nanoTime);
-        watchers = new Watchers(consensus, chain, outlines, scrubber);
+        var digests = new DigestComparison(log, voters, incidents);
+        watchers = new Watchers(consensus, chain, digests, outlines, scrubber);
+        if (digests.holdsBack()) start(new Loop("digest-comparison", digests::turn, config.onFatal()));
         start(new Loop("chain-watch", chain::turn, config.onFatal()));
         start(new Loop("scrubber", () -> scrub(scrubber, pace, bookmark), config.onFatal()));
     }
@@ -157,9 +164,10 @@ public final class Healing implements AutoCloseable {
         return watchers instanceof Watchers started && started.chain().isAgreed();
     }
 
-    /** Whether another voter's chain contradicts this one's, and this one has not been found to be the majority's. */
+    /** Whether another voter's log may contradict this one, and this one has not been found to be the majority's. */
     public boolean isDisputed() {
-        return watchers instanceof Watchers started && started.chain().isDisputed();
+        return watchers instanceof Watchers started
+                && (started.chain().isDisputed() || started.digests().holdsBack());
     }
 
     public @Nullable String waitingFor() {

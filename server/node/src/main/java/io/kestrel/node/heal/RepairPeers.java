@@ -116,6 +116,12 @@ final class RepairPeers {
         return poll(addresses, PeerServices.ENTRIES, request, ByteBuffer::wrap, enough);
     }
 
+    /** No bytes if that voter lacks the anchor, does not answer, or is of a release that keeps no digests. */
+    byte[] askDigests(String address, EntryRequest request) {
+        return poll(List.of(address), PeerServices.ENTRY_DIGESTS, request.encode(), Function.identity(), _ -> false)
+                .getOrDefault(address, new byte[0]);
+    }
+
     /** From the first voter that has them, starting with the one that last had some. */
     List<LogEntry> fetch(EntryRequest request) {
         return fetch(request, roll().others().values());

@@ -40,6 +40,7 @@ final class RepairService implements AutoCloseable {
     void serveOn(PeerNetwork network) {
         serveReports(network, PeerServices.CHAIN_REPORT, reportOn);
         network.serve(PeerServices.ENTRIES, request -> later(() -> entries(EntryRequest.decode(request))));
+        network.serve(PeerServices.ENTRY_DIGESTS, request -> later(() -> digests(EntryRequest.decode(request))));
     }
 
     void serveReports(PeerNetwork network, int service, LongFunction<ChainReport> reports) {
@@ -57,6 +58,10 @@ final class RepairService implements AutoCloseable {
     private byte[] entries(EntryRequest request) {
         return EntryRequest.encodeAnswer(
                 log.repair().entriesFor(request.firstIndex(), request.lastIndex(), request.anchor(), ANSWER_BYTES));
+    }
+
+    private byte[] digests(EntryRequest request) {
+        return log.withoutDigests().digestsFor(request.firstIndex(), request.lastIndex(), request.anchor());
     }
 
     private CompletableFuture<byte[]> later(Supplier<byte[]> answer) {
