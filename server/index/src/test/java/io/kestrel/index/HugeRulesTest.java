@@ -6,9 +6,13 @@ import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.ControlValues;
+import io.kestrel.index.encoding.Name;
+import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.model.Event;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
@@ -20,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.PerfLevel;
 
 @Tag("slow")
 class HugeRulesTest {
@@ -52,6 +57,28 @@ class HugeRulesTest {
         changeAndCheck(folder, 10, 1_100, number -> new ControlRecord.RuleAdded(widest(number)), 1_100);
         changeAndCheck(folder, 5, 1_100, number -> new ControlRecord.RuleRemoved("promo-" + number), 5);
         changeAndCheck(folder, 0, 5, number -> new ControlRecord.RuleRemoved("promo-" + number), 0);
+    }
+
+    /** Each such look-up would unpack all the rules, which no cache has room for. */
+    @Test
+    void aLookUpOfTheEntriesBeforeThemDoesNotReadThem(@TempDir Path folder) {
+        try (var index = EventIndex.open(folder, IndexOptions.SMALL, () -> Long.MAX_VALUE)) {
+            List<ControlRecord> rules = IntStream.range(0, 100)
+                    .<ControlRecord>mapToObj(number -> new ControlRecord.RuleAdded(widest(number)))
+                    .toList();
+            var sale = EncodedAppend.of("sale", List.of(Event.of("Sold", "seat:A1")));
+            index.add(Batch.seal(index.head(), 1, 0, List.of(sale), rules));
+        }
+        try (var store = new RocksStore(folder, IndexOptions.SMALL)) {
+            long bytesRead = store.call(rocks -> {
+                rocks.setPerfLevel(PerfLevel.ENABLE_COUNT);
+                long before = rocks.getPerfContext().getBlockReadByte();
+                assertThat(rocks.get(Name.tag("seat:A1").bytes)).isNotNull();
+                return rocks.getPerfContext().getBlockReadByte() - before;
+            });
+
+            assertThat(bytesRead).isBetween(1L, 4096L);
+        }
     }
 
     private static void changeAndCheck(

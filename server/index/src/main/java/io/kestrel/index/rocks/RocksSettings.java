@@ -137,6 +137,8 @@ final class RocksSettings implements AutoCloseable {
                                 "block_cache={capacity=" + options.cacheBytes() + ";num_shard_bits="
                                         + shardBits(options.cacheBytes()) + ";high_pri_pool_ratio=0.5}",
                                 "block_size=4096",
+                                // An entry that does not fit begins a new block, so no look-up unpacks the rules.
+                                "block_size_deviation=99",
                                 "block_restart_interval=8",
                                 "metadata_block_size=16384",
                                 "filter_policy=bloomfilter:10",
