@@ -79,21 +79,59 @@ fails without it. A filter that hides only one file's part of a value is found t
 
 The two expected failures in `WrongIndexTest` became assertions that require more.
 
+## The third fix
+
+A wrong index still answered until its audit ended, which takes hours on a long log. The last version of this page
+argued that nothing could be done. That holds for a file that is wrong already. But a file becomes wrong in only a few
+places, and at each there is a second account to hold it against before it is used.
+
+| Where a bit flips | What now stops it |
+|---|---|
+| In a memtable, or while a flush or a sweep writes | `NewFilesCheck` reads the files back before they are ingested. What they add, less the tails that they replace, must equal a sum that the memtable took from the batches. |
+| While a Bloom filter is built | RocksDB asks the filter for each of its keys (`detect_filter_construct_corruption`). |
+| In a block in RocksDB's cache, which look-ups and merges believe | Each entry has a checksum of 16 bits there (`block_protection_bytes_per_key`). |
+| While a merge writes | RocksDB reads its output back before it uses it (`paranoid_file_checks`). |
+| Under an earlier release, which had none of these | `FirstAudit` runs before the index answers anything. |
+| On another node | As before, a copy is checked in full before it is used. |
+
+The empty file `index/checked` says that an index began empty or has passed such an audit. An earlier release leaves it
+in place, so it is dropped if the settings that RocksDB saved last are not this release's. Those are written as part of
+opening the index, so no crash of this release can cause an audit, or skip one. The first audit holds the files against
+the digest that they store, which came from the batches. Only without one does it read the log. If that log is then
+found damaged, the index is used unaudited, since no other could be made either.
+
+### Test
+
+`FlippedBitTest` flips each bit of a flush and of a sweep in turn, and changes a memtable. Each flip must be refused, or
+leave files that pass an audit. In `WrongIndexTest`, `oneThatAnEarlierReleaseHasWrittenToHidesNoSale`,
+`norDoesItInventOne` and `aSoundOneIsAuditedOnlyOnceAndKept` cover the first audit. All of these failed with the checks
+switched off.
+
+For RocksDB's three checks, a test requires only that they are on. One was tried by hand, by flipping a bit of a cached
+block through `/proc/self/mem`. Before, a look-up gave the wrong value, and a merge wrote it into the files. Now both
+fail, and the files stay right.
+
+### Cost
+
+- `IndexBenchmark`, 12 million events, `spread`, once each on two cores of a busy machine: 94 s of CPU instead of 69,
+  and 304,000 events a second instead of 416,000. Median look-ups took up to a third longer.
+- After an upgrade, and after each step back and forth, a node is not ready until it has read its whole index on one
+  thread. A rolling upgrade goes on serving. A sole voter, or a cluster that was stopped for it, does not.
+- A flush that fails its check has the whole index rebuilt or copied, though the files are sound.
+
 ## What stays open
 
-A wrong index answers until its audit ends. `WrongIndexTest.itGivesNoWrongAnswerBeforeItsAuditEnds` shows it, and is
-expected to fail. This is reasoning, and no code was tried.
+- **A flip that passes these checks** is still believed until the audit ends. That takes one in the microseconds between
+  two of them: in a batch after its checksum was verified and before it is summed, in a block as it is unpacked, or in a
+  value as a merge joins it. So does a program that edits the files with this release's settings.
+  `WrongIndexTest.itGivesNoWrongAnswerBeforeItsAuditEnds` forges such a file, and is expected to fail.
+- **What only memory holds** answers without a check: a memtable until its flush, within 30 s, and the filters and
+  caches on the heap until the process ends.
 
-The harmful answer is "no such event". An event that the index names can be checked in the log with one read, but one
-that it leaves out may be anywhere. Take two logs that differ in one tag of one event, and the index of the one that
-lacks it. Its files are well formed beside either log. So a node that answers without having read that event, or a
-second account of it, is wrong beside one of them, and it cannot know which event to read. That leaves these ways.
+Neither can be closed within one node. Each check compares two accounts, which one process made from one input, and a
+bit can flip in that input, or in the answer after the last check. Nor can a look-up tell by itself. Take two logs that
+differ in one tag of one event, and the index of the one that lacks it. It is well formed beside either, so "no such
+event" is wrong beside one of them, and the node cannot know which event to read.
 
-| Way | Why it is no fix |
-|---|---|
-| Audit before the node serves | A start would read the whole index and log, which takes hours, while a restart of all voters serves nothing. And it covers only the files of that moment: each flush and merge writes new ones. |
-| Audit each new file before it is used | RocksDB puts a merged file in force by itself. The audit compares one sum of all entries, and the log has no sum for one file's share. It would also miss a file that is changed later, as in the test. |
-| Have a second voter judge every append, and answer every read | This is sound if only one index is wrong. But it is another commit protocol, in which each commit waits for a follower's index. A sole voter and a read replica have no second one. |
-| Have each look-up prove itself against a root in the log, as in a Merkle tree | This is sound for the files, but it is another index. A bit that flips before the root is computed is still believed. |
-
-So no fix exists within this index and this protocol, and the time until the audit ends is what can be bounded.
+Only a second voter that judged every append and answered every read would close it. That is another commit protocol,
+and a sole voter and a read replica have no second one. Memory that corrects its errors is the remedy.

@@ -30,28 +30,12 @@ A tester of this fix then lowered the term of the last segment's first entry, an
 within a segment. A scan that meets entries without digests now also reads the header on each side of its segment
 (`SegmentEdges`). `kestrel verify --data` reports terms that fall in any segment, where it looked only at the last.
 
-## What stays open
-
-- The disk may show nothing: in the last segment, a changed membership or barrier, or a term that stays in order. The
-  same holds in a finished one for an entry's kind, and for such a change to its last entry or if the offset index is
-  lost too.
-- A suspect that is kept spreads, if the only voters with a better copy are away.
-
-With one voter away and another that lacks the entry, no fix is possible. The disk is then byte for byte that of a sound
-node of `a69ddc4f` which wrote the entry so. That node must lead and pass the entry on, or an upgraded cluster could not
-serve with a majority. So the changed one does too.
-
-While all voters run, a node could compare each segment with theirs before it passes on entries that have no digests.
-After an upgrade that is one word against another, unless both others have the entry, and then they outvote it already.
-It would help only if one disk has lost its digests and another is empty, and would take a new peer call that says
-whether an entry has a digest. That has not been tried.
-
 ## Test
 
 `ChangedRecordTest.oneWhoseDigestIsLostTooIsNotHandedOn` and `norInTheLastSegmentIfItsTermIsOutOfOrder` change each entry
 in turn. `ChangedEntryTest.aChangedTermDoesNotReachAVoterThatLostItsDiskMeanwhile` has two new cases with no digests. All
 fail without the fix. `oneThatNoVoterHasADigestOfOrABetterCopyStopsNothing` guards the other side, for one voter and
-three. `ChangedRecordTest.norIfNothingOnTheDiskShowsIt` is expected to fail.
+three.
 
 `ChangedRecordTest.norIfItsTermIsOutOfOrderWithTheSegmentBefore`, `norIfItsTermIsOutOfOrderWithTheSegmentAfter` and
 `aCheckOfTheFolderFindsTermsThatFallInAnySegment` fail without the comparison across segments. The tester's script now
@@ -68,3 +52,44 @@ now has the disk vouch for the change, and `CopiedSegmentsTest` deletes the offs
 Damage that scrambles one digest of an offset index and nothing else, beside missing digests, withholds that entry until a
 peer has supplied it, or for three seconds. A voter that starts with a suspect may wait for that too. A scan of a segment
 that lacks digests reads its offset index once more, and a header of each neighbour. No format or message has changed.
+
+## The second fix
+
+In the last segment nothing on the disk shows a changed barrier or membership, or a term that stays in order. But
+another voter may have a digest of that entry. So a voter that starts with such entries (`EntriesWithoutDigests`) asks
+each other voter for its digests, as soon as that one answers (`DigestComparison`). They count up to the last entry that
+both logs share. A voter gives none that its scrubber has written since its start.
+
+The node does not stand until it has asked once, nor while a digest contradicts one of its entries that no other voter
+has too. Once all voters have answered, that entry becomes a suspect, and a peer's copy replaces it. A membership is
+left to the scrubber, since it takes a restart.
+
+Two simpler ways lost on paper. To withhold every entry without a digest would stop a lone survivor after a power cut,
+which takes the newest digests. To believe any peer's digest at once would spread a change that the peer's scrubber had
+taken in after an upgrade, where a voter that is away would have outvoted it.
+
+`ChangedEntryTest.norDoesAChangedBarrierThatHasNoDigest` gives the changed voter the longest log and empties another.
+`aVoterWhoseEntryAnothersDigestContradictsKeepsItButDoesNotStand` keeps the third away. Both failed without the fix.
+
+It costs one new peer call, `ENTRY_DIGESTS`, which an earlier release refuses. After a power cut or an upgrade a voter
+stands only after one round of calls, which a hung peer makes a second long. A voter in a dispute does not stand while
+another is away, even if no other can be elected. With a changed membership, that can last although all are there.
+
+## What stays open
+
+No fix is possible in these cases.
+
+- **No other voter that can be reached has the entry.** The disk is then byte for byte that of a sound node of
+  `a69ddc4f` which wrote the entry so. That node must lead and pass the entry on, or an upgraded cluster could not serve
+  with a majority. So the changed one does too. `ChangedRecordTest.norIfNothingOnTheDiskShowsIt` shows it, and is
+  expected to fail.
+- **One other voter has it, with no digest either,** as just after an upgrade. Swap which of the two has changed, and
+  every disk can be the same. Whichever a rule prefers, it is wrong in one of the two cases.
+
+These are narrowed, and not closed.
+
+- A voter that returns is asked within a tenth of a second, and an election can come first.
+- A node that restarts again before it has met the others has by then given the entry a digest.
+- In a finished segment, the offset index does not show a changed kind or a change to its last entry, and may be lost
+  too. To compare all of those at a start would take time that grows with the log.
+- A node that does not lead still gives the entry to one that asks for a repair.
