@@ -3,12 +3,14 @@ package io.kestrel.views;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.model.Delivery;
+import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedFeeds {
     static final long BUFFER_BYTES = 8 << 20;
-    private static final int OVERHEAD_BYTES = 256;
+    private static final int OVERHEAD_BYTES = 128;
+    private static final int TEXT_OVERHEAD_BYTES = 48;
 
     /** A full buffer waits for its slowest reader, which keeps a rebuild on one feed, unless that has stood still so long. */
     private static final Duration LONGEST_STALL = Duration.ofSeconds(1);
@@ -41,6 +44,18 @@ final class SharedFeeds {
 
     Reader newReader() {
         return new Reader();
+    }
+
+    private static long sizeOf(Event event) {
+        long size = OVERHEAD_BYTES + event.data().size() + sizeOf(event.type());
+        for (String tag : event.tags()) size += sizeOf(tag);
+        for (Map.Entry<String, String> entry : event.metadata().entrySet())
+            size += sizeOf(entry.getKey()) + sizeOf(entry.getValue());
+        return size;
+    }
+
+    private static long sizeOf(String text) {
+        return TEXT_OVERHEAD_BYTES + 2L * text.length();
     }
 
     /** One partition's place. */
@@ -172,8 +187,7 @@ final class SharedFeeds {
 
         private void add(Delivery delivery) {
             long size = OVERHEAD_BYTES;
-            for (StoredEvent event : delivery.events())
-                size += OVERHEAD_BYTES + event.event().data().size();
+            for (StoredEvent event : delivery.events()) size += sizeOf(event.event());
             buffer.put(delivery.through(), new Buffered(delivery, size));
             bytes += size;
             end = delivery.through();
