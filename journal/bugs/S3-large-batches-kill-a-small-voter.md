@@ -61,7 +61,7 @@ write, since either ends without further entries. What is left waits for a commi
 then keeps entries of any size outside its heap.
 
 **Test.** `SmallVoterTest.itTakesMoreSmallEntriesThanFitItsHeapWhileNoneIsCommitted` ran out of heap without the fix. The
-tester's script failed before, and passed three times after. The two refusals have no test of their own.
+tester's script failed before, and passed three times after. `BusyFollowerTest` has the two refusals.
 
 **Cost.** A follower whose disk is an eighth of its heap behind is sent entries again. With under 256 MiB of heap, so is
 one that applies slowly, sooner than before. Each entry that is kept outside the heap is synced by itself.

@@ -18,8 +18,8 @@ an empty one, so no removed rule comes back. The audit adds up the parts' digest
 The old key then holds two bytes that are no record. An earlier release takes that for damage and rebuilds its index,
 where it would otherwise have started with no rules. That is by reading: no test runs one on such an index.
 
-One sibling was found by reading, and has no test: with over 64 GiB of heap, the rules that are packed at once could
-pass the 2 GiB that a chunk's offsets reach. They are now packed at 1 GiB at the latest.
+One sibling was found by reading: with over 64 GiB of heap, the rules that are packed at once could
+pass the 2 GiB that a chunk's offsets reach. They are now packed at 1 GiB at the latest, which `PackedRulesTest` checks.
 
 ## Test
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -48,6 +49,7 @@ final class TestNode {
 
         @Override
         public void onApply(long index, long term, byte @Nullable [] bytes) {
+            while (applyingHangs) LockSupport.parkNanos(2_000_000);
             check(indexes.isEmpty() || index > indexes.getLast(), "an index was applied twice");
             indexes.add(index);
             if (bytes == null) return;
@@ -111,6 +113,7 @@ final class TestNode {
     volatile boolean serves = true;
     volatile boolean sequencerIsStuck;
     volatile boolean disputed;
+    volatile boolean applyingHangs;
     Versions versions = Versions.CURRENT;
     private final TestCluster cluster;
     private volatile @Nullable Running process;

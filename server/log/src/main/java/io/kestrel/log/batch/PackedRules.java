@@ -20,11 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Immutable. A successor shares the {@link RuleChunk}s of the rules that it keeps.
  */
 final class PackedRules implements RuleSet.Base {
-    /**
-     * With the heap of a node that has a machine to itself, 100,000 usual rules are never packed. However large the heap, those
-     * packed at once must fit a chunk, whose offsets end at 2 GiB.
-     */
-    private static final long MOST_HEAP_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 48, 1 << 30);
+    private static final long MOST_HEAP_BYTES = mostBytesOf(Runtime.getRuntime().maxMemory());
 
     private static final PackedRules NONE = new PackedRules(List.of(), new BitSet());
 
@@ -38,6 +34,14 @@ final class PackedRules implements RuleSet.Base {
         this.byTagHash = byName.clone();
         Arrays.sort(byTagHash, Comparator.comparingInt(Slot::tagHash));
         this.prefixLengths = prefixLengths;
+    }
+
+    /**
+     * With the heap of a node that has a machine to itself, 100,000 usual rules are never packed. However large the heap, those
+     * packed at once must fit a chunk, whose offsets end at 2 GiB.
+     */
+    static long mostBytesOf(long heapBytes) {
+        return Math.min(heapBytes / 48, 1 << 30);
     }
 
     /** The same rules, packed if they take too much of the heap. */

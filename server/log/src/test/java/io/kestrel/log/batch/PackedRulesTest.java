@@ -18,6 +18,12 @@ class PackedRulesTest {
     private final Random random = new Random(1);
 
     @Test
+    void onTheLargestHeapTheyArePackedWhileTheyStillFitAChunk() {
+        for (long heapGib : List.of(96L, 128L, 4096L))
+            assertThat(PackedRules.mostBytesOf(heapGib << 30)).isLessThanOrEqualTo(Integer.MAX_VALUE / 2 + 1);
+    }
+
+    @Test
     void theyAnswerAsRulesOnTheHeapDo() {
         RuleSet onHeap = RuleSet.EMPTY;
         RuleSet packed = RuleSet.EMPTY;
