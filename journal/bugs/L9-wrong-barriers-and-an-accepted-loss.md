@@ -28,11 +28,10 @@ earlier term. A right disk that lacks the archive's end takes the others' verdic
 Comparing the voter's commit index with the base's was rejected: after a reboot it is only the last checkpoint's, and
 the wrong disks' barriers count as entries too.
 
-## Still open
+## What was left
 
-If the wrong disks took appends up to the right disk's last position, its head is not the later one, and it still joins
-and sets its events aside. Heads cannot tell that log from one that merely lags. It would take a comparison of
-fingerprints across histories, which was not tried. `HistoryViewTest.aShorterForkIsNotGivenUpEither` is expected to fail.
+Heads cannot tell a fork that is no longer than the kept log from a log that merely lags.
+[Chains are compared](L9-shorter-fork-joins-an-accepted-loss.md) for that now.
 
 Two more ways have [their own account](L9-wrong-disk-is-ranked-before-it-gives-way.md).
 

@@ -30,8 +30,8 @@ there anyway, as in the tester's run, and all of the above would still be needed
 Batches are not given up on one voter's word. If the wrong disks took appends while the archive was away, both sides
 hold acknowledged events under the same positions, and the operator must choose. The guide says how.
 
-What is left: until the verdict has fallen, a majority of wrong disks is the cluster, and condemns a right disk that
-returns. Its events stay in `log/damaged`. That is [L9's open case](L9-cluster-behind-its-archive.md).
+Until the verdict has fallen, a majority of wrong disks is the cluster. A right disk that returns before then has
+[its own account](L9-right-disk-is-condemned-before-the-verdict.md).
 
 ## Test
 

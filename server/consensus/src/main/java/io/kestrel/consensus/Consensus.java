@@ -106,6 +106,11 @@ public interface Consensus extends AutoCloseable {
     /** The highest index that has been applied and that this disk durably holds with the term it was applied with. */
     long durableIndex();
 
+    /** The log is known to be committed this far. After a restart, a seal knows of later commits than the checkpoint. */
+    default long knownCommitIndex() {
+        return durableIndex();
+    }
+
     /** How many entries this node knows to be committed, and has yet to apply. */
     default long entriesBehind() {
         return 0;

@@ -26,7 +26,6 @@ import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.seal.Consent;
 import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.SegmentLog;
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
@@ -183,6 +182,11 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
+    public long knownCommitIndex() {
+        return Math.max(durableIndex(), ticker.raft() instanceof Raft raft ? raft.sealedCommitIndex() : 0);
+    }
+
+    @Override
     public long entriesBehind() {
         Raft raft = ticker.raft();
         return raft == null ? 0 : raft.entriesBehind();
@@ -336,8 +340,8 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
-    public ChainHead head() {
-        return log.head();
+    public SegmentLog log() {
+        return log;
     }
 
     private LogPoint lastEntry() {

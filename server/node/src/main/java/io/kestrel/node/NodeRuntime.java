@@ -201,7 +201,7 @@ final class NodeRuntime implements AutoCloseable {
         indexer.start();
         consensus.start(new Applier(state, appends, tree, healing, clockSkew, restart));
         if (!follows) clock.start();
-        healing.watch(consensus, indexer);
+        healing.watch(consensus, indexer, verdict::askForTheEnd);
         fileCatchUp.start();
         if (guard != null) guard.start();
         if (archiver != null) archiver.start();

@@ -69,6 +69,7 @@ record StatusReport(
 
     private @Nullable String waitingFor(boolean ready) {
         if (verdict.provesALoss()) return verdict.waitingFor();
+        if (healing.whyItKeepsItsLog() instanceof String reason) return reason;
         if (consensus.waitingFor() instanceof String reason) return reason;
         if (healing.waitingFor() instanceof String reason) return reason;
         if (verdict.waitingFor() instanceof String reason) return reason;

@@ -3,6 +3,7 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.seal.SealDirectory;
@@ -20,6 +21,7 @@ import io.kestrel.node.config.TreeOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,19 +34,20 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Three voters and perhaps a read replica, whole and with real consensus, in this process. */
 final class WholeNodes implements AutoCloseable {
     static final List<String> VOTERS = List.of("n1", "n2", "n3");
 
     final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
+    final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
     private final Path directory;
     private final UnaryOperator<NodeConfig> customise;
     private final Map<String, String> addresses = new TreeMap<>();
     private final Map<String, Path> folders = new TreeMap<>();
     private final Map<String, KestrelNode> running = new TreeMap<>();
-    private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     /** Below the ephemeral range, which would steal a port from a node that restarts. */
     private int nextPort = 10_000 + new Random().nextInt(1900);
 
@@ -73,9 +76,33 @@ final class WholeNodes implements AutoCloseable {
     }
 
     void start(String id) {
-        running.put(
-                id,
-                KestrelNode.start(config(id, address(id), true, Objects.requireNonNull(folders.get(id)), addresses)));
+        start(id, Consensus::open);
+    }
+
+    void start(String id, KestrelNode.Ordering ordering) {
+        Map<String, String> founders = new TreeMap<>(addresses);
+        founders.keySet().retainAll(VOTERS);
+        running.put(id, KestrelNode.start(config(id, address(id), true, disk(id), founders), ordering));
+    }
+
+    /** No command line names it. */
+    void addVoter(String id) {
+        moveToNewMachine(id);
+        start(id);
+        await(() -> node(leader())
+                .administration()
+                .addVoter(id, address(id))
+                .handle((_, failure) -> failure == null)
+                .join());
+    }
+
+    /** Of a node that is stopped. It has no seal. */
+    Path copyDisk(String id) throws IOException {
+        Path copy = newFolder();
+        try (Stream<Path> paths = Files.walk(disk(id))) {
+            for (Path path : paths.toList()) Files.copy(path, copy.resolve(disk(id).relativize(path)));
+        }
+        return copy;
     }
 
     Path disk(String id) {

@@ -4,12 +4,15 @@ import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.StartupException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -39,7 +42,7 @@ public final class HistoryMonitor {
         @Nullable
         HistoryStatus historyStatus(boolean acceptsLoss);
 
-        ChainHead head();
+        SegmentLog log();
 
         Voters voters();
 
@@ -54,6 +57,7 @@ public final class HistoryMonitor {
     private final long startedNanos = System.nanoTime();
     private volatile boolean acceptsLoss;
     private volatile boolean lacksBase;
+    private volatile boolean awaitsComparison;
     private volatile List<String> moreComplete = List.of();
     private volatile boolean stopped;
     private volatile BooleanSupplier keepsItsLog = () -> true;
@@ -74,6 +78,9 @@ public final class HistoryMonitor {
             var _ = callers.offer(HistoryStatus.parse(request));
             return CompletableFuture.supplyAsync(this::answer, pool);
         });
+        network.serve(
+                ConsensusServices.KEPT_BATCHES,
+                request -> CompletableFuture.supplyAsync(() -> answerWhetherKept(request), pool));
         Thread.ofPlatform().daemon().name(network.self().id() + "-history").start(() -> {
             try {
                 awaitChange().ifPresent(onChange);
@@ -102,6 +109,11 @@ public final class HistoryMonitor {
                             : " It will begin from the longer log of %s. If that log does not name its node as a voter, stop that node."
                                     .formatted(String.join(" or ", moreComplete)));
         }
+        if (awaitsComparison) {
+            return "a loss was accepted without it, and no voter that it reaches can say whether the new history has all its events. "
+                    + "Start the voter whose log that was begun from. If its disk is gone too, copy this node's folder, and run "
+                    + "`kestrel member vouch --accept-loss` here.";
+        }
         return lacksBase
                 ? "it cannot reach the voter whose log this history was begun from. Start that one. If its disk is gone too, "
                         + "accept that loss as docs/membership.md describes."
@@ -111,6 +123,7 @@ public final class HistoryMonitor {
     public void stop() {
         stopped = true;
         network.stopServing(ConsensusServices.HISTORY);
+        network.stopServing(ConsensusServices.KEPT_BATCHES);
     }
 
     private @Nullable HistoryStatus ownStatus() {
@@ -121,6 +134,24 @@ public final class HistoryMonitor {
     private byte[] answer() {
         if (ownStatus() instanceof HistoryStatus own) return own.toBytes();
         throw new IllegalStateException("this node has no history");
+    }
+
+    private byte[] answerWhetherKept(byte[] request) {
+        return KeptBatches.answer(
+                request, ownStatus() instanceof HistoryStatus own ? own.lineage() : null, subject.log());
+    }
+
+    private Map<UUID, Boolean> compareWithLaterHistories(HistoryView view) {
+        Map<UUID, Boolean> keptBy = new HashMap<>();
+        for (HistoryStatus peer : view.toCompareWith()) {
+            String address = fence.reachable(view.own())
+                    .getOrDefault(
+                            peer.id(), network.votersCallingWith(peer.history()).get(peer.id()));
+            if (address == null || keptBy.containsKey(peer.history())) continue;
+            KeptBatches.ask(network, address, peer.history(), view.head(), ASK_LIMIT)
+                    .ifPresent(kept -> keptBy.put(peer.history(), kept));
+        }
+        return keptBy;
     }
 
     private Optional<HistoryChange> awaitChange() {
@@ -147,6 +178,7 @@ public final class HistoryMonitor {
         if (hasLeader) {
             acceptsLoss = false;
             lacksBase = false;
+            awaitsComparison = false;
         }
         HistoryStatus before = ownStatus();
         if (before == null || (led && fence.unknownVoters().isEmpty())) {
@@ -160,15 +192,17 @@ public final class HistoryMonitor {
 
         lacksBase = own.lacksBase()
                 && answers.stream().noneMatch(peer -> peer.history().equals(own.history()) && !peer.lacksBase());
-        ChainHead head = subject.head();
-        var view = new HistoryView(own, head, voters, answers, called);
+        ChainHead head = subject.log().head();
+        Map<UUID, Boolean> keptBy = compareWithLaterHistories(new HistoryView(own, head, voters, answers, called));
+        var view = new HistoryView(own, head, voters, answers, called, keptBy);
+        awaitsComparison = !view.toCompareWith().isEmpty();
         if (fence.givenUp(view).orElse(null) instanceof StartupException refusal) throw refusal;
         Optional<StartupException> foreign = fence.foreign(view);
         if (foreign.isEmpty()) lastAtHomeNanos = System.nanoTime();
         else if (System.nanoTime() - lastAtHomeNanos > HistoryFence.GRACE.toNanos()) throw foreign.get();
         if (led) return Optional.empty();
         moreComplete = view.moreComplete();
-        var deciding = new HistoryView(own, head, fence.votersToAgree(own, voters), answers, called);
+        var deciding = new HistoryView(own, head, fence.votersToAgree(own, voters), answers, called, keptBy);
         if (deciding.defersToAnother()) mayBeginAtNanos = System.nanoTime() + AWAITS_A_BETTER_LOG.toNanos();
         boolean mayBegin = System.nanoTime() - mayBeginAtNanos >= 0;
         UUID ownId = UUID.randomUUID();

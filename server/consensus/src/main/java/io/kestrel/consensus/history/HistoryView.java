@@ -8,6 +8,7 @@ import io.kestrel.log.batch.ChainHead;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -22,11 +23,34 @@ import java.util.stream.Stream;
  * @param head of this voter's own log
  * @param answers from the nodes that this one asked, at the addresses that it knows them by
  * @param callers from the nodes that asked this one. Anyone may call, so they can never stop it.
+ * @param keptBy for each later history that has said so, whether it took over all of this voter's batches
  */
 record HistoryView(
-        HistoryStatus own, ChainHead head, Voters voters, List<HistoryStatus> answers, List<HistoryStatus> callers) {
+        HistoryStatus own,
+        ChainHead head,
+        Voters voters,
+        List<HistoryStatus> answers,
+        List<HistoryStatus> callers,
+        Map<UUID, Boolean> keptBy) {
     private static final Comparator<HistoryStatus> MOST_COMPLETE_FIRST =
             Comparator.comparing(HistoryStatus::lastEntry).reversed().thenComparing(HistoryStatus::id);
+
+    HistoryView(
+            HistoryStatus own,
+            ChainHead head,
+            Voters voters,
+            List<HistoryStatus> answers,
+            List<HistoryStatus> callers) {
+        this(own, head, voters, answers, callers, Map.of());
+    }
+
+    /** The nodes of later histories that must say whether those have this voter's batches, before it can enter one. */
+    List<HistoryStatus> toCompareWith() {
+        return Stream.concat(answers.stream(), callers.stream())
+                .filter(peer -> peer.descendsFrom(own.history()) && isInDoubt(Objects.requireNonNull(peer.lineage())))
+                .distinct()
+                .toList();
+    }
 
     /** A new history that this node can enter, or should begin. */
     Optional<HistoryChange> change(Supplier<UUID> newId) {
@@ -38,8 +62,7 @@ record HistoryView(
                 .max(Comparator.comparing(HistoryView::hasCommitted))
                 .map(peer -> Optional.ofNullable(peer.lineage()).filter(this::canEnter))
                 .orElseGet(() -> oldOneGoesOn ? Optional.empty() : begin(newId))
-                .map(next -> new HistoryChange(
-                        next, next.willingBoots().contains(own.incarnation().boot())));
+                .map(next -> new HistoryChange(next, agreedTo(next)));
     }
 
     /** The nodes that hold more than this one. Its own log may be too short to know that they vote. */
@@ -63,7 +86,7 @@ record HistoryView(
         return answers.stream()
                 .filter(peer -> voters.contains(peer.id()) && peer.descendsFrom(own.history()) && hasCommitted(peer))
                 .map(peer -> Objects.requireNonNull(peer.lineage()))
-                .filter(next -> !canEnter(next))
+                .filter(this::isBarredFrom)
                 .findFirst();
     }
 
@@ -78,20 +101,41 @@ record HistoryView(
                 .findFirst();
     }
 
+    /** If the one log that could settle the doubt is gone, the new history may need this voter in order to accept that loss too. */
+    private boolean canEnter(Lineage next) {
+        boolean baseIsAway = Stream.concat(answers.stream(), callers.stream())
+                .filter(peer -> peer.history().equals(next.history()))
+                .allMatch(HistoryStatus::lacksBase);
+        return !isBarredFrom(next) && (!isInDoubt(next) || (own.acceptsLoss() && baseIsAway));
+    }
+
     /**
      * A voter cannot tell whether its last batches were acknowledged, so it gives them up only if it agreed to that history, whose
      * majority may need it.
      */
-    private boolean canEnter(Lineage next) {
-        return next.covers(own.lastEntry())
-                && (!next.endsBefore(head)
-                        || next.willingBoots().contains(own.incarnation().boot()));
+    private boolean isBarredFrom(Lineage next) {
+        boolean lacksBatches = next.endsBefore(head) || !keptBy.getOrDefault(next.history(), true);
+        return !next.covers(own.lastEntry()) || (lacksBatches && !agreedTo(next));
+    }
+
+    private boolean isInDoubt(Lineage next) {
+        return next.baseHead() instanceof ChainHead kept
+                && !head.equals(kept)
+                && !head.equals(ChainHead.EMPTY)
+                && !keptBy.containsKey(next.history())
+                && !agreedTo(next)
+                && !isBarredFrom(next);
+    }
+
+    private boolean agreedTo(Lineage next) {
+        return next.willingBoots().contains(own.incarnation().boot());
     }
 
     private boolean isForeign(HistoryStatus peer) {
         if (peer.history().equals(own.history())) return false;
         boolean mayYetFollow = own.descendsFrom(peer.history()) && !peer.hasLeader();
-        boolean canBeEntered = peer.descendsFrom(own.history()) && canEnter(Objects.requireNonNull(peer.lineage()));
+        boolean canBeEntered =
+                peer.descendsFrom(own.history()) && !isBarredFrom(Objects.requireNonNull(peer.lineage()));
         return !mayYetFollow && !canBeEntered;
     }
 

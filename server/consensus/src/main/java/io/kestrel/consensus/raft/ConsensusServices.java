@@ -22,5 +22,7 @@ public final class ConsensusServices {
     /** Answers with the request. */
     public static final int ECHO = 14;
 
+    public static final int KEPT_BATCHES = 15;
+
     private ConsensusServices() {}
 }

@@ -67,6 +67,7 @@ public final class Raft {
     private final RaftSender sender;
     private final FloorExchange floors;
     private final ConfigurationEntry firstConfiguration;
+    private final long sealedCommitIndex;
     private final AtomicReference<LogPoint> knownCommit = new AtomicReference<>(new LogPoint(0, 0));
     private volatile KnownVoters knownVoters;
     private volatile boolean stopping;
@@ -110,6 +111,9 @@ public final class Raft {
         checkpoint.unsealedStarts().forEach(rejoin::onUnsealedStart);
         storage.readAfter(checkpoint);
         LogPoint sealedAt = raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall);
+        LogPoint sealedCommit = raftHost.sealer().lastCommit();
+        long held = Math.min(sealedCommit.index(), log.lastIndex());
+        sealedCommitIndex = held > checkpoint.index() && log.termAt(held) == sealedCommit.term() ? held : 0;
         rejoin.onFloorRead(folder.bootVote().floor(), raftHost.sealer().forgotten() != null);
         if (sealedAt != null && identity.lostData()) rejoin.onLaggardsSealMatched(sealedAt);
         else if (sealedAt != null) rejoin.onSealMatched(sealedAt);
@@ -208,6 +212,11 @@ public final class Raft {
 
     public long commitIndex() {
         return node.ballotBox().getLastCommittedIndex();
+    }
+
+    /** The last entry of this log that its seal showed to be committed, at the start; 0 if the checkpoint knew as much. */
+    public long sealedCommitIndex() {
+        return sealedCommitIndex;
     }
 
     public long appliedIndex() {

@@ -171,7 +171,7 @@ final class RaftReceiver {
     private void requireNoFork(AppendEntriesRequest request, ByteBuffer payloads) {
         if (request.getEntriesCount() == 0) return;
         long overlap = Math.min(request.getEntriesCount(), raft.lastIndex() - request.getPrevLogIndex());
-        long committed = Math.max(raft.commitIndex(), raft.appliedIndex());
+        long committed = Math.max(Math.max(raft.commitIndex(), raft.appliedIndex()), raft.sealedCommitIndex());
         for (int i = 0, offset = 0; i < overlap; i++) {
             EntryMeta sent = request.getEntries(i);
             long index = request.getPrevLogIndex() + 1 + i;

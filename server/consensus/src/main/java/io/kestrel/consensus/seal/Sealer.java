@@ -178,6 +178,11 @@ public final class Sealer implements AutoCloseable {
         return lastEntry;
     }
 
+    /** The last entry that this process, or one whose seal it carries on, knew to be committed. The disk may lack it. */
+    public synchronized LogPoint lastCommit() {
+        return committed;
+    }
+
     /** Whether this process has kept a seal at any time. */
     public synchronized boolean hasSealed() {
         return hasSealed;

@@ -5,7 +5,6 @@ import static io.kestrel.consensus.rejoin.Standing.LOST_DATA;
 import static io.kestrel.consensus.rejoin.Standing.UNCONFIRMED;
 import static io.kestrel.consensus.rejoin.Standing.VOUCHED;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
@@ -16,6 +15,7 @@ import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -107,12 +107,37 @@ class HistoryViewTest {
     @Test
     void aShorterForkIsNotGivenUpEither() {
         var fork = new ChainHead(HEAD.position(), new ChainHash(3, 4), 900);
-        var returning =
-                new HistoryView(inOld(3, UNCONFIRMED, 9, false), fork, THREE, List.of(inNew(1, CONFIRMED)), List.of());
+        HistoryStatus own = inOld(3, UNCONFIRMED, 9, false);
+        List<HistoryStatus> answers = List.of(inNew(1, CONFIRMED));
+        var unanswered = new HistoryView(own, fork, THREE, answers, List.of());
+        var returning = new HistoryView(own, fork, THREE, answers, List.of(), Map.of(NEW, false));
 
-        if (returning.change(() -> NEW).isPresent())
-            abort("expected failure: a right disk joins a history whose wrong disks took as many appends (L9)");
+        assertThat(unanswered.change(() -> NEW)).isEmpty();
+        assertThat(unanswered.toCompareWith()).isEqualTo(answers);
+        assertThat(returning.change(() -> NEW)).isEmpty();
         assertThat(returning.givenUpBy()).contains(LINEAGE);
+    }
+
+    @Test
+    void aLogThatMayOnlyLagWaitsForAnAnswerOrAnOperator() {
+        var earlier = new ChainHead(4, new ChainHash(3, 4), 900);
+        HistoryStatus own = inOld(3, UNCONFIRMED, 9, false);
+        List<HistoryStatus> answers = List.of(inNew(1, CONFIRMED), inNew(2, CONFIRMED));
+        var unanswered = new HistoryView(own, earlier, THREE, answers, List.of());
+
+        assertThat(unanswered.givenUpBy()).isEmpty();
+        assertThat(unanswered.foreignAmong(THREE.all(), 3)).isEmpty();
+        assertThat(new HistoryView(own, earlier, THREE, answers, List.of(), Map.of(NEW, true)).change(() -> NEW))
+                .isPresent();
+
+        HistoryStatus told = inOld(3, UNCONFIRMED, 9, true);
+        var refilling =
+                new HistoryStatus("n2", NEW, LINEAGE, new Incarnation(2, VOUCHED), LogPoint.START, false, false, false);
+        assertThat(new HistoryView(told, earlier, THREE, answers, List.of()).change(() -> NEW))
+                .as("those may yet answer")
+                .isEmpty();
+        assertThat(new HistoryView(told, earlier, THREE, List.of(refilling), List.of()).change(() -> NEW))
+                .isPresent();
     }
 
     @Test

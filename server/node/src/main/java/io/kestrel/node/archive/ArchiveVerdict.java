@@ -1,8 +1,11 @@
 package io.kestrel.node.archive;
 
 import io.kestrel.archive.ArchiveEnd;
+import io.kestrel.archive.ArchiveReader;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.node.config.NodeConfig;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Whether this node may serve, as far as the archive goes. {@link LossGuard} decides it. */
@@ -10,6 +13,8 @@ public final class ArchiveVerdict {
     private final LossNote note;
     private volatile @Nullable ArchiveEnd proof;
     private volatile boolean awaitsFirstLook;
+    private volatile @Nullable Fingerprint lastListed;
+    private final AtomicBoolean lookWanted = new AtomicBoolean();
 
     /** @param history null if this node has none yet */
     public ArchiveVerdict(NodeConfig config, @Nullable UUID history) {
@@ -17,6 +22,7 @@ public final class ArchiveVerdict {
         note = new LossNote(config.folder());
         proof = votes && history != null ? note.read(history) : null;
         awaitsFirstLook = votes && config.archive() != null;
+        lastListed = awaitsFirstLook ? ArchiveReader.START : null;
     }
 
     public boolean allowsServing() {
@@ -31,6 +37,20 @@ public final class ArchiveVerdict {
     public @Nullable ArchiveEnd lostEnd() {
         ArchiveEnd known = proof;
         return LossNote.UNREADABLE.equals(known) ? null : known;
+    }
+
+    /** The last entry that the archive was seen to have, or null if there is none to ask. It is soon looked at again. */
+    public @Nullable Fingerprint askForTheEnd() {
+        lookWanted.set(true);
+        return lastListed;
+    }
+
+    boolean takeRequestToLook() {
+        return lookWanted.getAndSet(false);
+    }
+
+    void onListed(@Nullable Fingerprint end) {
+        lastListed = end;
     }
 
     /** Null if it allows serving. */

@@ -101,6 +101,12 @@ public final class Archiver implements AutoCloseable {
         long startNanos = System.nanoTime();
         if (guard.awaitsFirstLook()) return lookAtTheEnd();
         if (guard.hasLostItsProof()) return Math.max(lookAtTheEnd(), intervalNanos);
+        if (guard.takeRequestToLook() && !state.readiness().hasSoundLog()) {
+            health.setUploads(false);
+            lookAtTheEnd();
+            guard.showWhatWasListed();
+            return intervalNanos;
+        }
         // Its entries must be the cluster's. But commits count on a voter that lacks its index, so uploads must too.
         if (!state.readiness().hasSoundLog() || !(consensus.history() instanceof UUID history)) {
             health.setUploads(false);

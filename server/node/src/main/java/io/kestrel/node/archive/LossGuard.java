@@ -93,14 +93,27 @@ public final class LossGuard implements AutoCloseable {
         return verdict.hasLostItsProof();
     }
 
+    /** Whether healing has asked for the archive's end since the last call, because a majority contradicts this log. */
+    boolean takeRequestToLook() {
+        return verdict.takeRequestToLook();
+    }
+
+    /** This may be the only voter that reaches the archive, and the others judge what they are shown for themselves. */
+    void showWhatWasListed() {
+        if (consensus.history() instanceof UUID history && listed.get() instanceof ArchiveEnd end)
+            showToTheOthers(history, end, false);
+    }
+
     /** This voter has listed the archive. */
     void onListed(ArchiveEnd end) {
+        verdict.onListed(end.lastListed());
         listed.set(end);
         loop.signal();
     }
 
     /** What is in the archive's place can prove nothing about this history, and asking again will not help. */
     void onNothingToCompare() {
+        verdict.onListed(null);
         verdict.endFirstLook();
     }
 
@@ -162,13 +175,8 @@ public final class LossGuard implements AutoCloseable {
     }
 
     private void actOn(UUID history, ArchiveEnd proof) {
-        // This may be the only voter that reaches the archive, and the others judge what they are shown for themselves.
-        ArchiveEnd known = verdict.hasLostItsProof() ? listed.get() : proof;
-        if (known != null)
-            showToTheOthers(ByteBuffer.allocate(LossNote.BYTES + 1)
-                    .put(LossNote.encode(history, known))
-                    .put(verdict.hasLostItsProof() ? 0 : IS_A_VERDICT)
-                    .array());
+        if (verdict.hasLostItsProof()) showWhatWasListed();
+        else showToTheOthers(history, proof, true);
         if (!startedWithProof) {
             restart.run();
         } else if (verdict.hasLostItsProof() ? holdsAllThatIsArchived() : judge.isMadeGood(proof)) {
@@ -186,7 +194,11 @@ public final class LossGuard implements AutoCloseable {
                 && judge.isMadeGood(end);
     }
 
-    private void showToTheOthers(byte[] proof) {
+    private void showToTheOthers(UUID history, ArchiveEnd end, boolean isAVerdict) {
+        byte[] proof = ByteBuffer.allocate(LossNote.BYTES + 1)
+                .put(LossNote.encode(history, end))
+                .put(isAVerdict ? IS_A_VERDICT : 0)
+                .array();
         for (Member voter : consensus.members()) {
             if (voter.id().equals(self) || voter.peerAddress().isEmpty()) continue;
             var _ = network.call(voter.peerAddress(), PeerServices.ARCHIVE_END, proof, BETWEEN_TELLINGS);

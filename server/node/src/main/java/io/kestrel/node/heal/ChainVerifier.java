@@ -42,6 +42,7 @@ final class ChainVerifier {
     private final RepairPeers voters;
     private final Supplier<@Nullable ArchiveEnd> lostEnd;
     private final BooleanSupplier isBehindItsArchive;
+    private final LostCommits lostCommits;
     private final Incidents incidents;
     private final Resync resync;
     private volatile @Nullable Fingerprint agreedAt;
@@ -49,6 +50,9 @@ final class ChainVerifier {
     private volatile boolean disputed;
     /** Its log names no owner, and no majority has yet backed what this node had applied. */
     private volatile boolean mayBeForeign;
+
+    /** For an operator, while it keeps a log that the majority contradicts. */
+    private volatile @Nullable String whyKept;
 
     private long lastRoundNanos = System.nanoTime() - BEFORE_CONFIRMATION_NANOS;
 
@@ -63,6 +67,7 @@ final class ChainVerifier {
             RepairPeers voters,
             Supplier<@Nullable ArchiveEnd> lostEnd,
             BooleanSupplier isBehindItsArchive,
+            LostCommits lostCommits,
             Incidents incidents,
             Resync resync) {
         this.log = log;
@@ -70,6 +75,7 @@ final class ChainVerifier {
         this.voters = voters;
         this.lostEnd = lostEnd;
         this.isBehindItsArchive = isBehindItsArchive;
+        this.lostCommits = lostCommits;
         this.incidents = incidents;
         this.resync = resync;
         mayBeForeign = consensus.isLogUnproved();
@@ -87,6 +93,11 @@ final class ChainVerifier {
     @Nullable
     Fingerprint agreedAt() {
         return condemned || log.repair().brokenAtIndex() != 0 ? null : agreedAt;
+    }
+
+    @Nullable
+    String whyKept() {
+        return whyKept;
     }
 
     synchronized long turn() {
@@ -108,7 +119,7 @@ final class ChainVerifier {
                 if (mayBeForeign && !disputed && !condemned)
                     mayBeForeign = !isBackedThrough(consensus.bootIndex()) || !hasTheClustersBarriers();
             }
-            return SOON_NANOS;
+            return whyKept == null ? SOON_NANOS : ROUTINE_NANOS;
         }
         long index = undecidedIndex != 0 ? undecidedIndex : consensus.durableIndex();
         ChainVerdict verdict = compareThrough(index);
@@ -121,7 +132,7 @@ final class ChainVerifier {
         }
         disputed = verdict == ChainVerdict.DISPUTED;
         if (disputed) agreedAt = null;
-        return isAgreed() ? ROUTINE_NANOS : SOON_NANOS;
+        return isAgreed() || whyKept != null ? ROUTINE_NANOS : SOON_NANOS;
     }
 
     /** Blocks. A log that is behind its archive first gives way to a better one, if a voter has that. */
@@ -177,7 +188,7 @@ final class ChainVerifier {
 
     /** A right disk may lack the archive's very end, and still hold all of this log's batches and more. */
     private void giveWayToLaterBatches(Fingerprint last) {
-        voters.askAnyLog(voters.roll().others().values(), Long.MAX_VALUE).forEach((other, report) -> {
+        voters.askAnyLog(voters.withCallers(), Long.MAX_VALUE).forEach((other, report) -> {
             if (condemned
                     || !(report.fingerprint() instanceof Fingerprint theirs)
                     || !last.chain().isBefore(theirs.chain())) return;
@@ -201,11 +212,10 @@ final class ChainVerifier {
 
     private @Nullable String holderOf(ArchiveEnd archived) {
         Fingerprint listed = archived.lastListed();
-        List<String> holders =
-                voters.ask(voters.roll().others().values(), listed.index(), _ -> false).entrySet().stream()
-                        .filter(other -> other.getValue().confirms(listed))
-                        .map(Map.Entry::getKey)
-                        .toList();
+        List<String> holders = voters.ask(voters.withCallers(), listed.index(), _ -> false).entrySet().stream()
+                .filter(other -> other.getValue().confirms(listed))
+                .map(Map.Entry::getKey)
+                .toList();
         // Its mark may be beyond its last segment.
         return voters.ask(holders, archived.index(), _ -> false).entrySet().stream()
                 .filter(other ->
@@ -225,10 +235,17 @@ final class ChainVerifier {
 
     /** Voters that have committed less say nothing of {@code index}, yet may be on another fork. Each is asked where it is. */
     private ChainVerdict compareThrough(long index) {
+        ChainVerdict verdict = compareWithEach(index);
+        if (verdict == ChainVerdict.DIFFERENT && !condemned) return ChainVerdict.DISPUTED;
+        whyKept = null;
+        return verdict;
+    }
+
+    private ChainVerdict compareWithEach(long index) {
         Round round = judge(index);
         if (round.verdict() == ChainVerdict.DISPUTED) return settleWithShorterLogs(round, index);
         if (round.verdict() != ChainVerdict.UNKNOWN) return round.verdict();
-        long committed = consensus.durableIndex();
+        long committed = consensus.knownCommitIndex();
         return round.heard().values().stream()
                 .map(other -> Math.min(committed, other.committedIndex()))
                 .filter(common -> common > 0 && common < index)
@@ -267,7 +284,7 @@ final class ChainVerifier {
 
     /** The voters that would make a majority against this log may not have that entry yet. */
     private ChainVerdict settleWithShorterLogs(Round round, long index) {
-        long committed = consensus.durableIndex();
+        long committed = consensus.knownCommitIndex();
         boolean different = round.heard().values().stream()
                 .flatMap(other -> Stream.concat(
                         Stream.ofNullable(other.fingerprint()).map(Fingerprint::index),
@@ -281,7 +298,7 @@ final class ChainVerifier {
     private Round judge(long index) {
         lastRoundNanos = System.nanoTime();
         // Read first, so that the entry cannot be replaced and then committed in between.
-        long committed = consensus.durableIndex();
+        long committed = consensus.knownCommitIndex();
         Fingerprint own = log.repair().readableFingerprint(index).orElse(null);
         if (own == null) return new Round(ChainVerdict.UNKNOWN, Map.of());
         var self = new ChainReport(isAgreed(), false, committed, own);
@@ -325,7 +342,26 @@ final class ChainVerifier {
                         .count()))
                 .orElseThrow()
                 .getKey();
-        lastCommonIndex(rival, index).ifPresent(this::setAsideAfter);
+        lastCommonIndex(rival, index).ifPresent(common -> {
+            // What is broken, or may be another cluster's, proves nothing.
+            boolean isWitness = log.repair().brokenAtIndex() == 0 && !consensus.isLogUnproved();
+            switch (isWitness ? lostCommits.judge(rival, common, self.committedIndex()) : LostCommits.Finding.NONE) {
+                case NONE -> setAsideAfter(common);
+                case PROVED -> keepAfter(common, "They have lost those, as when their disks are rolled back.");
+                case AWAITS_THE_ARCHIVE ->
+                    keepAfter(common, "It gives them up by itself only once the archive holds what the others do.");
+                case UNKNOWN -> {}
+            }
+        });
+    }
+
+    private void keepAfter(long common, String finding) {
+        String why =
+                ("it holds committed events after entry %d, which a majority of the voters lacks. %s It keeps its log, and serves "
+                                + "nothing. Keep its folder: it may be the only copy of acknowledged events. See docs/healing.md.")
+                        .formatted(common, finding);
+        whyKept = why;
+        incidents.report("This node is waiting: " + why);
     }
 
     private void setAsideAfter(long common) {

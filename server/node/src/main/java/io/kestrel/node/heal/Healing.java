@@ -141,9 +141,12 @@ public final class Healing implements AutoCloseable {
         }
     }
 
-    public void watch(Consensus consensus, Indexer indexer) {
+    /** @param archivedEnd see {@link LostCommits} */
+    public void watch(Consensus consensus, Indexer indexer, Supplier<@Nullable Fingerprint> archivedEnd) {
         voters.follow(consensus::members);
-        var chain = new ChainVerifier(log, consensus, voters, lostEnd, isBehindItsArchive, incidents, resync);
+        var lostCommits = new LostCommits(log, voters, archivedEnd);
+        var chain =
+                new ChainVerifier(log, consensus, voters, lostEnd, isBehindItsArchive, lostCommits, incidents, resync);
         consensus.beginHistoriesOnlyIf(chain::keepsItsLog);
         var outlines = new OutlineVerifier(log, consensus, chain::isAgreed, voters, repairer, incidents, resync);
         var scrubber = new Scrubber(log, consensus, indexer, outlines, incidents);
@@ -174,7 +177,13 @@ public final class Healing implements AutoCloseable {
         return waitingFor(isAgreed());
     }
 
+    /** Null unless it keeps a log that the majority contradicts. No other reason for waiting matters then. */
+    public @Nullable String whyItKeepsItsLog() {
+        return watchers instanceof Watchers started ? started.chain().whyKept() : null;
+    }
+
     private @Nullable String waitingFor(boolean agreed) {
+        if (whyItKeepsItsLog() instanceof String reason) return reason;
         if (repairer.firstUnreadableIndex() != 0) {
             return "it needs a voter with an intact copy of entry %d, which is damaged here; start the other voters, or restore a backup"
                     .formatted(repairer.firstUnreadableIndex());

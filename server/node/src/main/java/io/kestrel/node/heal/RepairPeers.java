@@ -69,6 +69,13 @@ final class RepairPeers {
         return new Roll(all, includesSelf);
     }
 
+    /** The addresses of the other voters, and of any that call in this history: an old log does not name those added since. */
+    Collection<String> withCallers() {
+        Map<String, String> all = new TreeMap<>(network.votersCallingWith(network.history()));
+        all.putAll(roll().others());
+        return all.values();
+    }
+
     /** The answers by peer address, once all have come or failed, or sooner if they are {@code enough}. */
     Map<String, ChainReport> ask(Collection<String> addresses, long index, Predicate<Collection<ChainReport>> enough) {
         byte[] request = ByteBuffer.allocate(Long.BYTES).putLong(index).array();

@@ -1,0 +1,390 @@
+package io.kestrel.node;
+
+import static io.kestrel.node.ScriptedNode.await;
+import static io.kestrel.node.WholeNodes.VOTERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import io.kestrel.archive.store.ArchiveLocation;
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.consensus.folder.Checkpoint;
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.raft.CommitListener;
+import io.kestrel.consensus.seal.SealDirectory;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.node.config.ArchiveOptions;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster has gone on from snapshots, and a disk returns that holds the sales which they lack. */
+@Tag("slow")
+class RightDiskTest {
+    private static final int SALES = 4;
+    private static final List<String> WRONG = List.of("n2", "n3");
+
+    /** Which side's first election after the snapshots has the later term. */
+    private enum Later {
+        RIGHT_DISKS,
+        WRONG_DISKS
+    }
+
+    private final Set<String> archiving = ConcurrentHashMap.newKeySet();
+    private final Map<String, Path> snapshots = new HashMap<>();
+    private final Map<String, Path> rightDisks = new HashMap<>();
+
+    @TempDir
+    Path root;
+
+    private WholeNodes nodes;
+
+    @BeforeEach
+    void prepare() throws IOException {
+        var location = new ArchiveLocation.Folder(Files.createDirectory(root.resolve("archive")));
+        var archive = new ArchiveOptions(location, Duration.ofMillis(200), Duration.ofHours(1));
+        nodes = new WholeNodes(root, config -> archiving.contains(config.id()) ? config.withArchive(archive) : config);
+    }
+
+    @AfterEach
+    void close() {
+        nodes.close();
+    }
+
+    @Test
+    void itKeepsItsLogIfALaterLeaderLackedItsCommits() throws IOException {
+        sellAndRollBack(Later.WRONG_DISKS);
+        goOnWithoutN1(1);
+
+        assertThat(givesWayOnItsRightDisk("n1")).isFalse();
+
+        assertThat(nodes.status("n1").ready()).isFalse();
+        nodes.sellThrough("n2", "seat:the-others-go-on");
+        assertHoldsEverySale("n1");
+    }
+
+    /** Expected to fail: it holds and hears what a voter does that has followed a leader of old disks, and that one must heal. */
+    @Test
+    void alsoIfItsOwnLeaderWasTheLaterOne() throws IOException {
+        sellAndRollBack(Later.RIGHT_DISKS);
+        goOnWithoutN1(1);
+
+        assumeFalse(givesWayOnItsRightDisk("n1"), "expected failure: with no archive, it passes for the fork (L9)");
+    }
+
+    @Test
+    void withAnArchiveItWaitsForThatAndTheLossIsAcceptedFromItsLog() throws IOException {
+        archiving.addAll(VOTERS);
+        sellAndRollBack(Later.RIGHT_DISKS);
+        archiving.removeAll(WRONG);
+        Path away = Files.move(root.resolve("archive"), root.resolve("away"));
+        goOnWithoutN1(0);
+
+        assertThat(givesWayOnItsRightDisk("n1")).isFalse();
+
+        Files.move(away, root.resolve("archive"));
+        await(() -> WRONG.stream().allMatch(this::hasGivenWay));
+        acceptTheLoss(VOTERS);
+        VOTERS.forEach(this::awaitEverySale);
+    }
+
+    @Test
+    void butAForkGivesWayOnceTheArchiveBacksTheMajority() throws IOException {
+        sellAndRollBack(Later.RIGHT_DISKS);
+        archiving.addAll(VOTERS);
+        goOnWithoutN1(1);
+
+        nodes.mount("n1", rightDisk("n1"));
+        nodes.start("n1");
+
+        await(() -> nodes.status("n1").ready() && nodes.status("n1").head().value() == 1);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void itsSealKnowsOfTheCommitsIfItsCheckpointIsFromBeforeTheFork() throws IOException {
+        sellAndRollBack(Later.WRONG_DISKS);
+        setCheckpointBack("n1");
+        goOnWithoutN1(1);
+
+        assertThat(givesWayOnItsRightDisk("n1")).isFalse();
+        assertHoldsEverySale("n1");
+    }
+
+    /** Expected to fail: it holds and hears what a voter does whose last entries were never committed. */
+    @Test
+    void alsoIfItHasRebootedSince() throws IOException {
+        sellAndRollBack(Later.WRONG_DISKS);
+        setCheckpointBack("n1");
+        SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+        goOnWithoutN1(1);
+
+        assumeFalse(givesWayOnItsRightDisk("n1"), "expected failure: nothing on it says that they were committed (L9)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SALES, SALES + 2})
+    void itDoesNotJoinAnAcceptedLossWhoseDisksTookAsManyAppends(int appends) throws IOException {
+        sellAndRollBack(Later.WRONG_DISKS);
+        goOnWithoutN1(appends);
+        acceptTheLossOfN3();
+        SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+
+        nodes.mount("n1", rightDisk("n1"));
+        nodes.start("n1");
+
+        await(() -> !nodes.fatal.isEmpty() || nodes.status("n1").ready());
+        assertThat(nodes.fatal).hasSize(1);
+        assertThat(nodes.fatal.removeFirst()).hasMessageContainingAll("gave up", "Keep this folder");
+        assertHoldsEverySale("n1");
+    }
+
+    @Test
+    void butADiskThatOnlyLagsJoinsByItself() {
+        nodes.found();
+        nodes.sellThrough("n2", "seat:A1");
+        await(() -> nodes.status("n1").ready() && nodes.status("n1").head().value() == 1);
+        nodes.stop("n1");
+        for (int seat = 2; seat <= SALES; seat++) nodes.sellThrough("n2", "seat:A" + seat);
+        acceptTheLossOfN3();
+
+        nodes.start("n1");
+
+        awaitEverySale("n1");
+    }
+
+    @Test
+    void anAcceptedLossGoesOnFromAVoterThatWasAddedAfterTheSnapshots() throws IOException {
+        archiving.addAll(VOTERS);
+        takeSnapshots(Later.WRONG_DISKS);
+        nodes.addVoter("n4");
+        sell();
+        awaitEverySale("n4");
+        nodes.stop("n4");
+        rollBack(Later.WRONG_DISKS);
+        goOnUntilTheVerdict(VOTERS);
+
+        nodes.start("n4");
+
+        await(() -> VOTERS.stream().allMatch(this::hasGivenWay));
+        acceptTheLoss(List.of("n1", "n2", "n3", "n4"));
+        VOTERS.forEach(this::awaitEverySale);
+    }
+
+    /** Its seal knows of a commit that the right disks lack, and cannot say that no sale came before. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void besideAVoterThatWasDownAtTheVerdictTheLossMustBeAcceptedAndNoSaleGoes() throws IOException {
+        archiving.addAll(VOTERS);
+        sellAndRollBack(Later.WRONG_DISKS);
+        goOnUntilTheVerdict(WRONG);
+        WRONG.forEach(nodes::stop);
+
+        startOnTheRightDisks();
+
+        await(() -> String.valueOf(nodes.status("n2").waitingFor()).contains("n1 knows of an entry that none of them"));
+        acceptTheLoss(VOTERS);
+        VOTERS.forEach(this::awaitEverySale);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void unlessItTakesTheVerdictFirstAlsoIfThatComesBeforeItHasReadItsSeal() throws IOException {
+        archiving.addAll(VOTERS);
+        sellAndRollBack(Later.WRONG_DISKS);
+        goOnUntilTheVerdict(WRONG);
+
+        nodes.start("n1", RightDiskTest::startingOnlyAfterTheVerdictHasCome);
+        await(() -> hasTheVerdict("n1") && nodes.status("n1").details().containsKey("lastIndex"));
+        VOTERS.forEach(nodes::stop);
+        startOnTheRightDisks();
+
+        VOTERS.forEach(this::awaitEverySale);
+    }
+
+    /** With the verdict, it starts at once. */
+    private static Consensus startingOnlyAfterTheVerdictHasCome(
+            ConsensusOptions options, SegmentLog log, PeerNetwork network, Consumer<Throwable> onFatal) {
+        Consensus real = Consensus.open(options, log, network, onFatal);
+        if (Files.exists(options.directory().resolve("behind-archive"))) return real;
+        var listener = new CompletableFuture<CommitListener>();
+        var tellings = new AtomicInteger();
+        InvocationHandler delaying = (_, method, arguments) -> {
+            if (method.getName().equals("start")) return listener.complete((CommitListener) arguments[0]);
+            if (method.getName().equals("discardSeal") && tellings.incrementAndGet() == 2) real.start(listener.join());
+            return method.invoke(real, arguments);
+        };
+        return (Consensus)
+                Proxy.newProxyInstance(Consensus.class.getClassLoader(), new Class<?>[] {Consensus.class}, delaying);
+    }
+
+    private void startOnTheRightDisks() {
+        VOTERS.forEach(id -> nodes.mount(id, rightDisk(id)));
+        VOTERS.forEach(nodes::start);
+    }
+
+    /** All start while the archive is away, and so commit barriers. Only those that are named are still up when it is back. */
+    private void goOnUntilTheVerdict(List<String> judged) throws IOException {
+        SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+        Path away = Files.move(root.resolve("archive"), root.resolve("away"));
+        VOTERS.forEach(nodes::start);
+        await(() -> VOTERS.stream()
+                .allMatch(id -> "confirmed".equals(nodes.status(id).details().get("standing"))));
+        VOTERS.stream().filter(id -> !judged.contains(id)).forEach(nodes::stop);
+        Files.move(away, root.resolve("archive"));
+        await(() -> judged.stream().allMatch(this::hasTheVerdict));
+    }
+
+    private void sellAndRollBack(Later later) throws IOException {
+        takeSnapshots(later);
+        sell();
+        rollBack(later);
+    }
+
+    private void takeSnapshots(Later later) throws IOException {
+        nodes.found();
+        VOTERS.forEach(nodes::stop);
+        for (String id : VOTERS) snapshots.put(id, nodes.copyDisk(id));
+        if (later == Later.RIGHT_DISKS) skipTerms();
+        VOTERS.forEach(nodes::start);
+        await(() -> VOTERS.stream().allMatch(id -> nodes.status(id).ready()));
+    }
+
+    private void sell() {
+        for (int seat = 1; seat <= SALES; seat++) nodes.sellThrough("n1", "seat:A" + seat);
+        VOTERS.forEach(this::awaitEverySale);
+        if (archiving.isEmpty()) return;
+        await(() -> nodes.status(nodes.leader()).details().get("archive") instanceof Map<?, ?> archive
+                && String.valueOf(archive.get("position")).equals(String.valueOf(SALES)));
+    }
+
+    private void rollBack(Later later) {
+        VOTERS.forEach(nodes::stop);
+        for (String id : VOTERS) {
+            rightDisks.put(id, nodes.disk(id));
+            nodes.mount(id, Objects.requireNonNull(snapshots.get(id)));
+        }
+        WRONG.forEach(id -> SealDirectory.usual().removeSealsOf(rightDisk(id)));
+        if (later == Later.WRONG_DISKS) skipTerms();
+    }
+
+    /** As elections that nobody wins do. */
+    private void skipTerms() {
+        for (String id : VOTERS) {
+            DataFolder folder = DataFolder.inspect(nodes.disk(id), "test", id);
+            folder.saveVote(folder.bootVote().castFor("", folder.bootVote().term() + 100));
+        }
+    }
+
+    private void goOnWithoutN1(int appends) {
+        WRONG.forEach(nodes::start);
+        await(() -> {
+            WRONG.forEach(id -> vouch(id, false));
+            return WRONG.stream().allMatch(id -> nodes.status(id).ready());
+        });
+        for (int seat = 1; seat <= appends; seat++) nodes.sellThrough("n2", "seat:B" + seat);
+    }
+
+    /** As if it had died within a second of the sales. */
+    private void setCheckpointBack(String id) throws IOException {
+        Files.move(rightDisk(id).resolve("index"), root.resolve("index-that-was-not-flushed"));
+        Checkpoint early = DataFolder.inspect(nodes.disk(id), "test", id).lastCheckpoint();
+        DataFolder folder = DataFolder.inspect(rightDisk(id), "test", id);
+        folder.saveCheckpoint(early);
+        folder.saveCheckpoint(early);
+    }
+
+    /** n1 is down. */
+    private void acceptTheLossOfN3() {
+        long head = nodes.status(nodes.leader()).head().value();
+        await(() -> nodes.status("n2").head().value() == head);
+        WRONG.forEach(nodes::stop);
+        nodes.mount("n3", root.resolve("empty"));
+        WRONG.forEach(nodes::start);
+        acceptTheLoss(WRONG);
+    }
+
+    private void acceptTheLoss(List<String> voters) {
+        UUID old = nodes.status("n2").history();
+        await(() -> {
+            voters.stream()
+                    .filter(id -> Objects.equals(nodes.status(id).history(), old))
+                    .forEach(id -> vouch(id, true));
+            return voters.stream().map(nodes::status).allMatch(NodeStatus::ready);
+        });
+        assertThat(nodes.status("n2").history()).isNotEqualTo(old);
+    }
+
+    /** It is refused while the node has a leader, or no history. */
+    private void vouch(String id, boolean acceptLoss) {
+        nodes.node(id)
+                .administration()
+                .vouch(acceptLoss)
+                .exceptionally(_ -> null)
+                .join();
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+    }
+
+    private boolean givesWayOnItsRightDisk(String id) {
+        nodes.mount(id, rightDisk(id));
+        nodes.start(id);
+        await(() -> nodes.status(id).ready() || saysThatItKeepsItsLog(id));
+        return !saysThatItKeepsItsLog(id);
+    }
+
+    private boolean saysThatItKeepsItsLog(String id) {
+        return String.valueOf(nodes.status(id).waitingFor()).contains("which a majority of the voters lacks");
+    }
+
+    private boolean hasTheVerdict(String id) {
+        NodeStatus status = nodes.status(id);
+        return String.valueOf(status.waitingFor()).contains("its archive shows that this cluster has lost")
+                && "lost_data".equals(status.details().get("standing"));
+    }
+
+    private boolean hasGivenWay(String id) {
+        return nodes.status(id).details().toString().contains("suffixesSetAside=1");
+    }
+
+    private void awaitEverySale(String id) {
+        await(() -> nodes.status(id).ready() && nodes.status(id).head().value() == SALES);
+    }
+
+    private void assertHoldsEverySale(String id) {
+        nodes.stop(id);
+        try (var log = SegmentLog.open(nodes.disk(id).resolve("log"), LogOptions.tiny())) {
+            assertThat(log.event(SALES).event().tags()).containsExactly("seat:A" + SALES);
+        }
+    }
+
+    private Path rightDisk(String id) {
+        return Objects.requireNonNull(rightDisks.get(id));
+    }
+}
