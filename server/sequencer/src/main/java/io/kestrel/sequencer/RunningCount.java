@@ -32,6 +32,8 @@ abstract class RunningCount {
     private long stretch = WHOLE_LOG;
     /** The length of the stretch that is being asked about, or was when the index threw. */
     private long unfinished;
+    /** Whether this attempt has finished a stretch. */
+    private boolean gotFurther;
 
     RunningCount(long after) {
         this.through = after;
@@ -44,6 +46,7 @@ abstract class RunningCount {
             unfinished = Math.min(stretch, left);
             add(unfinished == left ? history : history.through(through + unfinished), through);
             through += unfinished;
+            gotFurther = true;
             if (unfinished == stretch) stretch *= 2;
             unfinished = 0;
         }
@@ -54,7 +57,8 @@ abstract class RunningCount {
     }
 
     final State state() {
-        long next = unfinished == 0 ? stretch : Math.ceilDiv(unfinished, SHORTER_AFTER_A_FAILURE);
+        // A stretch that followed another had only the rest of the attempt's time, so it gets a try with all of it.
+        long next = unfinished == 0 || gotFurther ? stretch : Math.ceilDiv(unfinished, SHORTER_AFTER_A_FAILURE);
         return new State(question(), through, value, decidedAt, next);
     }
 

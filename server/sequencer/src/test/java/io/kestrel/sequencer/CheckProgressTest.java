@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,17 @@ class CheckProgressTest {
         Append late = SALE.onlyIf(new Clause(SALES, Position.START, SOLD - 1), Clause.noneEver(Query.tagged("show:2")));
 
         assertThat(resend(late)).isEqualTo(new Conflict(new BrokenClause(0, Position.of(2 * SOLD))));
+    }
+
+    @Test
+    void itSettlesThoughNoAttemptHasTimeToAskTwice() {
+        Append costly = SALE.onlyIf(new Clause(SALES, Position.START, SOLD));
+
+        assertThat(resend(
+                        costly,
+                        whole ->
+                                new Hurried(whole, new AtomicLong(3 * POSITIONS_AN_ATTEMPT), 2 * POSITIONS_AN_ATTEMPT)))
+                .isInstanceOf(Committed.class);
     }
 
     @Test
@@ -149,13 +161,17 @@ class CheckProgressTest {
     }
 
     private AppendResult resend(Append append) {
+        return resend(append, whole -> new Hurried(whole, new AtomicLong(POSITIONS_AN_ATTEMPT)));
+    }
+
+    private AppendResult resend(Append append, UnaryOperator<History> forOneAttempt) {
         for (int attempt = 0; attempt < 1000; attempt++) {
             log.add(Append.of(Event.of("Seen", "show:1")));
             Findings findings = new Findings(Group.of(append));
             if (saved != null) findings.continueFrom(saved, rules);
             History whole = log.asOf(log.head());
             try {
-                findings.advance(new Hurried(whole, new AtomicLong(POSITIONS_AN_ATTEMPT)), rules);
+                findings.advance(forOneAttempt.apply(whole), rules);
                 return judge(whole, findings);
             } catch (TooLate _) {
                 // It is sent again.
@@ -170,7 +186,12 @@ class CheckProgressTest {
 
     private static final class TooLate extends RuntimeException {}
 
-    private record Hurried(History history, AtomicLong positionsLeft) implements History {
+    /** @param costOfAsking in positions, however short the stretch */
+    private record Hurried(History history, AtomicLong positionsLeft, long costOfAsking) implements History {
+        Hurried(History history, AtomicLong positionsLeft) {
+            this(history, positionsLeft, 0);
+        }
+
         @Override
         public long head() {
             return history.head();
@@ -183,7 +204,7 @@ class CheckProgressTest {
 
         @Override
         public History through(long position) {
-            return new Hurried(history.through(position), positionsLeft);
+            return new Hurried(history.through(position), positionsLeft, costOfAsking);
         }
 
         @Override
@@ -207,7 +228,7 @@ class CheckProgressTest {
         }
 
         private History walking(long after) {
-            if (positionsLeft.addAndGet(after - head()) < 0) throw new TooLate();
+            if (positionsLeft.addAndGet(after - head() - costOfAsking) < 0) throw new TooLate();
             return history;
         }
     }
