@@ -98,6 +98,7 @@ decides nothing, and is true only of the builds that it names.
 | [bugs/](bugs) | A file for each later bug: how it showed, its cause, the fix, its test and its review | Kept up to date |
 | [fault-runs](fault-runs.md) | The seeds, counts and failures of every independent check | Record of runs |
 | [hung-disks-in-the-fault-run](hung-disks-in-the-fault-run.md) | Hung disks, hung reads and a leader that cannot be called, in edition `v5` | Record of runs |
+| [check-before-the-fourth-fixes](check-before-the-fourth-fixes.md) | Every run of the independent check before the fourth fixes | Record of runs |
 | [check-after-the-third-fixes](check-after-the-third-fixes.md) | Every run of the independent check before and after the third fixes | Record of runs |
 | [check-after-the-second-fixes](check-after-the-second-fixes.md) | Every run of the independent check after the second fixes | Record of runs |
 | [check-after-the-first-fixes](check-after-the-first-fixes.md) | Every run of the independent check after the first fixes since `a69ddc4f` | Record of runs |
