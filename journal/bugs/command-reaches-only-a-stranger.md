@@ -36,3 +36,11 @@ A stranger at half or more of the addresses, as at the only one, answers just as
 half would end the failover between two addresses. A stranger with a voter whose address it does not know passes too, as the
 right cluster must after a power cut. If no node answers at first, the client takes the first that does. Only a history or a
 token that the caller brings can settle those. `aCommandThatIsGivenAStrangerAndOneSilentAddressDoesNotGoThere` is expected to fail.
+
+## Review
+
+A second tester got past it in two ways, on real processes. `status` and `verify` still believed the stranger, and ended with 0. And an own voter on
+an empty disk counted as an answer, so `member remove` removed a voter of the other cluster. Both commands now ask too, and a node with no
+history counts only for a cluster that its `--voters` names. The test has both, and failed on each before.
+
+That tester also showed a further cost: a list of read replicas alone is refused while most of them are down, since no status names a dead replica.

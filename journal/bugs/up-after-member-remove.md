@@ -11,7 +11,7 @@ for five minutes, failed, and killed it.
 
 ## Fix
 
-It does not wait for a node that a ready leader does not count as a voter, and says which that is. The node still runs, so
+It does not wait for a node that a ready voter does not count as a voter, and says which that is. The node still runs, so
 that it can be added again.
 
 ## Test
@@ -21,3 +21,8 @@ that it can be added again.
 ## Cost
 
 None.
+
+## Review
+
+A second tester showed that the first fix asked only a leader in the folder, and so still waited if one that was added from outside led.
+`aRemovedVoterIsKnownThoughTheLeaderIsNotInTheFolder` fails on that.

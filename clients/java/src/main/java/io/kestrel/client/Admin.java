@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.kestrel.model.BatchPage;
+import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
@@ -210,7 +211,11 @@ public final class Admin {
                     Node node = route.nodeForAppends();
                     if (node == null) throw Failures.unavailable("no node can be reached");
                     boolean hasAlternatives = nodes.size() > 1 && left.compareTo(timeout.dividedBy(2)) > 0;
-                    return oncePinned(node, method, request, hasAlternatives ? timeout.dividedBy(2) : left);
+                    return oncePinned(node, method, request, hasAlternatives ? timeout.dividedBy(2) : left)
+                            .whenComplete((answer, failure) -> {
+                                if (failure != null && Causes.unwrap(failure) instanceof UnavailableException)
+                                    route.avoid(node);
+                            });
                 }));
             } catch (InvalidRequestException e) {
                 // This node's word does not hold for a copy that went to another.
@@ -234,7 +239,6 @@ public final class Admin {
         return Unary.ownStatus(route, node, within).thenCompose(status -> {
             if (route.history() != null)
                 return Unary.call(route, node, method, request, Duration.ofNanos(deadlineNanos - System.nanoTime()));
-            route.avoid(node);
             throw Failures.unavailable(status.node() + " is not ready: " + status.waitingFor());
         });
     }

@@ -25,6 +25,8 @@ import java.util.Objects;
 import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code --dir} reaches the cluster in that folder, or none. So do a client's admin calls, and the commands for members. */
 class TwoLocalClustersTest extends RealProcessTest {
@@ -161,17 +163,26 @@ class TwoLocalClustersTest extends RealProcessTest {
         assertThat(status.json().get("history").isNull()).isTrue();
     }
 
-    @Test
-    void aCommandThatReachesOnlyAStrangerDoesNotGoThere() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommandThatReachesOnlyAStrangerDoesNotGoThere(boolean anEmptyVoterRuns) {
         start(3);
         String all = String.join(",", cluster.grpcAddresses());
         LocalNode stranger = strangerInPlaceOf(cluster.node("n1"));
         cluster.killAll();
+        if (anEmptyVoterRuns) {
+            LocalNode empty = cluster.node("n2");
+            empty.wipe();
+            empty.start();
+            empty.await("it to answer", _ -> true);
+        }
 
         for (String command : List.of(
                 "rule set once --tag seat:A1 --taken SeatSold --at-most 1",
                 "append SeatSold",
                 "read",
+                "status",
+                "verify",
                 "member add n2 127.0.0.1:1 --timeout 5")) {
             assertThat(CommandRun.of((command + " --connect " + all).split(" "))
                             .endedWith(ExitCode.UNAVAILABLE)
@@ -179,6 +190,17 @@ class TwoLocalClustersTest extends RealProcessTest {
                     .contains("it may be another");
         }
         assertThat(stranger.awaitReady().head().value()).isZero();
+    }
+
+    @Test
+    void nodesThatWaitToJoinAClusterCountAsItsOwnAndHoldUpNoRule() {
+        start(1);
+        for (int i = 0; i < 2; i++) cluster.addNode().await("it to answer", _ -> true);
+        String all = String.join(",", cluster.grpcAddresses());
+
+        // Each begins at a node that it picks at random.
+        for (int i = 0; i < 12; i++)
+            CommandRun.of("rule", "list", "--connect", all, "--timeout", "60").succeeded();
     }
 
     @Test

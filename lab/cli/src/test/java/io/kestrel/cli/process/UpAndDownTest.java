@@ -7,6 +7,7 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.JvmFlags;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeHttp;
 import io.kestrel.cli.local.Processes;
 import io.kestrel.cli.local.RunningNodes;
@@ -54,6 +55,22 @@ class UpAndDownTest extends RealProcessTest {
         inDir("up", "--detach").succeeded();
 
         inDir("append", "SeatSold", "--timeout", "120").succeeded();
+    }
+
+    @Test
+    void aRemovedVoterIsKnownThoughTheLeaderIsNotInTheFolder() throws IOException {
+        start(3);
+        LocalNode outside = cluster.addNode();
+        List<String> command = outside.command();
+        cluster.discard(outside);
+        run(command, dir.resolve("outside.log"));
+        var http = new NodeHttp(outside.spec().http());
+        await("it to answer", () -> http.status().isPresent());
+        kestrel("member", "replace", "n3", "n4", outside.spec().peer(), "--timeout", "120")
+                .succeeded();
+        await("it to lead", () -> kestrel("member", "transfer-leader", "n4").exitCode() == ExitCode.OK);
+
+        cluster.awaitMembers(PATIENCE);
     }
 
     @Test

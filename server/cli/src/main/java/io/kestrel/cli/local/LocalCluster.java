@@ -161,15 +161,15 @@ public final class LocalCluster implements AutoCloseable {
         awaitEach(node -> node.isReady() || isRemoved(node), limit);
     }
 
-    /** By the word of a ready leader. */
+    /** By the word of a ready voter. The leader may be one that was added from outside the folder. */
     public boolean isRemoved(LocalNode node) {
         return !node.spec().isReplica()
-                && findLeader()
-                        .flatMap(LocalNode::status)
-                        .filter(status -> status.members().stream()
+                && voters().stream()
+                        .flatMap(voter -> voter.status().stream())
+                        .filter(NodeStatus::ready)
+                        .anyMatch(status -> status.members().stream()
                                 .noneMatch(
-                                        member -> member.voter() && member.id().equals(node.id())))
-                        .isPresent();
+                                        member -> member.voter() && member.id().equals(node.id())));
     }
 
     private void awaitEach(Predicate<LocalNode> done, Duration limit) {

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each node says about itself: those at the given addresses, and the members that they know.
@@ -60,8 +62,12 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
 
     /** For a command that must know which cluster is meant. */
     static ClusterProbe ofOneCluster(ConnectOptions connection) {
-        ClusterProbe probe = of(connection).requireOneCluster();
-        return connection.isLocal() ? probe : probe.requireNoLoneStranger();
+        return of(connection).requireOneCluster().unlessAStranger(connection);
+    }
+
+    /** A local cluster's folder says which addresses are its own. */
+    ClusterProbe unlessAStranger(ConnectOptions connection) {
+        return connection.isLocal() ? this : requireNoLoneStranger();
     }
 
     /**
@@ -98,29 +104,38 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
                         histories() + " Give --connect only addresses of the cluster that you mean."));
     }
 
-    /**
-     * If most of the given addresses are silent, what answers may be a stranger at the address of a node that is down. It is
-     * believed only if one of its own voters could be at a silent address.
-     */
     private ClusterProbe requireNoLoneStranger() {
-        Map<Boolean, List<String>> byAnswer = given.stream()
-                .distinct()
-                .collect(Collectors.partitioningBy(address ->
-                        answers.getOrDefault(address, Optional.empty()).isPresent()));
-        List<String> heard = Objects.requireNonNull(byAnswer.get(true));
-        List<String> silent = Objects.requireNonNull(byAnswer.get(false));
-        List<Member> members = founded(heard).stream()
+        if (whyItMayBeAStranger() instanceof String doubt) throw new CommandFailure(ExitCode.UNAVAILABLE, doubt);
+        return this;
+    }
+
+    /**
+     * A cluster that has only a minority of the given addresses may be a stranger at the address of a node that is down. It is
+     * believed only if one of its own voters could be at one of the others.
+     */
+    @Nullable
+    String whyItMayBeAStranger() {
+        List<Member> members = founded(given).stream()
                 .flatMap(status -> status.members().stream())
                 .toList();
-        if (silent.size() <= heard.size()
-                || members.isEmpty()
+        if (founded(given).isEmpty()) return null;
+        Set<String> peers = members.stream().map(Member::peerAddress).collect(Collectors.toSet());
+        List<String> others = new ArrayList<>(new LinkedHashSet<>(given));
+        // A node with no history yet is that cluster's if it is about to join it.
+        List<String> its = others.stream()
+                .filter(address -> answers.getOrDefault(address, Optional.empty())
+                        .filter(status -> status.history() != null
+                                || status.role() == NodeStatus.Role.REPLICA
+                                || status.members().stream().anyMatch(member -> peers.contains(member.peerAddress())))
+                        .isPresent())
+                .toList();
+        others.removeAll(its);
+        if (others.size() <= its.size()
                 || members.stream()
                         .map(Member::grpcAddress)
-                        .anyMatch(address -> address.isEmpty() || silent.contains(address))) return this;
-        throw new CommandFailure(
-                ExitCode.UNAVAILABLE,
-                "Nothing answers at %s, and the cluster at %s has no voter there, so it may be another. If it is the one that you mean, give --connect only its addresses."
-                        .formatted(String.join(", ", silent), String.join(", ", heard)));
+                        .anyMatch(address -> address.isEmpty() || others.contains(address))) return null;
+        return "The cluster at %s has no node at %s, so it may be another. If it is the one that you mean, give --connect only its addresses."
+                .formatted(String.join(", ", its), String.join(", ", others));
     }
 
     /**

@@ -44,10 +44,12 @@ public final class StatusCommand implements Callable<Integer> {
     public Integer call() {
         ClusterProbe probe = ClusterProbe.of(connection);
         // Every node that answers is shown, but another cluster's leader is not this one's.
-        Optional<ClusterProbe> own = probe.withoutStrangers();
+        String doubt = connection.isLocal() ? null : probe.whyItMayBeAStranger();
+        Optional<ClusterProbe> own = doubt == null ? probe.withoutStrangers() : Optional.empty();
         output.result(() -> describe(probe), () -> toJson(probe, own.flatMap(ClusterProbe::bestInformed)));
         if (!probe.histories().isEmpty()) output.note(probe.histories());
-        if (own.isEmpty()) output.note("Give --connect only addresses of the cluster that you mean.");
+        if (doubt != null) output.note(doubt);
+        else if (own.isEmpty()) output.note("Give --connect only addresses of the cluster that you mean.");
         return own.filter(ClusterProbe::hasLeader).isPresent() ? ExitCode.OK : ExitCode.UNAVAILABLE;
     }
 

@@ -112,7 +112,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private boolean checkCluster() {
-        ClusterProbe probe = ClusterProbe.of(connection);
+        ClusterProbe probe = ClusterProbe.of(connection).unlessAStranger(connection);
         var ids = new TreeSet<String>();
         probe.voters().forEach(member -> ids.add(member.id()));
         probe.statuses().forEach(status -> ids.add(status.node()));
