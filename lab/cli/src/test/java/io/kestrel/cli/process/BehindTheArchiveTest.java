@@ -200,8 +200,10 @@ class BehindTheArchiveTest extends ArchiveFixture {
         assertThat(setAsideBy(right.awaitReady())).isZero();
     }
 
-    @Test
-    void anAcceptedLossGoesOnFromARightDiskThatLacksTheArchivesEnd() throws IOException {
+    /** A voter that starts looks at the archive's very end. One that runs stops at the first segment that differs. */
+    @ParameterizedTest(name = "the verdict comes at a start: {0}")
+    @ValueSource(booleans = {true, false})
+    void anAcceptedLossGoesOnFromARightDiskThatLacksTheArchivesEnd(boolean atAStart) throws IOException {
         int held = SALES - 2;
         Path lagging = dir.resolve("lagging");
         sellAndGoBackToSnapshots(3, sold -> {
@@ -213,17 +215,10 @@ class BehindTheArchiveTest extends ArchiveFixture {
             node.start();
             cluster.awaitReady();
         });
-        // A voter that starts looks at the archive's very end. One that runs stops at the first segment that differs.
-        cluster.stopAll();
-        Files.move(dir.resolve("away"), dir.resolve("archive"));
-        cluster.startAll();
         LocalNode right = cluster.node("n1");
-        boolean lacksTheEnd = false;
-        for (LocalNode node : cluster.nodes()) {
-            NodeStatus verdict = node.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
-            if (!node.equals(right))
-                lacksTheEnd |= String.valueOf(verdict.waitingFor()).contains("position " + (held + 1));
-        }
+        if (atAStart) restartUntilAVerdictNames(held + 1, cluster.allBut(right));
+        else awaitEveryVerdict();
+        boolean lacksTheEnd = atAStart || aVerdictNames(held + 1, cluster.allBut(right));
         Folders.delete(rightDiskOf(right));
         Folders.copy(lagging, rightDiskOf(right));
 
@@ -367,6 +362,25 @@ class BehindTheArchiveTest extends ArchiveFixture {
     private void awaitEveryVerdict() throws IOException {
         Files.move(dir.resolve("away"), dir.resolve("archive"));
         for (LocalNode node : cluster.nodes()) node.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
+    }
+
+    /** The first look may lose a race with the next, and then the verdict names an earlier position. */
+    private void restartUntilAVerdictNames(int position, List<LocalNode> nodes) throws IOException {
+        cluster.stopAll();
+        Files.move(dir.resolve("away"), dir.resolve("archive"));
+        await("a verdict that names position " + position, () -> {
+            cluster.stopAll();
+            for (LocalNode node : cluster.nodes()) Folders.delete(noteOf(node));
+            cluster.startAll();
+            for (LocalNode node : cluster.nodes()) node.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
+            return aVerdictNames(position, nodes);
+        });
+    }
+
+    private static boolean aVerdictNames(int position, List<LocalNode> nodes) {
+        return nodes.stream()
+                .map(node -> node.await("the verdict", BehindTheArchiveTest::hasWithdrawn))
+                .anyMatch(verdict -> String.valueOf(verdict.waitingFor()).contains("position " + position));
     }
 
     private void restartOnTheRightDisk(LocalNode node) {

@@ -12,6 +12,7 @@ import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
@@ -87,8 +88,12 @@ final class JavaRunner implements Runner {
 
     private JsonNode append(JsonNode command) {
         Append append = Append.of(each(command.get("events"), JavaRunner::event));
-        for (JsonNode clause : command.get("condition")) append = append.onlyIf(clause(clause));
-        for (JsonNode limit : command.get("limits")) append = append.within(limit(limit));
+        List<Clause> clauses = each(command.get("condition"), JavaRunner::clause);
+        List<Limit> limits = each(command.get("limits"), JavaRunner::limit);
+        Append atOnce = append.onlyIf(new Condition(clauses)).within(limits);
+        for (Clause clause : clauses) append = append.onlyIf(clause);
+        for (Limit limit : limits) append = append.within(limit);
+        requireSame(append, atOnce);
         if (command.has("key")) append = append.withKey(command.get("key").asText());
         return json(timed(command).append(append), append.key());
     }
@@ -208,10 +213,18 @@ final class JavaRunner implements Runner {
                 query(json.get("query")), after(json), json.get("tolerate").asLong());
     }
 
+    private static <T> void requireSame(T oneByOne, T atOnce) {
+        if (!oneByOne.equals(atOnce))
+            throw new IllegalStateException("guards make %s one by one, but %s at once".formatted(oneByOne, atOnce));
+    }
+
     private static Limit limit(JsonNode json) {
         Limit limit = Limit.atMost(json.get("atMost").asLong(), query(json.get("taken")));
         if (!json.has("returned")) return limit;
-        for (Query.Item item : query(json.get("returned")).items()) limit = limit.less(Query.of(item));
+        Query returned = query(json.get("returned"));
+        Limit atOnce = limit.less(returned);
+        for (Query.Item item : returned.items()) limit = limit.less(Query.of(item));
+        requireSame(limit, atOnce);
         return limit;
     }
 

@@ -82,10 +82,10 @@ class SmallVoterTest extends RealProcessTest {
         emptied.kill();
         emptied.wipe();
         Admin admin = client().admin();
-        await(
-                small + " to lead",
-                () -> cluster.findLeader().equals(Optional.of(small))
-                        || catchThrowable(() -> admin.transferLeadership(small.id())) == null);
+        await(small + " to lead", () -> {
+            var _ = catchThrowable(() -> admin.transferLeadership(small.id()));
+            return cluster.findLeader().equals(Optional.of(small));
+        });
 
         emptied.start();
 
