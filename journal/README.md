@@ -96,6 +96,7 @@ decides nothing, and is true only of the builds that it names.
 | [native-crash](native-crash.md) | How two builds of Zstandard corrupted memory, and why zstd-jni is held back | Holds |
 | [bugs](bugs.md) | Each bug that a fault test found, and the test that keeps it away | Up to `a69ddc4f` |
 | [bugs/](bugs) | A file for each later bug: how it showed, its cause, the fix, its test and its review | Kept up to date |
+| [changed-tests](changed-tests.md) | Whether each test that changed since `a69ddc4f` is as strict as before | Record of runs |
 | [fault-runs](fault-runs.md) | The seeds, counts and failures of every independent check | Record of runs |
 | [hung-disks-in-the-fault-run](hung-disks-in-the-fault-run.md) | Hung disks, hung reads and a leader that cannot be called, in edition `v5` | Record of runs |
 | [check-before-the-fourth-fixes](check-before-the-fourth-fixes.md) | Every run of the independent check before the fourth fixes | Record of runs |

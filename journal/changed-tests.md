@@ -1,0 +1,27 @@
+# Tests that changed since `a69ddc4f`
+
+A test that is wrong may be replaced only by one as strict. These changes were judged by a reader who wrote none of them.
+Those whose review is in their [bug's file](bugs) are left out, unless they changed again or were read again. Three were looser.
+Each now has its demand back, and its changed cases passed five runs of five. Nobody else has checked those three mends.
+
+| Test | Commits | What changed | Why | Verdict | How it was checked |
+|---|---|---|---|---|---|
+| `BehindTheArchiveTest`, the right disk that lags | `9f4560e6` | The voters restart before their verdict, and the right disk's verdict is demanded only if theirs names the archive's end | A running voter's verdict may name a segment that the right disk holds, so the old demand was wrong | **Looser, mended.** It lost the running case, and could miss its scene unnoticed. It now plays both, and restarts until the verdict names the end | The scene came about in six runs of six, but by reading it is a race. With `giveWayToLaterBatches` taken out, the case with a restart failed and the running one passed |
+| `JavaRunner` | `03927d3c`, `5e92e0f1` | Guards are added one by one, not at once | A second guard used to drop the first. The old form was not wrong | **Looser, mended.** It now builds both ways, and requires the same append | With an `onlyIf` that keeps only the first of several clauses, every scenario passed; `LimitsTest` did fail. With the comparison, two scenarios fail |
+| `SmallVoterTest`, as leader | `486448bf` | A transfer that returned was enough | The commit does not say | **Looser, mended.** The small voter must again be seen ready and leading | Reading |
+| `SmallVoterTest`, large appends | `0b7514d7`, `14d4fe9f`, `9db3df91` | Leadership is moved off the small voter during the append | As leader it refuses that size, as [the API](../docs/api.md) says | As strict: one call, in the same time, must commit | Reading |
+| `TwoLocalClustersTest` | `10b58052` | Two lists for three voters replace a sole voter beside two dead addresses | The old list cannot be told from [the bug](bugs/command-reaches-only-a-stranger.md) | As strict for each list that may work | It failed with each of two planted bugs: refusing when half answer, and ignoring a voter at a silent address |
+| `EarlierReleasesTest` | `b5572e74`, `c20f97a7`, `9db3df91` | A second release, and a folder of seals for each test | Copies of one cluster shared their seals | As strict | Reading. In a run, all six nodes kept seals there |
+| `ChangedRecordTest` | `390526ab`, `c1d60ad1`, `fe311f54` | An expected failure became a demand. One case also repairs the next segment | Its fall of terms spans two | As strict. `c1d60ad1` had let every case repair more | Reading |
+| `RejoinTest` on real processes | `b8c0bc11`, `fe311f54` | A paused case | The scrubber condemned a paused voter | As strict. The other cases have their order of faults back | Reading |
+| `HistoryViewTest` | `afff0e69`, `8461c658` | A lineage lists every willing process, and has a head | The fixes need both | As strict: same assertions | Reading |
+| `RealProcessTest` | `e5a9ddac` | It wraps an exception that takes no suppressed ones | To show the nodes | As strict: a failure stays one | Reading |
+| `ArchiveTest` | `e541c138`, `70b0a574` | A rolled-back voter may not serve, and loses its seal. A lost race sets the scene again | It demanded the second sale, and could skip itself | Stricter | Reading |
+| `CopiedIndexFilesTest`, `ArchiveRestoreTest` | `5b181ad7`, `6b3b0dd3` | The scrubber is stalled, and a call to `/v1/admin/verify` is gone | It would mend the index first, and the call did nothing | As strict | Reading. `a69ddc4f` has no such route |
+| `AxonSuiteTest` | `ab168ecb` | One conflict gets 5 s, not 50 ms | [Its wait asserted nothing](bugs/axon-suite-gives-a-conflict-50-ms.md) | As strict as its authors' limit, with the same assertions | Reading |
+| `PauseCheck`, `Survey`, `StarvationMeter` | `5e51628d` | Only the best unharmed majority's wait for a core excuses a pause, less its own running | [It excused too much](bugs/K5-the-fault-run-excused-too-much.md) | Stricter, at the same limit. A thread that ends no longer cuts a sample short | Reading |
+| `Calls`, `Expectations` | `b6a82fe0`, `5e51628d`, `03fd2900` | They record what a failed read asked and when a commit was sent. A healed node must answer reads | For new checks | Stricter than at `a69ddc4f`, with the same timeouts | Reading |
+| `Edition`, `Victims` | `f909e35d`, `5e51628d` | The default is `v4`, and `v5` waits to find the leader | New faults | As strict: the default was never `v5`. So the suite does not run that edition's three faults | Reading |
+| The simulation's `NodeProcess`, `Network` and stand-ins | `afff0e69` to `ec1a28d9` | They follow the new rules, and have more ailments | The fixes | As strict: the older runs keep their seeds, ailments and `SafetyChecker` | Reading |
+| `RestartAfterCopyTest`, `UnfitLeaderTest` | `a90d60a4`, `ba0d29e7` | Founding is repeated while a peer is unavailable | It raced the nodes' start | As strict: it comes before the fault, and no assertion changed | Reading |
+| `FakeNode`, `FeederTest`, `PreAuthLimiterTest`, `ScriptedConsensus`, the tests of messages, and other fixtures | Several | New arguments, names, levers and ports | The code's own changed | As strict | Reading the whole difference from `a69ddc4f` |
