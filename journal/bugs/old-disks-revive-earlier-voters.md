@@ -66,3 +66,4 @@ a missing filter by round or age alone. A third tester got past the last of thos
 paused was still condemned by its scrubber, and so was one whose checkpoint did not name it yet. Both now ask too, and the test
 has a paused case, which failed before. So a node that is no voter keeps a differing log until it is emptied. Nobody has attacked that last mend.
 A later voter that [can call, but cannot be called](later-voter-that-cannot-be-called-is-not-heard.md), was not heard.
+A moved voter's [former process answered for it](moved-voters-former-process-answers-for-it.md).

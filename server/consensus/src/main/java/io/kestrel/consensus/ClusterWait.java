@@ -88,7 +88,8 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                 .toList();
         if (!electable || unheard.isEmpty()) return null;
         return ("--voters names %s, which cannot be reached and may hold a later log, so the disks here may be old copies. "
-                        + "Start those nodes, or take them out of --voters if they were removed. If %s")
+                        + "Start those nodes, or take them out of --voters if they were removed. "
+                        + "A node that called before it had read its log is awaited in the same way. If %s")
                 .formatted(names(unheard), vouching);
     }
 

@@ -8,6 +8,7 @@ import io.kestrel.consensus.raft.CommitListener;
 import java.util.Collection;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,6 +71,11 @@ record RunningNode(
     @Override
     public Set<String> nodesInHistory() {
         return context.addresses().inHistory();
+    }
+
+    @Override
+    public @Nullable String addedAt(String node) {
+        return context.addresses().added().get(node);
     }
 
     @Override

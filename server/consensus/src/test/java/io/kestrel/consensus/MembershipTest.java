@@ -146,6 +146,31 @@ class MembershipTest {
         }
     }
 
+    /** A disk from before would ask the former machine, and take its answer for that of the voter which it awaits. */
+    @Test
+    void anIdThatWasAddedAtOneAddressIsNotAddedAtAnother() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode former = cluster.newNode().start();
+            HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(former.id, former.address));
+            HistoryTest.change(cluster, () -> cluster.leader().consensus().removeVoter(former.id));
+            former.kill();
+            var moved = new TestNode(former.id, directory.resolve("moved"), cluster);
+            cluster.nodes.add(moved.start());
+
+            cluster.await("a refusal", () -> {
+                Throwable refusal = catchThrowable(
+                        () -> Eventually.result(cluster.leader().consensus().addVoter(moved.id, moved.address)));
+                assertThat(refusal).as("the refusal").isNotNull();
+                return refusal.toString().contains("n4 was added before, at " + former.address);
+            });
+
+            moved.kill();
+            former.start();
+            HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(former.id, former.address));
+            cluster.commit("a");
+        }
+    }
+
     @Test
     void aLeaderHandsOverBeforeItIsRemoved() {
         try (var cluster = TestCluster.founded(directory, 3)) {

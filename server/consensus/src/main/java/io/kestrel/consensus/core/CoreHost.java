@@ -2,6 +2,7 @@ package io.kestrel.consensus.core;
 
 import java.util.Collection;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the core knows of the node that it runs in. No method blocks. */
 public interface CoreHost {
@@ -40,6 +41,10 @@ public interface CoreHost {
     default boolean isInHistory(String node) {
         return nodesInHistory().contains(node);
     }
+
+    /** The address at which the log has last begun to add that node, if it has. */
+    @Nullable
+    String addedAt(String node);
 
     /** Whether another voter's log contradicts this one's, and no majority has said which is right. */
     boolean isLogDisputed();

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Rejoin rule 12. The discount of rule 3 goes by the voters in the candidate's log. If voters have been added or replaced
@@ -26,6 +27,9 @@ final class LaterVoterWatch {
     /** Each peer's last word. A node that is not trusted keeps it when that peer falls silent. */
     private final Map<String, LaterLog> logs = new TreeMap<>();
 
+    /** The word of callers to whose ids other processes answered. Those answers do not take it back. */
+    private final Map<String, LaterLog> contradicted = new TreeMap<>();
+
     /** Those whose word came in answer to a question, and so is no older than this process. */
     private final Set<String> answered = new HashSet<>();
 
@@ -42,6 +46,7 @@ final class LaterVoterWatch {
         Map<String, PeerStatus> peers = poller.latest();
         if (trusted) {
             logs.clear();
+            contradicted.clear();
             answered.clear();
         }
         for (PeerStatus peer : peers.values()) {
@@ -51,15 +56,18 @@ final class LaterVoterWatch {
         }
         for (PeerStatus caller : callers.otherThan(peers)) {
             LaterLog log = LaterLog.of(caller);
-            if (log.hasGoneOnFrom(own)) logs.merge(caller.id(), log, BinaryOperator.maxBy(BY_END));
+            Map<String, LaterLog> kept = peers.containsKey(caller.id()) ? contradicted : logs;
+            if (log.hasGoneOnFrom(own)) kept.merge(caller.id(), log, BinaryOperator.maxBy(BY_END));
         }
-        LaterLog later = logs.values().stream()
+        LaterLog later = Stream.concat(logs.values().stream(), contradicted.values().stream())
                 .filter(log -> log.hasGoneOnFrom(own))
                 .max(BY_END)
                 .orElse(LaterLog.NONE);
         if (trusted) return new Misgivings(false, List.of(), later);
-        List<String> unheard = env.node().namedVoters().stream()
-                .filter(node -> !node.equals(own.id()) && !own.founders().containsKey(node))
+        Stream<String> named = env.node().namedVoters().stream()
+                .filter(node -> !node.equals(own.id()) && !own.founders().containsKey(node));
+        List<String> unheard = Stream.concat(named, callers.recovering())
+                .distinct()
                 .filter(node ->
                         !answered.contains(node) && !(peers.get(node) instanceof PeerStatus peer && isEmpty(peer)))
                 .toList();

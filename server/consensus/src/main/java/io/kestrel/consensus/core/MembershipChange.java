@@ -105,6 +105,7 @@ public final class MembershipChange {
         // A repeated request waits too, for its caller may remove another voter next.
         else if (voters().contains(id)) next(() -> awaitFit(0, this::settle));
         else if (wouldNotBeAwaited()) refuseFounder();
+        else if (env.node().addedAt(id) instanceof String former && !former.equals(address)) refuseMove(former);
         else propose(new Barrier(Set.of(), Map.of(id, address)), index -> next(() -> feed(index)));
     }
 
@@ -123,6 +124,14 @@ public final class MembershipChange {
                 ("%s founded this cluster and was removed. It cannot return under that id, since old disks would not wait for it. "
                                 + "Start it on an empty folder with a new id, and add that.")
                         .formatted(id)));
+    }
+
+    /** Rules 10 and 12 await an id, at the address in the old disk's log. What answers there must be that voter. */
+    private void refuseMove(String former) {
+        end(new Completion.Impossible(
+                ("%s was added before, at %s. It cannot return at another address under that id, since old disks would take "
+                                + "its former machine for it. Start it on an empty folder with a new id, and add that.")
+                        .formatted(id, former)));
     }
 
     private void feed(long addressIndex) {

@@ -9,7 +9,8 @@ import java.util.List;
  * Rejoin rule 12: why a node's vote must not help a candidate whose log may be from before the voters changed.
  *
  * @param listening voters that it does not know of have not yet had the time to call it
- * @param unheard the nodes on its command line that founded nothing and have not answered
+ * @param unheard the nodes on its command line that founded nothing and have not answered, and callers that have yet
+ *     to read their logs
  */
 public record Misgivings(boolean listening, List<String> unheard, LaterLog later) {
     public static final Misgivings NONE = new Misgivings(false, List.of(), LaterLog.NONE);

@@ -58,6 +58,11 @@ public record PeerStatus(
         return new PeerStatus(id, incarnation, profile, 0, new LogPoint(0, 0), Voters.NONE, "", false, health);
     }
 
+    /** It has a history, and cannot say yet what its log holds. */
+    boolean isRecovering() {
+        return history() != null && term == 0 && lastEntry.index() == 0 && leader.isEmpty() && !wantsLeader;
+    }
+
     public Standing standing() {
         return incarnation.standing();
     }

@@ -110,7 +110,7 @@ public final class SoleVoter {
     private List<String> doubts(Map<String, PeerStatus> peers) {
         // A seal misses only a run on another machine, so it need not wait for voters that are known to have left.
         boolean sealed = env.rejoin().standing() == Standing.SEALED;
-        Stream<String> silent = env.node().namedVoters().stream()
+        Stream<String> silent = Stream.concat(env.node().namedVoters().stream(), callers.recovering())
                 .filter(node -> !node.equals(env.id()) && !(sealed && env.node().isInHistory(node)))
                 .filter(node -> !(peers.get(node) instanceof PeerStatus peer && hasNoLeader(peer)));
         return Stream.concat(silent, Stream.ofNullable(ahead).map(PeerStatus::id))

@@ -48,6 +48,7 @@
  *   <li><b>Later voters.</b> A node that is not trusted first listens for other nodes. It backs no candidate whose log lacks a
  *       node on its command line, until that one has answered. Nor one whose log is behind a peer's that has further voters.
  *       Founders are not awaited, so one that was removed cannot return under its id once there have been four nodes.
+ *       An id that was added keeps its address for good, so that no former machine can answer for it.
  * </ol>
  *
  * <p>{@link Rejoin} applies them for one process.

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     boolean appendsWait;
     boolean disputed;
     List<String> named = List.of("n1");
+
+    @Nullable
+    UUID history;
 
     ScriptedWorld() {
         this(TIMEOUT, Standing.CONFIRMED);
@@ -301,13 +305,18 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     }
 
     @Override
+    public @Nullable String addedAt(String node) {
+        return null;
+    }
+
+    @Override
     public boolean isLogDisputed() {
         return disputed;
     }
 
     @Override
     public PeerStatus.Profile profile() {
-        return new PeerStatus.Profile(null, Map.of(), 0, Quorum.LARGEST_MINORITY, SealEvidence.NONE);
+        return new PeerStatus.Profile(history, Map.of(), 0, Quorum.LARGEST_MINORITY, SealEvidence.NONE);
     }
 
     @Override

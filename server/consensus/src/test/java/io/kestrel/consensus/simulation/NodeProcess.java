@@ -278,6 +278,11 @@ final class NodeProcess implements CoreHost, CoreTransport {
     }
 
     @Override
+    public @Nullable String addedAt(String node) {
+        return null; // No machine moves.
+    }
+
+    @Override
     public boolean isLogDisputed() {
         return false;
     }
