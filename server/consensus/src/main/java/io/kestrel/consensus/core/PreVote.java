@@ -145,7 +145,9 @@ final class PreVote {
             if (node.health() == Health.FIT) return Claim.FIT;
             return node.health() == Health.SUSPECT ? Claim.SUSPECT : Claim.IMPAIRED;
         }
+        // A node that was removed earlier still counts it too, but has no say.
         boolean stillNeeded = all.values().stream()
+                .filter(other -> node.voters().contains(other.id()))
                 .anyMatch(other -> other.wantsLeader() && other.voters().contains(node.id()));
         return stillNeeded ? Claim.BEING_REMOVED : Claim.NONE;
     }

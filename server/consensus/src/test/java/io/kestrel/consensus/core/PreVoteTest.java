@@ -148,6 +148,16 @@ class PreVoteTest {
     }
 
     @Test
+    void norForANodeThatWasRemovedBeforeIt() {
+        Voters alone = Voters.of(List.of("n2"));
+        PeerStatus removed = doubter("n1", 1, 9, Health.FIT, alone);
+        PeerStatus removedEarlier = doubter("n3", 3, 5, Health.FIT, Voters.of(List.of("n1", "n2")));
+
+        assertThat(waitOf(removed, doubter("n2", 2, 9, Health.FIT, alone), removedEarlier))
+                .isEqualTo(-1);
+    }
+
+    @Test
     void andNotForOneThatHasALeader() {
         Voters two = Voters.of(List.of("n2", "n3"));
         PeerStatus removed = doubter("n1", 1, 9, Health.FIT, two);
