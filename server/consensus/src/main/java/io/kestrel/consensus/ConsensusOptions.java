@@ -10,8 +10,8 @@ import java.util.TreeMap;
 
 /**
  * @param directory the node's data folder, in which this module keeps its identity, vote and checkpoint files
- * @param voters peer addresses by node id. They found the cluster; afterwards the log says who votes, and these only tell
- *     an empty node whom to ask. A node that is not among them waits to be added.
+ * @param voters peer addresses by node id. They found the cluster; afterwards the log says who votes, and these tell
+ *     an empty or old disk whom to ask. A node that is no founder waits to be added.
  * @param rollbackTolerance how many disks may be rolled back at once; if empty, the largest minority
  * @param electionTimeout how long a leader may be silent before it is replaced
  * @param diskStallLimit how long a leader's write may take before it hands over

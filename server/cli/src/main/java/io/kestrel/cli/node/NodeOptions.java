@@ -69,7 +69,7 @@ final class NodeOptions {
             paramLabel = "ID=HOST:PORT",
             split = ",",
             description =
-                    "The founding voters and their peer addresses. A node that is not among them waits for 'kestrel member add'. Default: this node alone.")
+                    "The voters and their peer addresses. Bring it up to date after each change of members. A node that is no founder waits for 'kestrel member add'. Default: this node alone.")
     @Nullable
     Map<String, Address> voters;
 
