@@ -150,6 +150,10 @@ class RulesTest extends RealProcessTest {
         kestrel("abandon", "eighth").endedWith(ExitCode.CONFLICT);
         kestrel("abandon", "lost").succeeded();
         kestrel("append", "Anything", "--key", "lost").endedWith(ExitCode.DECLINED);
+
+        kestrel("rule", "remove", "six-a-fan", "--key", "deploy-8").succeeded();
+        assertThat(kestrel("abandon", "deploy-8").succeeded().out())
+                .contains("No append has committed", "This does not cancel a change of the rules");
     }
 
     @Test

@@ -47,7 +47,8 @@ public final class AbandonCommand implements Callable<Integer> {
             case AppendResult.Declined declined ->
                 usual.saying(
                         ExitCode.OK,
-                        "Nothing has committed with this key, and nothing will: " + declined.explanation() + ".");
+                        "No append has committed with this key, and none will: " + declined.explanation()
+                                + ".\nThis does not cancel a change of the rules. Settle that by repeating it with its --key.");
             case AppendResult.Committed committed ->
                 usual.saying(ExitCode.CONFLICT, "Too late: it committed at " + committed.first() + ".");
             case AppendResult.Refused(String reason, var _) -> usual.saying(ExitCode.UNAVAILABLE, notSettled(reason));
