@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.index.EventIndex;
+import io.kestrel.log.io.CheckedFile;
 import io.kestrel.node.heal.FolderCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of a stopped voter's folder lack whole files. Every file that is left has the right checksums. */
 class GuttedFolderTest {
@@ -75,6 +79,57 @@ class GuttedFolderTest {
                 .singleElement()
                 .asString()
                 .contains("beyond the end of the log");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "log/owner",
+                "log/seals",
+                "log/lost",
+                "log/redo",
+                "behind-archive",
+                "founding-restores",
+                "restored-copy"
+            })
+    void norIsOneSoundWithAFlippedBitIn(String name) throws IOException {
+        problemsWithout(_ -> false);
+        if (!Files.exists(copy.resolve(name))) new CheckedFile(copy.resolve(name), 1).write(new byte[8]);
+
+        assertThat(checkWithAFlippedBitIn(name).problems())
+                .singleElement()
+                .asString()
+                .contains(name);
+    }
+
+    @Test
+    void orInItsNoteOfTheArchive() throws IOException {
+        Files.writeString(copy.resolve("archive-seen"), UUID.randomUUID() + " /mnt/archive\n");
+        assertThat(problemsWithout(_ -> false)).isEmpty();
+
+        assertThat(checkWithAFlippedBitIn("archive-seen").problems())
+                .singleElement()
+                .asString()
+                .contains("archive-seen");
+    }
+
+    /** A power cut may tear a row. */
+    @Test
+    void aDamagedDigestIsOnlyNoted() throws IOException {
+        problemsWithout(_ -> false);
+        assertThat(FolderCheck.of(copy, _ -> {}).notes()).isEmpty();
+
+        FolderCheck check = checkWithAFlippedBitIn("log/digests");
+
+        assertThat(check.problems()).isEmpty();
+        assertThat(check.notes()).singleElement().asString().contains("digests");
+    }
+
+    private FolderCheck checkWithAFlippedBitIn(String name) throws IOException {
+        byte[] bytes = Files.readAllBytes(copy.resolve(name));
+        bytes[0] ^= (byte) 0x80;
+        Files.write(copy.resolve(name), bytes);
+        return FolderCheck.of(copy, _ -> {});
     }
 
     private List<String> problemsWithout(Predicate<String> isMissing) throws IOException {

@@ -3,6 +3,7 @@ package io.kestrel.log.repair;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.segment.EntryDigests;
 import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentScan;
@@ -67,6 +68,9 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
         if (!suspects.isEmpty())
             problems.add(
                     "%s: entries %s may have changed, and no digest vouches for them".formatted(directory, suspects));
+        long rows = EntryDigests.damagedRowsIn(directory, tail.tip.index());
+        if (rows > 0)
+            notes.add("%s: %d of its digests are damaged, and will be written again".formatted(directory, rows));
         if (new DataLossMarker(directory).read() != 0)
             notes.add("this node lost synced entries, and has not been confirmed since");
         return new LogCheck(tail.segments.size(), tail.tip, List.copyOf(problems), List.copyOf(notes));

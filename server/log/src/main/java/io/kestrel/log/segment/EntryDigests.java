@@ -81,14 +81,26 @@ public final class EntryDigests {
         }
     }
 
+    /** How many rows up to that entry fail their checksums. One that was never written does not count. */
+    public static long damagedRowsIn(Path directory, long lastIndex) throws IOException {
+        var digests = in(directory);
+        byte[] unwritten = new byte[ROW_BYTES];
+        long damaged = 0;
+        for (long index = 1, last = Math.min(lastIndex, lastIndexIn(directory)); index <= last; index++) {
+            int at = digests.find(index);
+            if (!digests.isIntact(at, index)
+                    && !Arrays.equals(digests.window, at, at + ROW_BYTES, unwritten, 0, ROW_BYTES)) damaged++;
+        }
+        return damaged;
+    }
+
     Finding on(RecordHeader header) throws IOException {
         return on(header.index(), header.chain(), digestOf(header));
     }
 
     private Finding on(long index, ChainHead chain, int digest) throws IOException {
-        if (index < firstInWindow || index - firstInWindow >= window.length / ROW_BYTES) load(index);
-        int at = (int) (index - firstInWindow) * ROW_BYTES;
-        if (Bytes.getInt(window, at + CHECKSUM_AT) != checksum(window, at, index)) return Finding.UNKNOWN;
+        int at = find(index);
+        if (!isIntact(at, index)) return Finding.UNKNOWN;
         if (Bytes.getInt(window, at) != digestOf(chain)) return Finding.OF_ANOTHER_CHAIN;
         return Bytes.getInt(window, at + DIGEST_AT) == digest ? Finding.SAME : Finding.CHANGED;
     }
@@ -114,6 +126,16 @@ public final class EntryDigests {
 
     static long offsetOf(long index) {
         return (index - 1) * ROW_BYTES;
+    }
+
+    /** Where its row is in the window. */
+    private int find(long index) throws IOException {
+        if (index < firstInWindow || index - firstInWindow >= window.length / ROW_BYTES) load(index);
+        return (int) (index - firstInWindow) * ROW_BYTES;
+    }
+
+    private boolean isIntact(int at, long index) {
+        return Bytes.getInt(window, at + CHECKSUM_AT) == checksum(window, at, index);
     }
 
     private void load(long index) throws IOException {

@@ -27,8 +27,9 @@ import org.slf4j.LoggerFactory;
  * beginning again there would put the archive on this machine's own disk while the status said that all was well. So a voter
  * notes in its data folder where it has seen the archive of its history. For the archiver's thread.
  */
-final class ArchivePresence {
+public final class ArchivePresence {
     private static final Logger LOG = LoggerFactory.getLogger(ArchivePresence.class);
+    private static final String NAME = "archive-seen";
     private static final int FORMAT_VERSION = 2;
 
     /** {@code history place}. In version 1 the note was nothing else. */
@@ -42,8 +43,12 @@ final class ArchivePresence {
 
     ArchivePresence(Path dataFolder, ArchiveLocation location, Consumer<Throwable> onFatal) {
         this.onFatal = onFatal;
-        this.note = dataFolder.resolve("archive-seen");
+        this.note = dataFolder.resolve(NAME);
         this.location = location;
+    }
+
+    public static boolean isDamagedIn(Path dataFolder) throws IOException {
+        return read(dataFolder.resolve(NAME)) instanceof String noted && !isIntact(noted);
     }
 
     /** Null if there is none. This is all that protects a voter which has never seen the archive. */
@@ -63,7 +68,7 @@ final class ArchivePresence {
     @Nullable
     String objectionTo(UUID history, Fingerprint end, long markedIndex) throws IOException {
         String sighting = history + " " + location + "\n";
-        String noted = readNote();
+        String noted = read(note);
         boolean upToDate = noteOf(sighting).equals(noted);
         boolean seenBefore = upToDate || sighting.equals(noted);
         boolean damaged = noted != null && !isIntact(noted);
@@ -99,7 +104,7 @@ final class ArchivePresence {
     }
 
     /** Null if there is none, and empty if it cannot be read. */
-    private @Nullable String readNote() throws IOException {
+    private static @Nullable String read(Path note) throws IOException {
         if (!Files.exists(note)) return null;
         try {
             return new String(Files.readAllBytes(note), UTF_8);

@@ -7,6 +7,7 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.repair.LogCheck;
 import io.kestrel.model.StartupException;
+import io.kestrel.node.archive.ArchivePresence;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -30,7 +31,14 @@ public record FolderCheck(int segments, Fingerprint last, List<String> problems,
             "replica",
             "lineage",
             "format",
-            "restored");
+            "restored",
+            "restored-copy",
+            "founding-restores",
+            "behind-archive",
+            "log/owner",
+            "log/seals",
+            "log/redo",
+            "log/lost");
 
     /** @throws StartupException if it is no data folder, or is in use */
     public static FolderCheck of(Path folder, LongConsumer onBytesRead) throws IOException {
@@ -50,6 +58,7 @@ public record FolderCheck(int segments, Fingerprint last, List<String> problems,
             if (Files.exists(file) && !CheckedFile.isIntact(Files.readAllBytes(file)))
                 problems.add(file + ": its checksum does not match");
         }
+        if (ArchivePresence.isDamagedIn(folder)) problems.add(folder.resolve("archive-seen") + " is damaged");
         if (!Files.exists(folder.resolve("replica"))) problems.addAll(MissingParts.of(folder, log.last()));
         problems.addAll(index.problems());
         if (index.isAheadOf(log.last().chain()))
