@@ -6,10 +6,10 @@ import io.kestrel.index.EventIndex;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.io.PendingReads;
 import io.kestrel.node.commit.Appends;
-import io.kestrel.node.heal.Healing;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.ClockSkewMonitor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ record Applier(
         LocalState state,
         Appends appends,
         ReplicaTree tree,
-        Healing healing,
+        BooleanSupplier mayStand,
         ClockSkewMonitor clockSkew,
         Consumer<Restart> restart)
         implements CommitListener {
@@ -94,6 +94,6 @@ record Applier(
 
     @Override
     public boolean isLogDisputed() {
-        return healing.isDisputed();
+        return !mayStand.getAsBoolean();
     }
 }

@@ -136,7 +136,8 @@ final class NodeRuntime implements AutoCloseable {
                 new Readiness(consensus::confirmed, isUndisputed, consensus::entriesBehind, applied, indexed);
         state = new LocalState(log, applied, indexer, indexed, readiness);
 
-        ReadIndex readIndex = new ReadIndex(config.id(), consensus, network, applied, workers.deadlines());
+        ReadIndex readIndex =
+                new ReadIndex(config.id(), consensus, network, verdict::allowsServing, applied, workers.deadlines());
         ClusterClock clock = own(new ClusterClock(config.clock(), applied, consensus, network, config.onFatal()));
         Appends appends = own(new Appends(size.commit(), clock, consensus, network, state, readIndex, workers, memory));
         Reads reads = new Reads(readiness, applied, indexed, readIndex, workers.reads(), workers.failures());
@@ -148,7 +149,7 @@ final class NodeRuntime implements AutoCloseable {
                 workers.failures(),
                 size.subscriptionPace(),
                 config.onFatal()));
-        ReplicaTree tree = own(new ReplicaTree(config, network, state, consensus, readIndex, healing::isAgreed));
+        ReplicaTree tree = own(new ReplicaTree(config, network, state, consensus, readIndex, isUndisputed));
         BooleanSupplier beingCopied = follows
                 ? () -> false
                 : own(new FileService(config.folder(), state, consensus, network, config.onFatal()))::isGivingSegments;
@@ -157,7 +158,15 @@ final class NodeRuntime implements AutoCloseable {
         LossGuard guard = follows
                 ? null
                 : own(new LossGuard(
-                        config, verdict, log, consensus, network, readIndex, healing::isAgreed, onNewVerdict));
+                        config,
+                        verdict,
+                        log,
+                        consensus,
+                        network,
+                        readIndex,
+                        healing::isAgreed,
+                        healing::survey,
+                        onNewVerdict));
         Archiver archiver = archiving == null || archive == null || guard == null
                 ? null
                 : own(new Archiver(config, archiving, archive, state, consensus, guard));
@@ -191,6 +200,7 @@ final class NodeRuntime implements AutoCloseable {
                         fileCatchUp,
                         archiver == null ? null : archiver.health(),
                         verdict,
+                        () -> guard != null && guard.awaitsTheEnd(),
                         disk,
                         clock,
                         clockSkew),
@@ -199,9 +209,12 @@ final class NodeRuntime implements AutoCloseable {
         survey = new StatusCollector(network, store::status);
 
         indexer.start();
-        consensus.start(new Applier(state, appends, tree, healing, clockSkew, restart));
+        if (guard != null)
+            consensus.beginHistoriesOnlyIf(() -> !guard.awaitsTheEnd() && healing.keepsItsLog(guard.lackedEnd()));
+        BooleanSupplier mayStand = () -> !healing.isDisputed() && (guard == null || guard.mayStand());
+        consensus.start(new Applier(state, appends, tree, mayStand, clockSkew, restart));
         if (!follows) clock.start();
-        healing.watch(consensus, indexer, verdict::askForTheEnd);
+        healing.watch(consensus, indexer, verdict::askForTheEnd, () -> guard != null && guard.mayYetGiveAVerdict());
         fileCatchUp.start();
         if (guard != null) guard.start();
         if (archiver != null) archiver.start();

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ record StatusReport(
         FileCatchUp fileCatchUp,
         @Nullable ArchiveHealth archive,
         ArchiveVerdict verdict,
+        BooleanSupplier awaitsTheArchive,
         DiskUpkeep disk,
         ClusterClock clock,
         ClockSkewMonitor clockSkew) {
@@ -70,6 +72,9 @@ record StatusReport(
     private @Nullable String waitingFor(boolean ready) {
         if (verdict.provesALoss()) return verdict.waitingFor();
         if (healing.whyItKeepsItsLog() instanceof String reason) return reason;
+        if (consensus.history() != null
+                && awaitsTheArchive.getAsBoolean()
+                && verdict.waitingFor() instanceof String reason) return reason;
         if (consensus.waitingFor() instanceof String reason) return reason;
         if (healing.waitingFor() instanceof String reason) return reason;
         if (verdict.waitingFor() instanceof String reason) return reason;

@@ -15,7 +15,9 @@ import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.segment.LogOptions;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.ArchiveOptions;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -31,7 +33,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -229,6 +233,122 @@ class RightDiskTest {
         VOTERS.forEach(this::awaitEverySale);
     }
 
+    @Test
+    void aWrongDiskThatMissedTheVerdictDoesNotLeadTheRightOnes() throws IOException {
+        letN2MissTheVerdict();
+        nodes.mount("n3", rightDisk("n3"));
+
+        List.of("n1", "n3", "n2").forEach(nodes::start);
+
+        VOTERS.forEach(this::awaitEverySale);
+    }
+
+    @Test
+    void oneRightDiskThatReachesTheArchiveGivesItTheVerdict() throws IOException {
+        letN2MissTheVerdict();
+        archiving.remove("n2");
+
+        List.of("n1", "n2").forEach(nodes::start);
+
+        await(() -> hasTheVerdict("n2") && hasGivenWay("n2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"empty", "damaged", "dead"})
+    void norIsALossAcceptedFromIt(String third) throws IOException {
+        letN2MissTheVerdict();
+        if (third.equals("empty")) nodes.mount("n3", root.resolve("empty"));
+        if (third.equals("damaged")) Files.writeString(nodes.disk("n3").resolve("behind-archive"), "damaged!");
+        List<String> running = third.equals("dead") ? List.of("n1", "n2") : VOTERS;
+
+        running.forEach(nodes::start);
+        acceptTheLoss(running);
+
+        running.forEach(id -> assertThat(nodes.status(id).head().value()).isEqualTo(SALES));
+    }
+
+    @Test
+    void evenIfOnlyTheArchiveHasTheLastSale() throws IOException {
+        archiving.addAll(VOTERS);
+        takeSnapshots(Later.WRONG_DISKS);
+        sell();
+        nodes.stop("n1");
+        nodes.sellThrough("n2", "seat:the-last");
+        awaitArchived(SALES + 1);
+        Path lagging = nodes.copyDisk("n1");
+        nodes.start("n1");
+        rollBack(Later.WRONG_DISKS);
+        goOnUntilTheVerdict(List.of("n1", "n3"));
+        List.of("n1", "n3").forEach(nodes::stop);
+        VOTERS.forEach(id -> SealDirectory.usual().removeSealsOf(nodes.disk(id)));
+        nodes.mount("n1", lagging);
+        nodes.mount("n3", root.resolve("empty"));
+
+        VOTERS.forEach(nodes::start);
+        acceptTheLoss(VOTERS);
+
+        VOTERS.forEach(id -> assertThat(nodes.status(id).head().value()).isEqualTo(SALES));
+    }
+
+    @Test
+    void aReadReplicaKeepsItsLogAndAnswersNothingFreshWhileTheVotersCompareWithTheArchive() throws IOException {
+        archiving.addAll(VOTERS);
+        takeSnapshots(Later.WRONG_DISKS);
+        nodes.startReplica("r1");
+        sell();
+        awaitEverySale("r1");
+        rollBack(Later.WRONG_DISKS);
+        SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+        var mayJudge = new AtomicBoolean();
+
+        VOTERS.forEach(id -> nodes.start(id, judgingOnlyIf(mayJudge)));
+        awaitConfirmed();
+        assertThatTheReplicaIsToldNothing();
+        mayJudge.set(true);
+        await(() -> VOTERS.stream().allMatch(this::hasTheVerdict));
+        assertThatTheReplicaIsToldNothing();
+
+        assertHoldsEverySale("r1");
+    }
+
+    /** For longer than it rests between two searches for a parent. */
+    private void assertThatTheReplicaIsToldNothing() {
+        long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
+        while (System.nanoTime() - endNanos < 0) {
+            assertThat(nodes.node("r1")
+                            .store()
+                            .lookUp("seat:A1", Consistency.FRESH, Caller.within(1, Duration.ofMillis(200))))
+                    .failsWithin(ScriptedNode.PATIENCE)
+                    .withThrowableOfType(ExecutionException.class);
+            assertThat(hasGivenWay("r1")).isFalse();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+    }
+
+    private static KestrelNode.Ordering judgingOnlyIf(AtomicBoolean mayJudge) {
+        return (options, log, network, onFatal) -> {
+            Consensus real = Consensus.open(options, log, network, onFatal);
+            InvocationHandler hiding =
+                    (_, method, arguments) -> method.getName().equals("confirmed")
+                                    && Thread.currentThread().getName().contains("loss-guard")
+                                    && !mayJudge.get()
+                            ? Boolean.FALSE
+                            : method.invoke(real, arguments);
+            return (Consensus)
+                    Proxy.newProxyInstance(Consensus.class.getClassLoader(), new Class<?>[] {Consensus.class}, hiding);
+        };
+    }
+
+    /** All machines then reboot, and n1 gets its right disk back. */
+    private void letN2MissTheVerdict() throws IOException {
+        archiving.addAll(VOTERS);
+        sellAndRollBack(Later.WRONG_DISKS);
+        goOnUntilTheVerdict(List.of("n1", "n3"));
+        List.of("n1", "n3").forEach(nodes::stop);
+        VOTERS.forEach(id -> SealDirectory.usual().removeSealsOf(nodes.disk(id)));
+        nodes.mount("n1", rightDisk("n1"));
+    }
+
     /** With the verdict, it starts at once. */
     private static Consensus startingOnlyAfterTheVerdictHasCome(
             ConsensusOptions options, SegmentLog log, PeerNetwork network, Consumer<Throwable> onFatal) {
@@ -255,11 +375,15 @@ class RightDiskTest {
         SealDirectory.usual().removeSealsOf(rightDisk("n1"));
         Path away = Files.move(root.resolve("archive"), root.resolve("away"));
         VOTERS.forEach(nodes::start);
-        await(() -> VOTERS.stream()
-                .allMatch(id -> "confirmed".equals(nodes.status(id).details().get("standing"))));
+        awaitConfirmed();
         VOTERS.stream().filter(id -> !judged.contains(id)).forEach(nodes::stop);
         Files.move(away, root.resolve("archive"));
         await(() -> judged.stream().allMatch(this::hasTheVerdict));
+    }
+
+    private void awaitConfirmed() {
+        await(() -> VOTERS.stream()
+                .allMatch(id -> "confirmed".equals(nodes.status(id).details().get("standing"))));
     }
 
     private void sellAndRollBack(Later later) throws IOException {
@@ -280,9 +404,12 @@ class RightDiskTest {
     private void sell() {
         for (int seat = 1; seat <= SALES; seat++) nodes.sellThrough("n1", "seat:A" + seat);
         VOTERS.forEach(this::awaitEverySale);
-        if (archiving.isEmpty()) return;
+        if (!archiving.isEmpty()) awaitArchived(SALES);
+    }
+
+    private void awaitArchived(int position) {
         await(() -> nodes.status(nodes.leader()).details().get("archive") instanceof Map<?, ?> archive
-                && String.valueOf(archive.get("position")).equals(String.valueOf(SALES)));
+                && String.valueOf(archive.get("position")).equals(String.valueOf(position)));
     }
 
     private void rollBack(Later later) {

@@ -5,6 +5,7 @@ import io.kestrel.archive.LogComparison;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.archive.LossJudge.Finding;
@@ -17,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,12 +46,14 @@ public final class LossGuard implements AutoCloseable {
     private final BooleanSupplier chainAgreed;
     private final Runnable restart;
     private final LossJudge judge;
+    private final Candidacy candidacy;
     private final Loop loop;
     private final boolean startedWithProof;
     private final AtomicReference<@Nullable ArchiveEnd> listed = new AtomicReference<>();
     private final AtomicReference<@Nullable ArchiveEnd> told = new AtomicReference<>();
     private final AtomicReference<@Nullable ArchiveEnd> othersVerdict = new AtomicReference<>();
     private long withoutHistoryNanos = System.nanoTime();
+    private long nextShowingNanos = System.nanoTime();
 
     /** @param restart asks for a new runtime, which votes or not by the verdict that it finds */
     public LossGuard(
@@ -60,6 +64,7 @@ public final class LossGuard implements AutoCloseable {
             PeerNetwork network,
             ReadIndex readIndex,
             BooleanSupplier chainAgreed,
+            Function<Fingerprint, EndSurvey> survey,
             Runnable restart) {
         this.self = config.id();
         this.verdict = verdict;
@@ -69,6 +74,7 @@ public final class LossGuard implements AutoCloseable {
         this.restart = restart;
         startedWithProof = verdict.provesALoss();
         judge = new LossJudge(new LogComparison(new CommittedLog(log, consensus, () -> {})), log, consensus, readIndex);
+        candidacy = new Candidacy(judge, consensus, survey);
         loop = new Loop("loss-guard", this::turn, config.onFatal());
     }
 
@@ -82,6 +88,29 @@ public final class LossGuard implements AutoCloseable {
     @Override
     public void close() {
         loop.closeWithin(Archiver.TIME_TO_STOP);
+    }
+
+    /** Does not block. See {@link Candidacy}. */
+    public boolean mayStand() {
+        return !awaitsTheEnd() && candidacy.mayStand();
+    }
+
+    /** Whether its disk brought a log along, and it has yet to hear where the archive ends. It then chooses no log for others. */
+    public boolean awaitsTheEnd() {
+        return awaitsFirstLook() && !candidacy.knowsTheEnd() && !consensus.confirmed() && consensus.bootIndex() > 0;
+    }
+
+    /**
+     * Blocks. A wrong log that is set aside before the verdict leaves its floor behind, which would keep the right ones from being
+     * elected.
+     */
+    public boolean mayYetGiveAVerdict() {
+        return !verdict.provesALoss() && (awaitsTheEnd() || candidacy.isForked());
+    }
+
+    /** The archive's last entry, if this log lacks that. It may only lag. */
+    public @Nullable ArchiveEnd lackedEnd() {
+        return candidacy.lackedEnd();
     }
 
     boolean awaitsFirstLook() {
@@ -107,6 +136,7 @@ public final class LossGuard implements AutoCloseable {
     /** This voter has listed the archive. */
     void onListed(ArchiveEnd end) {
         verdict.onListed(end.lastListed());
+        candidacy.onEnd(end.lastListed());
         listed.set(end);
         loop.signal();
     }
@@ -121,6 +151,7 @@ public final class LossGuard implements AutoCloseable {
         var in = ByteBuffer.wrap(request);
         if (request.length == LossNote.BYTES + 1 && new UUID(in.getLong(), in.getLong()).equals(consensus.history())) {
             ArchiveEnd end = ArchiveEnd.readFrom(in);
+            candidacy.onEnd(end.lastListed());
             told.set(end);
             if (in.get() == IS_A_VERDICT) othersVerdict.set(end);
             loop.signal();
@@ -144,6 +175,12 @@ public final class LossGuard implements AutoCloseable {
             onLossProved(history, lost);
             return Loop.AGAIN;
         }
+        if (candidacy.review() instanceof ArchiveEnd lost) onLossProved(history, lost);
+        if (verdict.provesALoss()) return Loop.AGAIN;
+        if (!consensus.confirmed() && listed.get() != null && System.nanoTime() - nextShowingNanos >= 0) {
+            showWhatWasListed();
+            nextShowingNanos = System.nanoTime() + BETWEEN_TELLINGS.toNanos();
+        }
         // Until then, this log may hold entries that are not the cluster's, or lack some that are.
         if (consensus.confirmed() && chainAgreed.getAsBoolean()) {
             if (clears(listed, history)) verdict.endFirstLook();
@@ -154,7 +191,8 @@ public final class LossGuard implements AutoCloseable {
             LOG.warn("The archive does not answer, so {} goes on, and compares its log with it later.", self);
             verdict.endFirstLook();
         }
-        boolean isIdle = !verdict.awaitsFirstLook() && listed.get() == null && told.get() == null;
+        boolean isIdle =
+                !verdict.awaitsFirstLook() && listed.get() == null && told.get() == null && candidacy.isSettled();
         return isIdle ? Loop.UNTIL_SIGNALLED : SOON.toNanos();
     }
 

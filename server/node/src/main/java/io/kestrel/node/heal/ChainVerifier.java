@@ -42,6 +42,7 @@ final class ChainVerifier {
     private final RepairPeers voters;
     private final Supplier<@Nullable ArchiveEnd> lostEnd;
     private final BooleanSupplier isBehindItsArchive;
+    private final BooleanSupplier awaitsAVerdict;
     private final LostCommits lostCommits;
     private final Incidents incidents;
     private final Resync resync;
@@ -67,6 +68,7 @@ final class ChainVerifier {
             RepairPeers voters,
             Supplier<@Nullable ArchiveEnd> lostEnd,
             BooleanSupplier isBehindItsArchive,
+            BooleanSupplier awaitsAVerdict,
             LostCommits lostCommits,
             Incidents incidents,
             Resync resync) {
@@ -75,6 +77,7 @@ final class ChainVerifier {
         this.voters = voters;
         this.lostEnd = lostEnd;
         this.isBehindItsArchive = isBehindItsArchive;
+        this.awaitsAVerdict = awaitsAVerdict;
         this.lostCommits = lostCommits;
         this.incidents = incidents;
         this.resync = resync;
@@ -114,7 +117,7 @@ final class ChainVerifier {
         if (!consensus.confirmed()) {
             // Already now, so that a different log is withdrawn before it can win an election and be copied.
             if (System.nanoTime() - lastRoundNanos >= BEFORE_CONFIRMATION_NANOS) {
-                if (!keepsItsLog()) return Loop.UNTIL_SIGNALLED;
+                if (!keepsItsLog(null)) return Loop.UNTIL_SIGNALLED;
                 disputed = compareThrough(log.lastIndex()) == ChainVerdict.DISPUTED;
                 if (mayBeForeign && !disputed && !condemned)
                     mayBeForeign = !isBackedThrough(consensus.bootIndex()) || !hasTheClustersBarriers();
@@ -135,9 +138,15 @@ final class ChainVerifier {
         return isAgreed() || whyKept != null ? ROUTINE_NANOS : SOON_NANOS;
     }
 
-    /** Blocks. A log that is behind its archive first gives way to a better one, if a voter has that. */
-    synchronized boolean keepsItsLog() {
-        if (!condemned && isBehindItsArchive.getAsBoolean()) giveWayToAHolderOf(lostEnd.get());
+    /**
+     * Blocks. A log that is behind its archive first gives way to a better one, if a voter has that.
+     *
+     * @param lacked an end of the archive that counts even with no verdict
+     */
+    synchronized boolean keepsItsLog(@Nullable ArchiveEnd lacked) {
+        if (condemned) return false;
+        if (isBehindItsArchive.getAsBoolean()) giveWayToAHolderOf(lostEnd.get());
+        else if (lacked != null) giveWayToAHolderOf(lacked);
         return !condemned;
     }
 
@@ -346,7 +355,9 @@ final class ChainVerifier {
             // What is broken, or may be another cluster's, proves nothing.
             boolean isWitness = log.repair().brokenAtIndex() == 0 && !consensus.isLogUnproved();
             switch (isWitness ? lostCommits.judge(rival, common, self.committedIndex()) : LostCommits.Finding.NONE) {
-                case NONE -> setAsideAfter(common);
+                case NONE -> {
+                    if (!awaitsAVerdict.getAsBoolean()) setAsideAfter(common);
+                }
                 case PROVED -> keepAfter(common, "They have lost those, as when their disks are rolled back.");
                 case AWAITS_THE_ARCHIVE ->
                     keepAfter(common, "It gives them up by itself only once the archive holds what the others do.");

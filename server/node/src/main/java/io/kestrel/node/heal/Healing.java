@@ -16,6 +16,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.StartupException;
 import io.kestrel.model.Verification;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.archive.EndSurvey;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.state.Indexer;
 import io.kestrel.node.work.Loop;
@@ -141,13 +142,19 @@ public final class Healing implements AutoCloseable {
         }
     }
 
-    /** @param archivedEnd see {@link LostCommits} */
-    public void watch(Consensus consensus, Indexer indexer, Supplier<@Nullable Fingerprint> archivedEnd) {
+    /**
+     * @param archivedEnd see {@link LostCommits}
+     * @param awaitsAVerdict meanwhile no majority has this log set aside. It may block.
+     */
+    public void watch(
+            Consensus consensus,
+            Indexer indexer,
+            Supplier<@Nullable Fingerprint> archivedEnd,
+            BooleanSupplier awaitsAVerdict) {
         voters.follow(consensus::members);
         var lostCommits = new LostCommits(log, voters, archivedEnd);
-        var chain =
-                new ChainVerifier(log, consensus, voters, lostEnd, isBehindItsArchive, lostCommits, incidents, resync);
-        consensus.beginHistoriesOnlyIf(chain::keepsItsLog);
+        var chain = new ChainVerifier(
+                log, consensus, voters, lostEnd, isBehindItsArchive, awaitsAVerdict, lostCommits, incidents, resync);
         var outlines = new OutlineVerifier(log, consensus, chain::isAgreed, voters, repairer, incidents, resync);
         var scrubber = new Scrubber(log, consensus, indexer, outlines, incidents);
         var pace = new ScrubRate(
@@ -160,6 +167,18 @@ public final class Healing implements AutoCloseable {
         if (digests.holdsBack()) start(new Loop("digest-comparison", digests::turn, config.onFatal()));
         start(new Loop("chain-watch", chain::turn, config.onFatal()));
         start(new Loop("scrubber", () -> scrub(scrubber, pace, bookmark), config.onFatal()));
+    }
+
+    /** Blocks. Before it begins a history, a log that lacks the archive's end gives way to a better one, if a voter has that. */
+    public boolean keepsItsLog(@Nullable ArchiveEnd lacked) {
+        return watchers instanceof Watchers started && started.chain().keepsItsLog(lacked);
+    }
+
+    /** Blocks. For an archived entry that this log lacks. */
+    public EndSurvey survey(Fingerprint end) {
+        return watchers instanceof Watchers started
+                ? new EndSurveyor(log, started.consensus(), voters).survey(end)
+                : EndSurvey.OTHERS_MAY_HAVE_IT;
     }
 
     /** Whether this replica's chain is known to be the majority's. Until it is, the node serves nothing. */

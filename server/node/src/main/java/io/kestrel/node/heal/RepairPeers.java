@@ -84,8 +84,13 @@ final class RepairPeers {
 
     /** Like {@link #ask}, but voters that are behind their archive answer too. So these answers never make a majority. */
     Map<String, ChainReport> askAnyLog(Collection<String> addresses, long index) {
+        return askAnyLog(addresses, index, _ -> false);
+    }
+
+    Map<String, ChainReport> askAnyLog(
+            Collection<String> addresses, long index, Predicate<Collection<ChainReport>> enough) {
         byte[] request = ByteBuffer.allocate(Long.BYTES).putLong(index).array();
-        return poll(addresses, PeerServices.CHAIN_REPORT_OF_ANY_LOG, request, ChainReport::decode, _ -> false);
+        return poll(addresses, PeerServices.CHAIN_REPORT_OF_ANY_LOG, request, ChainReport::decode, enough);
     }
 
     private <T> Map<String, T> poll(

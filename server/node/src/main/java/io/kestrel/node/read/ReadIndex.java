@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,14 @@ public final class ReadIndex {
     private @Nullable CompletableFuture<FreshHead> nextAnswer;
     private boolean asking;
 
-    public ReadIndex(String self, Consensus consensus, PeerNetwork network, AppliedLog applied, Deadlines deadlines) {
+    /** @param archiveAllows while it does not, only voters are answered. They need a head to judge the archive by. */
+    public ReadIndex(
+            String self,
+            Consensus consensus,
+            PeerNetwork network,
+            BooleanSupplier archiveAllows,
+            AppliedLog applied,
+            Deadlines deadlines) {
         this.self = self;
         this.consensus = consensus;
         this.network = network;
@@ -44,7 +52,11 @@ public final class ReadIndex {
         this.deadlines = deadlines;
 
         network.serve(PeerServices.FRESH_HEAD, _ -> confirmHere().thenApply(FreshHead::encode));
-        network.serve(PeerServices.RELAYED_FRESH_HEAD, _ -> shared().thenApply(FreshHead::encode));
+        network.serve(
+                PeerServices.RELAYED_FRESH_HEAD,
+                _ -> archiveAllows.getAsBoolean()
+                        ? shared().thenApply(FreshHead::encode)
+                        : CompletableFuture.failedFuture(Unavailable.notReady()));
     }
 
     public CompletableFuture<FreshHead> get(Caller caller) {

@@ -21,7 +21,7 @@ public final class ReplicaTree implements AutoCloseable {
     private final FeedSource source;
     private final Feeder feeder;
 
-    /** @param agreed whether healing has found nothing against this node's log */
+    /** @param agreed whether neither healing nor the archive has anything against this node's log */
     public ReplicaTree(
             NodeConfig config,
             PeerNetwork network,

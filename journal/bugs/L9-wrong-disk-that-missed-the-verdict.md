@@ -1,0 +1,40 @@
+# A wrong disk that had missed the verdict outranked the right ones
+
+## How it showed
+
+A tester of the operator's tools rolled all three disks back, let them elect a leader while the archive was away, and killed
+n2 before the others found the loss. Then n1 got its right disk back. With n3 empty, damaged or dead, the accepted loss began
+from n2, with 1 of 21 events. With n3's right disk back too, n2 was elected, and nothing committed.
+
+## Cause
+
+Only a voter with the verdict held back. With no leader it could get one only from another's intact verdict, and putting a
+right disk back removes that. So n2 had listed an end that it lacked, and still ranked first by the term of its barriers.
+
+## Fix
+
+One rule, in `Candidacy`: **a log that lacks the archive's last entry does not stand, unless a majority lacks it too.** That
+entry was committed, so no sound cluster elects such a log anyway. If a majority lacks it, a leader is needed for the verdict.
+
+- A voter that starts neither stands nor begins a history until it has listed the archive, been shown its end, or waited
+  its ten seconds. A voter that is not yet confirmed shows the others what it has listed.
+- One that lacks the end asks the others for it. If it would outrank every holder, or has committed other entries than a
+  holder, it takes the verdict with no leader. From there it is like one that had been up.
+- That comes before a majority has its log set aside, which would leave its floor to keep the right disks from being elected.
+- Before it begins a history, a log that lacks the end gives way as if it had the verdict. That covers a right disk which
+  lacks the archive's very end.
+
+Taking the verdict whenever a majority lacks the end was rejected: one empty disk, one laggard and one dead voter look the same.
+
+## Test
+
+In `RightDiskTest`, each fails without the fix: `aWrongDiskThatMissedTheVerdictDoesNotLeadTheRightOnes`,
+`norIsALossAcceptedFromIt`, `oneRightDiskThatReachesTheArchiveGivesItTheVerdict` and `evenIfOnlyTheArchiveHasTheLastSale`.
+
+## Cost
+
+- While the archive is down, a voter that has just started does not stand for ten seconds. It did not serve for so long
+  already, but after a cold start the election now follows that wait.
+- By reasoning, one of five voters can take the verdict in a sound cluster: it has an uncommitted entry of a later term, and
+  reaches only holders that lag. It counts again once it has caught up.
+- A voter that no other shows the end in time, and that cannot list it, stands as before.
