@@ -28,7 +28,7 @@ Taking the verdict whenever a majority lacks the end was rejected: one empty dis
 
 ## Test
 
-In `RightDiskTest`, each fails without the fix: `aWrongDiskThatMissedTheVerdictDoesNotLeadTheRightOnes`,
+In `RightDiskTest`, each fails without the fix: `aWrongDiskThatMissedTheVerdictDoesNotLeadTheRightOnes` (where n2 crashed),
 `norIsALossAcceptedFromIt`, `oneRightDiskThatReachesTheArchiveGivesItTheVerdict` and `evenIfOnlyTheArchiveHasTheLastSale`.
 
 ## Cost

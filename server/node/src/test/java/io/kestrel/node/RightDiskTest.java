@@ -233,9 +233,10 @@ class RightDiskTest {
         VOTERS.forEach(this::awaitEverySale);
     }
 
-    @Test
-    void aWrongDiskThatMissedTheVerdictDoesNotLeadTheRightOnes() throws IOException {
-        letN2MissTheVerdict();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWrongDiskThatMissedTheVerdictDoesNotLeadTheRightOnes(boolean crashed) throws IOException {
+        letN2MissTheVerdict(crashed);
         nodes.mount("n3", rightDisk("n3"));
 
         List.of("n1", "n3", "n2").forEach(nodes::start);
@@ -245,7 +246,7 @@ class RightDiskTest {
 
     @Test
     void oneRightDiskThatReachesTheArchiveGivesItTheVerdict() throws IOException {
-        letN2MissTheVerdict();
+        letN2MissTheVerdict(false);
         archiving.remove("n2");
 
         List.of("n1", "n2").forEach(nodes::start);
@@ -256,7 +257,7 @@ class RightDiskTest {
     @ParameterizedTest
     @ValueSource(strings = {"empty", "damaged", "dead"})
     void norIsALossAcceptedFromIt(String third) throws IOException {
-        letN2MissTheVerdict();
+        letN2MissTheVerdict(false);
         if (third.equals("empty")) nodes.mount("n3", root.resolve("empty"));
         if (third.equals("damaged")) Files.writeString(nodes.disk("n3").resolve("behind-archive"), "damaged!");
         List<String> running = third.equals("dead") ? List.of("n1", "n2") : VOTERS;
@@ -339,12 +340,18 @@ class RightDiskTest {
         };
     }
 
-    /** All machines then reboot, and n1 gets its right disk back. */
-    private void letN2MissTheVerdict() throws IOException {
+    /**
+     * All machines then reboot, and n1 gets its right disk back.
+     *
+     * @param crashed before its checkpoint knew that its barriers had committed
+     */
+    private void letN2MissTheVerdict(boolean crashed) throws IOException {
         archiving.addAll(VOTERS);
         sellAndRollBack(Later.WRONG_DISKS);
+        Checkpoint early = DataFolder.inspect(nodes.disk("n2"), "test", "n2").lastCheckpoint();
         goOnUntilTheVerdict(List.of("n1", "n3"));
         List.of("n1", "n3").forEach(nodes::stop);
+        if (crashed) saveCheckpoint(nodes.disk("n2"), "n2", early);
         VOTERS.forEach(id -> SealDirectory.usual().removeSealsOf(nodes.disk(id)));
         nodes.mount("n1", rightDisk("n1"));
     }
@@ -443,9 +450,13 @@ class RightDiskTest {
     private void setCheckpointBack(String id) throws IOException {
         Files.move(rightDisk(id).resolve("index"), root.resolve("index-that-was-not-flushed"));
         Checkpoint early = DataFolder.inspect(nodes.disk(id), "test", id).lastCheckpoint();
-        DataFolder folder = DataFolder.inspect(rightDisk(id), "test", id);
-        folder.saveCheckpoint(early);
-        folder.saveCheckpoint(early);
+        saveCheckpoint(rightDisk(id), id, early);
+    }
+
+    private static void saveCheckpoint(Path disk, String id, Checkpoint checkpoint) {
+        DataFolder folder = DataFolder.inspect(disk, "test", id);
+        folder.saveCheckpoint(checkpoint);
+        folder.saveCheckpoint(checkpoint);
     }
 
     /** n1 is down. */

@@ -59,7 +59,7 @@ public final class EntryDigests {
         return new EntryDigests(directory, 1).on(index, own, 0) == Finding.OF_ANOTHER_CHAIN;
     }
 
-    /** Whether that entry's row is intact, among some from another log that begin with that of {@code firstIndex}. */
+    /** Whether that entry's row is intact, among some that begin with that of {@code firstIndex}. */
     public static boolean isIntact(byte[] rows, long firstIndex, long index) {
         int at = Math.toIntExact((index - firstIndex) * ROW_BYTES);
         return Bytes.getInt(rows, at + CHECKSUM_AT) == checksum(rows, at, index);
@@ -88,7 +88,7 @@ public final class EntryDigests {
         long damaged = 0;
         for (long index = 1, last = Math.min(lastIndex, lastIndexIn(directory)); index <= last; index++) {
             int at = digests.find(index);
-            if (!digests.isIntact(at, index)
+            if (!isIntact(digests.window, digests.firstInWindow, index)
                     && !Arrays.equals(digests.window, at, at + ROW_BYTES, unwritten, 0, ROW_BYTES)) damaged++;
         }
         return damaged;
@@ -100,7 +100,7 @@ public final class EntryDigests {
 
     private Finding on(long index, ChainHead chain, int digest) throws IOException {
         int at = find(index);
-        if (!isIntact(at, index)) return Finding.UNKNOWN;
+        if (!isIntact(window, firstInWindow, index)) return Finding.UNKNOWN;
         if (Bytes.getInt(window, at) != digestOf(chain)) return Finding.OF_ANOTHER_CHAIN;
         return Bytes.getInt(window, at + DIGEST_AT) == digest ? Finding.SAME : Finding.CHANGED;
     }
@@ -132,10 +132,6 @@ public final class EntryDigests {
     private int find(long index) throws IOException {
         if (index < firstInWindow || index - firstInWindow >= window.length / ROW_BYTES) load(index);
         return (int) (index - firstInWindow) * ROW_BYTES;
-    }
-
-    private boolean isIntact(int at, long index) {
-        return Bytes.getInt(window, at + CHECKSUM_AT) == checksum(window, at, index);
     }
 
     private void load(long index) throws IOException {
