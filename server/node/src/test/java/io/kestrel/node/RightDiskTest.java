@@ -329,12 +329,11 @@ class RightDiskTest {
     private static KestrelNode.Ordering judgingOnlyIf(AtomicBoolean mayJudge) {
         return (options, log, network, onFatal) -> {
             Consensus real = Consensus.open(options, log, network, onFatal);
-            InvocationHandler hiding =
-                    (_, method, arguments) -> method.getName().equals("confirmed")
-                                    && Thread.currentThread().getName().contains("loss-guard")
-                                    && !mayJudge.get()
-                            ? Boolean.FALSE
-                            : method.invoke(real, arguments);
+            InvocationHandler hiding = (_, method, arguments) -> {
+                boolean judges = Thread.currentThread().getName().contains("loss-guard");
+                if (judges && method.getName().equals("confirmed") && !mayJudge.get()) return false;
+                return method.invoke(real, arguments);
+            };
             return (Consensus)
                     Proxy.newProxyInstance(Consensus.class.getClassLoader(), new Class<?>[] {Consensus.class}, hiding);
         };

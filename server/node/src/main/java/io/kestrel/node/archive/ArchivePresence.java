@@ -4,20 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.log.batch.Fingerprint;
-import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.io.WriteFailedException;
+import io.kestrel.node.heal.SightingNote;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,15 +25,8 @@ import org.slf4j.LoggerFactory;
  * beginning again there would put the archive on this machine's own disk while the status said that all was well. So a voter
  * notes in its data folder where it has seen the archive of its history. For the archiver's thread.
  */
-public final class ArchivePresence {
+final class ArchivePresence {
     private static final Logger LOG = LoggerFactory.getLogger(ArchivePresence.class);
-    private static final String NAME = "archive-seen";
-    private static final int FORMAT_VERSION = 2;
-
-    /** {@code history place}. In version 1 the note was nothing else. */
-    private static final Pattern SIGHTING = Pattern.compile("[0-9a-f-]{36} .*\n", Pattern.DOTALL);
-
-    private static final int PREFIX_CHARS = noteOf("").length();
 
     private final Path note;
     private final ArchiveLocation location;
@@ -43,12 +34,8 @@ public final class ArchivePresence {
 
     ArchivePresence(Path dataFolder, ArchiveLocation location, Consumer<Throwable> onFatal) {
         this.onFatal = onFatal;
-        this.note = dataFolder.resolve(NAME);
+        this.note = SightingNote.fileIn(dataFolder);
         this.location = location;
-    }
-
-    public static boolean isDamagedIn(Path dataFolder) throws IOException {
-        return read(dataFolder.resolve(NAME)) instanceof String noted && !isIntact(noted);
     }
 
     /** Null if there is none. This is all that protects a voter which has never seen the archive. */
@@ -68,10 +55,10 @@ public final class ArchivePresence {
     @Nullable
     String objectionTo(UUID history, Fingerprint end, long markedIndex) throws IOException {
         String sighting = history + " " + location + "\n";
-        String noted = read(note);
-        boolean upToDate = noteOf(sighting).equals(noted);
+        String noted = SightingNote.read(note);
+        boolean upToDate = SightingNote.of(sighting).equals(noted);
         boolean seenBefore = upToDate || sighting.equals(noted);
-        boolean damaged = noted != null && !isIntact(noted);
+        boolean damaged = noted != null && !SightingNote.isIntact(noted);
         boolean empty = end.index() == 0 && markedIndex == 0;
         if (empty && seenBefore) {
             return ("This cluster's archive was there, and is gone. Nothing is written until it is back. If it is lost for good, "
@@ -86,32 +73,9 @@ public final class ArchivePresence {
         }
         if (!upToDate && markedIndex > 0) {
             if (damaged) change(this::setAside);
-            change(() -> save(noteOf(sighting)));
+            change(() -> save(SightingNote.of(sighting)));
         }
         return null;
-    }
-
-    /** The checksum tells a note that has changed from one that was written for another history or place. */
-    private static String noteOf(String sighting) {
-        byte[] bytes = sighting.getBytes(UTF_8);
-        return "v" + FORMAT_VERSION + " " + HexFormat.of().toHexDigits(Bytes.checksum(bytes, 0, bytes.length)) + " "
-                + sighting;
-    }
-
-    private static boolean isIntact(String noted) {
-        return SIGHTING.matcher(noted).matches()
-                || (noted.length() > PREFIX_CHARS && noted.equals(noteOf(noted.substring(PREFIX_CHARS))));
-    }
-
-    /** Null if there is none, and empty if it cannot be read. */
-    private static @Nullable String read(Path note) throws IOException {
-        if (!Files.exists(note)) return null;
-        try {
-            return new String(Files.readAllBytes(note), UTF_8);
-        } catch (IOException e) {
-            if (!Disk.isUnreadable(e)) throw e;
-            return "";
-        }
     }
 
     private void setAside() throws IOException {

@@ -3,6 +3,7 @@ package io.kestrel.node.archive;
 import io.kestrel.archive.ArchiveEnd;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.node.heal.EndSurvey;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;

@@ -10,6 +10,7 @@ import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.archive.LossJudge.Finding;
 import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.heal.EndSurvey;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.work.Loop;
 import java.nio.ByteBuffer;

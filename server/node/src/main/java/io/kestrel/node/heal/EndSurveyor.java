@@ -3,7 +3,6 @@ package io.kestrel.node.heal;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Fingerprint;
-import io.kestrel.node.archive.EndSurvey;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -25,8 +24,9 @@ record EndSurveyor(SegmentLog log, Consensus consensus, RepairPeers voters) {
                 > (hasALeader ? 0 : roll.size() / 2);
         Map<String, ChainReport> heard = voters.askAnyLog(voters.withCallers(), end.index(), servesWithIt);
         if (servesWithIt.test(heard.values())) return EndSurvey.OTHERS_MAY_HAVE_IT;
-        List<String> holders = heard.keySet().stream()
-                .filter(other -> heard.get(other).confirms(end))
+        List<String> holders = heard.entrySet().stream()
+                .filter(other -> other.getValue().confirms(end))
+                .map(Map.Entry::getKey)
                 .toList();
         if (!holders.isEmpty() && (outranks(holders) || hasCommittedOtherwise(holders, end))) return EndSurvey.FORKED;
         long lacking = roll.others().values().stream()

@@ -7,7 +7,6 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.repair.LogCheck;
 import io.kestrel.model.StartupException;
-import io.kestrel.node.archive.ArchivePresence;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -58,7 +57,9 @@ public record FolderCheck(int segments, Fingerprint last, List<String> problems,
             if (Files.exists(file) && !CheckedFile.isIntact(Files.readAllBytes(file)))
                 problems.add(file + ": its checksum does not match");
         }
-        if (ArchivePresence.isDamagedIn(folder)) problems.add(folder.resolve("archive-seen") + " is damaged");
+        Path sighting = SightingNote.fileIn(folder);
+        if (SightingNote.read(sighting) instanceof String noted && !SightingNote.isIntact(noted))
+            problems.add(sighting + " is damaged");
         if (!Files.exists(folder.resolve("replica"))) problems.addAll(MissingParts.of(folder, log.last()));
         problems.addAll(index.problems());
         if (index.isAheadOf(log.last().chain()))

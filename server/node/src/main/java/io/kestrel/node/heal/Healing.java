@@ -16,7 +16,6 @@ import io.kestrel.model.Position;
 import io.kestrel.model.StartupException;
 import io.kestrel.model.Verification;
 import io.kestrel.node.api.PeerServices;
-import io.kestrel.node.archive.EndSurvey;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.state.Indexer;
 import io.kestrel.node.work.Loop;

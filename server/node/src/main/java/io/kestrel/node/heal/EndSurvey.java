@@ -1,4 +1,4 @@
-package io.kestrel.node.archive;
+package io.kestrel.node.heal;
 
 /** What the other voters' logs show a voter whose own lacks an entry that the archive has. */
 public enum EndSurvey {
