@@ -74,6 +74,7 @@ taken in after an upgrade, where a voter that is away would have outvoted it.
 It costs one new peer call, `ENTRY_DIGESTS`, which an earlier release refuses. After a power cut or an upgrade a voter
 stands only after one round of calls, which a hung peer makes a second long. A voter in a dispute does not stand while
 another is away, even if no other can be elected. With a changed membership, that can last although all are there.
+[A later fix](restart-forgets-a-dispute.md) keeps disputes across restarts, and lets a healthy majority serve.
 
 ## What stays open
 

@@ -109,6 +109,65 @@ class ChangedEntryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void aRestartDoesNotEndADispute(int salesMeanwhile) throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            voters.sell(2);
+            for (String id : List.of("n3", "n2"))
+                await(() -> voters.status(id).head().value() == 2);
+            stopAt(voters, "n2", 2);
+            LogEntry right = changeABarrier(voters, "n2");
+            deleteDigests(voters, "n2");
+            voters.stop("n3");
+            voters.start("n2");
+            awaitDispute(voters, "n2");
+            // This gives the entry a digest, and the sales finish its segment.
+            voters.node("n2").state().log().repair().scrub(right.index(), _ -> {});
+            voters.sell(salesMeanwhile);
+
+            voters.stop("n2");
+            voters.start("n2");
+
+            awaitDispute(voters, "n2");
+            assertThat(voters.node("n2").healing().isDisputed()).isTrue();
+            voters.start("n3");
+            await(() -> holds(voters, "n2", right));
+            await(() -> !Files.exists(voters.folder("n2").resolve("disputed-entries")));
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    /** Here the voter that has the digest is the damaged one. The third lags, and can say nothing of the entry. */
+    @Test
+    void aHealthyMajorityServesOnceTheVoterThatContradictsItIsAway() throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            voters.sell(1);
+            stopAt(voters, "n3", 1);
+            voters.sell(2);
+            stopAt(voters, "n2", 3);
+            stopAt(voters, "n1", 3);
+            Fingerprint right = lowerATerm(voters, "n2", 0);
+            haveItsDiskVouchForTheChange(right, voters, "n2");
+            deleteDigests(voters, "n1");
+            voters.start("n2");
+            voters.start("n1");
+            awaitDispute(voters, "n1");
+
+            voters.stop("n2");
+            voters.start("n3");
+
+            await(() -> voters.status("n1").ready() && voters.status("n3").ready());
+            voters.sell(1);
+            await(() -> holds(voters, "n3", right));
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    private static void awaitDispute(InProcessVoters voters, String id) {
+        await(() -> voters.status(id).details().toString().contains("does not stand for election meanwhile"));
+    }
+
     /** As if it had spread under an earlier release. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
@@ -212,6 +271,13 @@ class ChangedEntryTest {
     private static Fingerprint restartWithALowerTerm(InProcessVoters voters, String id, long head, int number)
             throws IOException {
         Fingerprint right = stopAndLowerATerm(voters, id, head, number);
+        haveItsDiskVouchForTheChange(right, voters, id);
+        voters.start(id);
+        return right;
+    }
+
+    private static void haveItsDiskVouchForTheChange(Fingerprint right, InProcessVoters voters, String id)
+            throws IOException {
         deleteDigests(voters, id);
         try (var log = SegmentLog.open(voters.folder(id).resolve("log"), LogOptions.tiny())) {
             log.repair().scrub(right.index(), _ -> {});
@@ -220,8 +286,6 @@ class ChangedEntryTest {
                     .isZero();
             assertThat(log.fingerprintAt(right.index())).isNotEqualTo(right);
         }
-        voters.start(id);
-        return right;
     }
 
     /** Changes the entry of the second event in that segment, and returns it as it was. */

@@ -29,6 +29,7 @@ enum FileKind {
     IMPORT(Worth.NONE, "import/.*"),
     LOCK(Worth.NONE, "lock"),
     PLACED(Worth.NONE, "(log/)?placed(-.*)?|synced"),
+    DISPUTED_ENTRIES(Worth.OPTIONAL, "disputed-entries"),
     SCRUB_PLACE(Worth.NONE, "scrub-place"),
 
     LAST_SEGMENT(Worth.NEEDED, "log/[0-9-]+\\.log"),

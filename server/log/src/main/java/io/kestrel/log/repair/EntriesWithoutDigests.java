@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The entries of the last segment that had no {@linkplain EntryDigests digest} when the log was opened. That segment has no
@@ -28,6 +30,7 @@ public final class EntriesWithoutDigests {
     private final DamageList damage;
     private final long segmentStart;
     private final BitSet places;
+    private final Set<Long> disputed = ConcurrentHashMap.newKeySet();
 
     public EntriesWithoutDigests(TailRecovery tail, SegmentCatalog catalog, LogReader reader, DamageList damage) {
         this.catalog = catalog;
@@ -66,7 +69,8 @@ public final class EntriesWithoutDigests {
             if (!reader.fingerprint(anchor.index()).equals(anchor)) return new byte[0];
             byte[] rows = EntryDigests.rowsIn(catalog.directory, firstIndex, lastIndex);
             for (int at = 0; at < rows.length; at += EntryDigests.ROW_BYTES) {
-                if (includes(firstIndex + at / EntryDigests.ROW_BYTES))
+                long index = firstIndex + at / EntryDigests.ROW_BYTES;
+                if (includes(index) || disputed.contains(index))
                     Arrays.fill(rows, at, at + EntryDigests.ROW_BYTES, (byte) 0);
             }
             return catalog.truncations() == truncations ? rows : new byte[0];
@@ -75,6 +79,11 @@ public final class EntriesWithoutDigests {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the log in " + catalog.directory, e);
         }
+    }
+
+    /** For an entry that was disputed before the start, and whose digest only repeats what the scrubber found. */
+    public void giveNoDigestOf(long index) {
+        disputed.add(index);
     }
 
     /** @param rows another log's {@link #digestsFor} */

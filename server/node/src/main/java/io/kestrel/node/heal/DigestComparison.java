@@ -8,14 +8,15 @@ import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.repair.EntriesWithoutDigests;
 import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,22 +31,33 @@ final class DigestComparison {
     private static final Logger LOG = LoggerFactory.getLogger(DigestComparison.class);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** @param voter has another entry there, although both logs hold the anchor */
-    private record Dispute(String voter, Fingerprint anchor) {}
+    /** A voter of an earlier release never gives digests. */
+    private static final int MOST_ATTEMPTS = 30;
+
+    private enum Standing {
+        SETTLED,
+        /** It is still open, but this node may stand. */
+        TOLERATED,
+        HOLDS_BACK
+    }
 
     private final SegmentLog log;
     private final EntriesWithoutDigests unsure;
     private final RepairPeers voters;
     private final Incidents incidents;
     private final Set<String> compared = new HashSet<>();
-    private final Map<Long, Dispute> disputes = new TreeMap<>();
+    private final Map<String, Integer> attempts = new HashMap<>();
+    private final Disputes disputes;
+    private final Set<Long> beingReplaced = new HashSet<>();
     private volatile boolean holdsBack;
 
-    DigestComparison(SegmentLog log, RepairPeers voters, Incidents incidents) {
+    DigestComparison(Path folder, SegmentLog log, RepairPeers voters, Incidents incidents) {
         this.log = log;
         this.voters = voters;
         this.incidents = incidents;
         unsure = log.withoutDigests();
+        disputes = new Disputes(folder);
+        disputes.indexes().forEach(unsure::giveNoDigestOf);
         holdsBack = isNeeded(voters.roll());
     }
 
@@ -61,21 +73,25 @@ final class DigestComparison {
             return Loop.UNTIL_SIGNALLED;
         }
         Collection<String> others = roll.others().values();
+        if (unsure.isEmpty()) compared.addAll(others);
         try {
             List<String> left =
                     others.stream().filter(voter -> !compared.contains(voter)).toList();
-            voters.ask(left, unsure.lastIndex() + 1, _ -> false).forEach(this::compareWith);
-            disputes.entrySet()
-                    .removeIf(each -> LargeEntryLock.holding(() -> settle(each.getKey(), each.getValue(), others)));
+            if (!left.isEmpty())
+                voters.ask(left, unsure.lastIndex() + 1, _ -> false).forEach(this::compareWith);
         } catch (UncheckedIOException notNow) {
             LOG.debug("Cannot compare the entries that have no digests", notNow);
         }
-        holdsBack = !disputes.isEmpty();
-        return holdsBack || !compared.containsAll(others) ? RETRY_NANOS : Loop.UNTIL_SIGNALLED;
+        disputes.save();
+        holdsBack = settleAll(roll);
+        boolean isOver = disputes.save() && disputes.indexes().isEmpty() && compared.containsAll(others);
+        return isOver ? Loop.UNTIL_SIGNALLED : RETRY_NANOS;
     }
 
     private boolean isNeeded(RepairPeers.Roll roll) {
-        return !unsure.isEmpty() && roll.includesSelf() && !roll.others().isEmpty();
+        return !(unsure.isEmpty() && disputes.indexes().isEmpty())
+                && roll.includesSelf()
+                && !roll.others().isEmpty();
     }
 
     private void compareWith(String voter, ChainReport report) {
@@ -84,9 +100,10 @@ final class DigestComparison {
             for (long first = unsure.firstIndex(); first <= end; first += EntriesWithoutDigests.MOST_ROWS) {
                 long last = Math.min(end, first + EntriesWithoutDigests.MOST_ROWS - 1);
                 byte[] rows = voters.askDigests(voter, new EntryRequest(first, last, anchor));
+                if (rows.length == 0 && attempts.merge(voter, 1, Integer::sum) < MOST_ATTEMPTS) return;
                 if (rows.length == 0) break;
                 for (long index : unsure.contradictedBy(rows, first)) {
-                    disputes.putIfAbsent(index, new Dispute(voter, anchor));
+                    disputes.add(index, anchor);
                     holdsBack = true;
                 }
             }
@@ -121,34 +138,70 @@ final class DigestComparison {
                 .isPresent();
     }
 
+    /** Returns whether any dispute holds this node back. */
+    private boolean settleAll(RepairPeers.Roll roll) {
+        boolean any = false;
+        for (long index : disputes.indexes()) {
+            try {
+                Standing standing = LargeEntryLock.holding(() -> settle(index, roll));
+                if (standing == Standing.SETTLED) disputes.remove(index);
+                any |= standing == Standing.HOLDS_BACK;
+            } catch (UncheckedIOException notNow) {
+                LOG.debug("Cannot read entry {}, which is disputed", index, notNow);
+                any = true;
+            }
+        }
+        return any;
+    }
+
     /**
-     * Returns whether it is over. A voter that is away may have this node's entry, and the other's digest may be of one that had
-     * changed before. So the entry is replaced only once all have answered.
+     * A voter that is away may have this node's entry, and the other's digest may be of one that had changed before. So the entry
+     * is replaced only once all have answered.
      */
-    private boolean settle(long index, Dispute dispute, Collection<String> others) {
+    private Standing settle(long index, RepairPeers.Roll roll) {
         LogEntry own;
         Fingerprint ownFingerprint;
         try {
             own = log.entry(index);
             ownFingerprint = log.fingerprintAt(index);
-        } catch (DamagedLogException | NoSuchElementException _) {
-            return true;
+        } catch (DamagedLogException _) {
+            // It cannot be passed on. A restart before its repair would forget that it is a suspect.
+            return Standing.TOLERATED;
+        } catch (NoSuchElementException _) {
+            return Standing.SETTLED;
         }
-        if (!holds(dispute.anchor())) return true;
-        Set<String> present = voters.ask(others, index, _ -> false).keySet();
+        Fingerprint anchor = disputes.anchorOf(index);
+        if (beingReplaced.remove(index) || !holds(anchor)) return Standing.SETTLED;
+        Collection<String> others = roll.others().values();
+        Map<String, ChainReport> present = voters.ask(others, anchor.index(), _ -> false);
         var request = new EntryRequest(index, index, ownFingerprint);
-        if (present.stream()
+        if (present.keySet().stream()
                 .flatMap(voter -> voters.fetch(request, List.of(voter)).stream())
                 .anyMatch(theirs -> theirs.kind() == own.kind() && Arrays.equals(theirs.payload(), own.payload())))
-            return true;
+            return Standing.SETTLED;
         // Raft holds the membership in memory, so that takes the restart that the outline verifier brings about.
-        if (present.containsAll(others) && own.kind() != LogEntry.Kind.CONFIGURATION) {
+        if (present.keySet().containsAll(others) && own.kind() != LogEntry.Kind.CONFIGURATION) {
             unsure.suspect(index);
-            return true;
+            beingReplaced.add(index);
+            return Standing.TOLERATED;
         }
+        if (isNeededAsLeader(anchor, present.values(), roll)) return Standing.TOLERATED;
         incidents.report(
-                "Entry %d has no digest here, and differs from that of the voter at %s, which has one. This node does not stand for election meanwhile. Start the other voters, and run kestrel verify."
-                        .formatted(index, dispute.voter()));
-        return false;
+                "Entry %d differs from that of another voter, and only that one had a digest of it. This node does not stand for election meanwhile. Start the other voters, and run kestrel verify."
+                        .formatted(index));
+        return Standing.HOLDS_BACK;
+    }
+
+    /**
+     * The voter that contradicts this one may be the damaged one. While it is away, this one and those that are merely behind it
+     * may be a healthy majority, which no other of them could lead.
+     */
+    private static boolean isNeededAsLeader(
+            Fingerprint anchor, Collection<ChainReport> present, RepairPeers.Roll roll) {
+        if (present.stream().anyMatch(report -> anchor.equals(report.fingerprint()))) return false;
+        long withLogs = present.stream()
+                .filter(report -> report.fingerprint() instanceof Fingerprint last && last.index() > 0)
+                .count();
+        return withLogs >= roll.size() / 2;
     }
 }

@@ -161,7 +161,7 @@ public final class Healing implements AutoCloseable {
                 () -> log.head().position(),
                 System::nanoTime);
         var bookmark = new ScrubBookmark(config.folder(), System::nanoTime);
-        var digests = new DigestComparison(log, voters, incidents);
+        var digests = new DigestComparison(config.folder(), log, voters, incidents);
         watchers = new Watchers(consensus, chain, digests, outlines, scrubber);
         if (digests.holdsBack()) start(new Loop("digest-comparison", digests::turn, config.onFatal()));
         start(new Loop("chain-watch", chain::turn, config.onFatal()));
