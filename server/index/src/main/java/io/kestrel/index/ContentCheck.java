@@ -41,6 +41,8 @@ import org.rocksdb.RocksDBException;
  * the types' codes and the number of closed keys.
  */
 public final class ContentCheck {
+    static final int SUMS_BYTES = 4 * Long.BYTES;
+
     private static final int KEY_BYTES_AT_ONCE = 64 << 10;
 
     private final IndexCheckpoint checkpoint;
@@ -138,6 +140,17 @@ public final class ContentCheck {
             keyBytes += key.length;
         }
         return Optional.empty();
+    }
+
+    void writeSumsTo(ByteBuffer out) {
+        out.putLong(digest).putLong(looseEnds).putLong(closedKeys).putLong(codedTypes);
+    }
+
+    void readSumsFrom(ByteBuffer in) {
+        digest = in.getLong();
+        looseEnds = in.getLong();
+        closedKeys = in.getLong();
+        codedTypes = in.getLong();
     }
 
     private void add(ContentCheck part) {

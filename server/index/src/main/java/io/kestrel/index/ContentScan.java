@@ -3,10 +3,14 @@ package io.kestrel.index;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.IndexCheckpoint;
+import io.kestrel.index.encoding.TailCompactionMark;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.rocks.AuditPlace;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.log.batch.ChainHead;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ContentScan implements AutoCloseable {
     private static final int STEP_BYTES = 256 << 10;
+    private static final int PLACE_BYTES_BEFORE_KEY = 2 * Long.BYTES + ContentCheck.SUMS_BYTES;
 
     private final IndexStore database;
     private final IndexStore.Snapshot snapshot;
@@ -26,6 +31,10 @@ public final class ContentScan implements AutoCloseable {
     private final ContentCheck contents;
     private final LookUpCheck lookUps;
     private final LongPredicate isTheLogsFault;
+    /** Every flush and every step of a sweep changes it. A merge changes no entry. */
+    private final long stateOfFiles;
+
+    private long bytesRead;
     /** Null once all has been read. */
     private byte @Nullable [] nextKey = {};
 
@@ -42,6 +51,8 @@ public final class ContentScan implements AutoCloseable {
         TypeCodes codes = IndexFiles.typeCodes(checkpoint.typeCodesAssigned(), key -> read(snapshot, key));
         contents = new ContentCheck(checkpoint, codes);
         lookUps = new LookUpCheck(database);
+        stateOfFiles = 31 * ContentDigest.ofBytes(checkpoint.encode())
+                + ContentDigest.ofBytes(read(snapshot, TailCompactionMark.key()));
     }
 
     /** Null if nothing has been flushed. */
@@ -74,6 +85,28 @@ public final class ContentScan implements AutoCloseable {
         return storedDigest.isPresent();
     }
 
+    /** Before the first step. Goes on from {@link #savePlace}, unless the files' entries have changed since. */
+    public void resume() {
+        var place = ByteBuffer.wrap(AuditPlace.in(database.folder()));
+        if (place.remaining() < PLACE_BYTES_BEFORE_KEY || place.getLong() != stateOfFiles) return;
+        bytesRead = place.getLong();
+        contents.readSumsFrom(place);
+        nextKey = Arrays.copyOfRange(place.array(), place.position(), place.limit());
+    }
+
+    /** After a step that did not throw, and was not the last. */
+    public void savePlace() {
+        byte[] key = Objects.requireNonNull(nextKey);
+        var place = ByteBuffer.allocate(PLACE_BYTES_BEFORE_KEY + key.length);
+        contents.writeSumsTo(place.putLong(stateOfFiles).putLong(bytesRead));
+        AuditPlace.putIn(database.folder(), place.put(key).array());
+    }
+
+    /** With those of the scan that it has resumed. */
+    public long bytesRead() {
+        return bytesRead;
+    }
+
     public boolean isOver() {
         return nextKey == null;
     }
@@ -92,6 +125,7 @@ public final class ContentScan implements AutoCloseable {
             return read;
         });
         lookUps.finish();
+        bytesRead += bytes;
         if (isOver()) {
             snapshot.close();
             storedDigest.ifPresent(this::requireDigest);

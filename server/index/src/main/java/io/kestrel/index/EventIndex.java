@@ -109,6 +109,8 @@ public final class EventIndex implements AutoCloseable {
             index.close(false);
             throw e;
         }
+        // A sweep moves postings, so an audit could not be resumed after it.
+        index.flusher.haveSweepsWait(!index.checked);
         index.flusher.start();
         return index;
     }
@@ -301,6 +303,7 @@ public final class EventIndex implements AutoCloseable {
     public void markChecked() {
         if (!checked) CheckedMark.putIn(database.folder());
         checked = true;
+        flusher.haveSweepsWait(false);
     }
 
     /** Begins to read all that the files hold, to hold it against the log. Null if they hold nothing. */

@@ -85,6 +85,8 @@ record StatusReport(
 
     private @Nullable String withProgress(@Nullable String waitingFor, CatchUpGauge.@Nullable Progress progress) {
         if (fileCatchUp.doing() instanceof String copying) return waitingFor + ' ' + copying;
+        if (state.indexer().isAuditing())
+            return waitingFor + " Its audit has read " + (state.indexer().auditedBytes() >> 20) + " MiB.";
         return progress == null ? waitingFor : waitingFor + ' ' + progress.describe();
     }
 
@@ -104,6 +106,8 @@ record StatusReport(
         details.put("release", Versions.CURRENT.release());
         details.put("entryFormat", consensus.writableFormat());
         details.put("indexHead", state.indexer().reached());
+        if (state.indexer().isAuditing())
+            details.put("indexAuditedBytes", state.indexer().auditedBytes());
         if (progress != null) details.put("catchUp", progress.details());
         details.put("indexRebuilds", state.indexer().rebuilds());
         details.put("healing", healing.details());

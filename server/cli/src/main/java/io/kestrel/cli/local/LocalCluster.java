@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -153,12 +155,29 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits for every node but those killed or stopped on purpose. Fails at once if one ends by itself. */
     public void awaitReady() {
-        awaitEach(LocalNode::isReady, Waiting.TIMEOUT);
+        Waiting.untilTrue(Waiting.TIMEOUT, () -> isEach(LocalNode::isReady), this::stillNotReady);
     }
 
-    /** Like {@link #awaitReady}, but not for a voter that was removed, which never gets ready. */
+    /**
+     * Like {@link #awaitReady}, but not for a voter that was removed, which never gets ready. The limit is for a time in which no
+     * node gets further with its index, since to audit or rebuild one can take hours.
+     */
     public void awaitMembers(Duration limit) {
-        awaitEach(node -> node.isReady() || isRemoved(node), limit);
+        Map<String, Object> progress = new HashMap<>();
+        Waiting.whileItProgresses(
+                limit,
+                () -> isEach(node -> node.isReady() || isRemoved(node)),
+                () -> {
+                    nodes.forEach(node -> noteProgress(node, progress));
+                    return Map.copyOf(progress);
+                },
+                this::stillNotReady);
+    }
+
+    private static void noteProgress(LocalNode node, Map<String, Object> progress) {
+        if (!(node.status().orElse(null) instanceof NodeStatus status) || status.ready()) return;
+        for (String figure : List.of("indexHead", "indexAuditedBytes"))
+            progress.put(node.id() + ' ' + figure, status.details().getOrDefault(figure, ""));
     }
 
     /** By the word of a ready voter. The leader may be one that was added from outside the folder. */
@@ -172,14 +191,13 @@ public final class LocalCluster implements AutoCloseable {
                                         member -> member.voter() && member.id().equals(node.id())));
     }
 
-    private void awaitEach(Predicate<LocalNode> done, Duration limit) {
-        Waiting.untilTrue(
-                limit,
-                () -> {
-                    requireNoneEnded();
-                    return nodes.stream().filter(LocalNode::isAlive).allMatch(done);
-                },
-                () -> "The cluster is still not ready.\n" + describe());
+    private boolean isEach(Predicate<LocalNode> done) {
+        requireNoneEnded();
+        return nodes.stream().filter(LocalNode::isAlive).allMatch(done);
+    }
+
+    private String stillNotReady() {
+        return "The cluster is still not ready.\n" + describe();
     }
 
     /** The ready node that claims to lead in the highest term, if any does right now. */

@@ -26,6 +26,21 @@ final class Waiting {
         }
     }
 
+    /** The limit begins anew whenever {@code progress} is found to have changed at its end. */
+    static void whileItProgresses(
+            Duration limit, BooleanSupplier condition, Supplier<Object> progress, Supplier<String> failure) {
+        Object before = progress.get();
+        for (long deadline = System.nanoTime() + limit.toNanos(); !condition.getAsBoolean(); ) {
+            if (System.nanoTime() - deadline > 0) {
+                Object now = progress.get();
+                if (now.equals(before)) throw new ClusterException(failure.get());
+                before = now;
+                deadline = System.nanoTime() + limit.toNanos();
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
     static void untilTrue(Duration limit, BooleanSupplier condition, Supplier<String> failure) {
         until(limit, () -> condition.getAsBoolean() ? Optional.of(true) : Optional.empty(), failure);
     }

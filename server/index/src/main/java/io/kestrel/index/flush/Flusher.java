@@ -70,6 +70,7 @@ public final class Flusher {
     private long horizonMillis;
     private long nextSweepNanos = System.nanoTime();
     private volatile boolean settling;
+    private volatile boolean sweepsWait;
     private volatile long settledThrough = -1;
     private volatile boolean stopping;
 
@@ -100,6 +101,11 @@ public final class Flusher {
 
     public void start() {
         thread.start();
+    }
+
+    /** They wait until this is called again, or until the next flush. */
+    public void haveSweepsWait(boolean wait) {
+        sweepsWait = wait;
     }
 
     private void run() {
@@ -175,6 +181,7 @@ public final class Flusher {
             files.tailCache.update(frozen, files.termBloomFilter, memory.memtablesToFlush() == 1, spread);
             files.termBloomFilter.addAll(frozen.memtable().terms);
             memory.flushed(horizon);
+            sweepsWait = false;
             if (frozen.memtable().usedBytes() >= fullMemtableBytes) pace.onFullMemtable(System.nanoTime());
             ingestInDoubt = false;
             warmer.follow(frozen.memtable().keys);
@@ -196,7 +203,7 @@ public final class Flusher {
         long start = System.nanoTime();
         long flushedThrough = memory.layers().flushedThrough();
         if (!tailCompactor.isDue(flushedThrough)) settledThrough = flushedThrough;
-        else if (!stopping && (settling || start - nextSweepNanos >= 0)) {
+        else if (!stopping && (settling || (!sweepsWait && start - nextSweepNanos >= 0))) {
             sweepSome(() -> !stopping && System.nanoTime() - start < SWEEP_STEP.toNanos(), database::ingest);
             long end = System.nanoTime();
             nextSweepNanos = end + SWEEP_REST_FACTOR * (end - start);

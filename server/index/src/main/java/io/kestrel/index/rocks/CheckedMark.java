@@ -33,17 +33,19 @@ public final class CheckedMark {
         try {
             Disk.openForWriting(folder.resolve(NAME)).close();
             Disk.syncFile(folder.resolve(NAME));
+            AuditPlace.dropFrom(folder);
             Disk.syncDirectory(folder);
         } catch (IOException e) {
             if (Disk.hasFailed(e)) throw new UncheckedIOException(e);
         }
     }
 
-    /** An earlier release leaves the mark where it is. So this must come before RocksDB replaces that release's settings. */
+    /** An earlier release leaves the mark and the {@link AuditPlace} where they are. So this must come before RocksDB replaces that release's settings. */
     static void dropIfOutdated(Path folder) {
-        if (!isIn(folder) || lastWriterCheckedItsFiles(folder)) return;
+        if (!(isIn(folder) || AuditPlace.isIn(folder)) || lastWriterCheckedItsFiles(folder)) return;
         try {
             Disk.deleteTree(folder.resolve(NAME));
+            AuditPlace.dropFrom(folder);
             Disk.syncDirectory(folder);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -8,16 +8,20 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Audits an index that is not {@linkplain EventIndex#isChecked checked}, before anything is answered from it. The digest that it
- * stores was taken from the batches, so the log is read only if there is none. For the indexer's thread.
+ * stores was taken from the batches, so the log is read only if there is none. The reading of the index goes on where it was
+ * after a restart. For the indexer's thread.
  */
 final class FirstAudit implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FirstAudit.class);
+    private static final long SAVE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final EventIndex index;
     /** Null if the files hold nothing. */
@@ -25,7 +29,9 @@ final class FirstAudit implements AutoCloseable {
 
     private final AppliedBatches batches;
     private final LogDigest digest = new LogDigest();
+    private final AtomicLong bytesRead = new AtomicLong();
     private ChainHead digested;
+    private long savedNanos = System.nanoTime();
 
     /** The applied log must hold the index's head. */
     FirstAudit(EventIndex index, AppliedLog applied, ChainHead origin) {
@@ -33,6 +39,17 @@ final class FirstAudit implements AutoCloseable {
         batches = new AppliedBatches(applied, origin);
         digested = origin;
         contents = index.scanContents();
+        try {
+            if (contents != null) contents.resume();
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Of the index and the log. For any thread. */
+    long bytesRead() {
+        return bytesRead.get();
     }
 
     /**
@@ -43,6 +60,11 @@ final class FirstAudit implements AutoCloseable {
     boolean step() {
         if (contents != null && !contents.isOver()) {
             contents.step();
+            bytesRead.set(contents.bytesRead());
+            if (!contents.isOver() && System.nanoTime() - savedNanos > SAVE_EVERY_NANOS) {
+                contents.savePlace();
+                savedNanos = System.nanoTime();
+            }
             return false;
         }
         if (contents != null && !contents.hasStoredDigest())
@@ -60,6 +82,7 @@ final class FirstAudit implements AutoCloseable {
         try {
             if (batches.next() instanceof Batch batch) {
                 digest.add(batch);
+                bytesRead.addAndGet(batch.bytes().length);
                 digested = batch.head();
             }
             return false;

@@ -140,6 +140,11 @@ public final class Indexer implements AutoCloseable {
         return audit != null;
     }
 
+    /** How far that audit has come, or 0 if there is none. */
+    public long auditedBytes() {
+        return audit instanceof FirstAudit begun ? begun.bytesRead() : 0;
+    }
+
     public long rebuilds() {
         return rebuilds.get();
     }
@@ -216,7 +221,7 @@ public final class Indexer implements AutoCloseable {
         });
     }
 
-    /** After a shortage, of open files for one, the audit begins again. */
+    /** After a shortage, of open files for one, the audit goes back to its saved place. */
     private long unlessShort(Runnable auditing) {
         try {
             auditing.run();

@@ -1,0 +1,35 @@
+# `kestrel up` killed its nodes in their first audit, which then began from nothing
+
+## How it showed
+
+A tester of [the first audit](W3-wrong-index-with-right-checksums.md#the-third-fix) resumed a folder of `a69ddc4f` with
+13 million tags on one core. That build took 28 s. This one gave up after five minutes and killed its nodes, each time.
+Meanwhile the status said "at 0 a second", like a hang.
+
+## Cause
+
+`up` had a fixed limit, and the audit kept its sums only in memory.
+
+## Fix
+
+- `up` gives up only when five minutes have passed in which no node that is not ready has got further with its index.
+  That covers a long rebuild too.
+- Every two seconds the audit saves its sums and its next key in `index/audit-place`, and a start goes on from there.
+  The sums hold only for the same entries. So sweeps wait for the audit, the file names the checkpoint and the sweep's
+  mark, and it is dropped if an earlier release has opened the index.
+- The status says how much the audit has read.
+
+The other way was to serve during the audit. That would sell a seat twice from an index that the node could know to be
+wrong, while waiting costs only time, and none in a rolling upgrade. So the audit stays.
+
+## Test
+
+`ResumedAuditTest` restarts after each step, and `WaitingTest` covers the limit. Their cases of progress fail if the
+place is not read, or the limit is fixed.
+
+## Cost
+
+A small synced file every two seconds of the audit. `up` may wait up to ten minutes after the last progress.
+
+A sole voter, or a cluster that is stopped as a whole for its upgrade, still serves nothing until the audit ends. An
+index that stores no digest is held against the whole log afterwards, and a restart begins that reading again.
