@@ -51,6 +51,7 @@ public final class Raft {
     private record KnownVoters(ConfigurationEntry source, Voters voters) {}
 
     final Rejoin<RaftReply> rejoin;
+    final ChainProbe chainProbe;
     private final OutsizeBatches outsizeBatches = new OutsizeBatches();
     private final String id;
     private final SegmentLog log;
@@ -89,6 +90,7 @@ public final class Raft {
             RaftHost raftHost,
             Executor pool) {
         this.log = log;
+        chainProbe = new ChainProbe(log);
         this.raftHost = raftHost;
         this.listener = listener;
         this.network = network;

@@ -33,6 +33,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -153,7 +154,10 @@ final class RaftReceiver {
         if (leaders.rivalOf(sender, request.getTerm()) instanceof String rival)
             LOG.error("{} and {} have both led term {}, so their logs may differ.", rival, sender, request.getTerm());
         Message refusal = DamagePolicy.failingOnDamage(() -> {
-                    if (request.getTerm() >= raft.term()) requireNoFork(request, incoming.data());
+                    if (request.getTerm() >= raft.term()) {
+                        requireNoFork(request, incoming.data());
+                        if (objectionToProbe(request) instanceof Message objection) return Optional.of(objection);
+                    }
                     return StandIns.receive(
                             incoming,
                             heapIsFull,
@@ -183,6 +187,17 @@ final class RaftReceiver {
             if (held == null || !sameTerm || !isSame(held, sent, data))
                 throw Raft.unavailable("this follower holds a different entry " + index);
         }
+    }
+
+    /** Where the terms differ, JRaft objects. */
+    private @Nullable Message objectionToProbe(AppendEntriesRequest request) {
+        if (!ChainProbe.isOne(request)
+                || node.logManager().getTerm(request.getPrevLogIndex()) != request.getPrevLogTerm()) return null;
+        return switch (raft.chainProbe.compare(request)) {
+            case ChainProbe.Outcome.Proceed _ -> null;
+            case ChainProbe.Outcome.StepBack(var response) -> response;
+            case ChainProbe.Outcome.Refuse(String reason) -> throw Raft.unavailable(reason);
+        };
     }
 
     private static boolean isSame(LogEntry held, EntryMeta sent, ByteBuffer data) {

@@ -58,9 +58,9 @@ final class RaftSender {
     void send(String peer, Message request, Duration timeout, InvokeCallback callback) {
         switch (request) {
             case AppendEntriesRequest append when !isReadable(append) -> fail(callback, "the log is damaged here");
-            // A probe has empty data and a heartbeat has none. Probes must stay in line with entries.
+            case AppendEntriesRequest probe when ChainProbe.isOne(probe) -> sendProbe(peer, probe, timeout, callback);
             case AppendEntriesRequest append
-            when append.hasData() || append.getEntriesCount() > 0 -> {
+            when append.getEntriesCount() > 0 -> {
                 if (raft.withoutStandIn(append) instanceof StandIns.Outgoing real)
                     sendEntries(peer, real, timeout, window.holding(append.getTerm(), real.dataBytes(), callback));
                 else fail(callback, "the log cannot give a large entry");
@@ -97,6 +97,20 @@ final class RaftSender {
         return append.getPrevLogTerm() != DamagePolicy.UNREADABLE_TERM;
     }
 
+    /** Probes must stay in line with entries. */
+    private void sendProbe(String peer, AppendEntriesRequest bare, Duration timeout, InvokeCallback callback) {
+        switch (raft.chainProbe.withChain(bare)) {
+            case ChainProbe.Outcome.Proceed(var probe) ->
+                sendEntries(
+                        peer,
+                        new StandIns.Outgoing(probe, PeerNetwork.NO_TAIL),
+                        timeout,
+                        window.holding(probe.getTerm(), 0, callback));
+            case ChainProbe.Outcome.StepBack(var response) -> release(List.of(new RaftReply(callback, response)));
+            case ChainProbe.Outcome.Refuse(String reason) -> fail(callback, reason);
+        }
+    }
+
     private void sendEntries(String peer, StandIns.Outgoing outgoing, Duration timeout, InvokeCallback callback) {
         AppendEntriesRequest append = outgoing.request();
         int count = append.getEntriesCount();
@@ -118,6 +132,11 @@ final class RaftSender {
                 timeout,
                 callback,
                 (from, response) -> {
+                    // JRaft does not notice that another process answers, which may have another disk.
+                    if (count > 0 && response.getSuccess() && !Objects.equals(locatedBoots.get(peer), from.boot())) {
+                        release(List.of(new RaftReply(callback, ChainProbe.askForAnother(term, lastIndex))));
+                        return;
+                    }
                     RaftReply reply = new RaftReply(callback, response);
                     if (count == 0 && response.getSuccess())
                         skipCopiedEntries(term, peer, from, response.getLastLogIndex() - lastIndex);
