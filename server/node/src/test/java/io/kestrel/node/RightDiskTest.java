@@ -94,6 +94,20 @@ class RightDiskTest {
         assertHoldsEverySale("n1");
     }
 
+    @Test
+    void itStillSaysSoWhenOnlyOneOfTheOthersIsLeft() throws IOException {
+        sellAndRollBack(Later.WRONG_DISKS);
+        goOnWithoutN1(1);
+        assertThat(givesWayOnItsRightDisk("n1")).isFalse();
+
+        nodes.stop("n3");
+
+        await(() -> nodes.status("n1").details().toString().contains("no majority says which is right"));
+        long untilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+        await(() -> !saysThatItKeepsItsLog("n1") || System.nanoTime() - untilNanos > 0);
+        assertThat(saysThatItKeepsItsLog("n1")).isTrue();
+    }
+
     /** Expected to fail: it holds and hears what a voter does that has followed a leader of old disks, and that one must heal. */
     @Test
     void alsoIfItsOwnLeaderWasTheLaterOne() throws IOException {
@@ -117,6 +131,23 @@ class RightDiskTest {
         await(() -> WRONG.stream().allMatch(this::hasGivenWay));
         acceptTheLoss(VOTERS);
         VOTERS.forEach(this::awaitEverySale);
+    }
+
+    /** Denied access takes the same path, but cannot be arranged for root. */
+    @Test
+    void itAlsoWaitsForAnArchiveThatRefuses() throws IOException {
+        archiving.addAll(VOTERS);
+        sellAndRollBack(Later.RIGHT_DISKS);
+        archiving.removeAll(WRONG);
+        Files.move(root.resolve("archive"), root.resolve("away"));
+        Files.createFile(Files.createDirectory(root.resolve("archive")).resolve("no-archive"));
+        goOnWithoutN1(1);
+
+        assertThat(givesWayOnItsRightDisk("n1")).isFalse();
+
+        long untilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(3);
+        await(() -> hasGivenWay("n1") || System.nanoTime() - untilNanos > 0);
+        assertHoldsEverySale("n1");
     }
 
     @Test

@@ -39,7 +39,7 @@ public final class ArchiveVerdict {
         return LossNote.UNREADABLE.equals(known) ? null : known;
     }
 
-    /** The last entry that the archive was seen to have, or null if there is none to ask. It is soon looked at again. */
+    /** The last entry that the archive was seen to have, or null if none is configured. It is soon looked at again. */
     public @Nullable Fingerprint askForTheEnd() {
         lookWanted.set(true);
         return lastListed;
@@ -49,7 +49,7 @@ public final class ArchiveVerdict {
         return lookWanted.getAndSet(false);
     }
 
-    void onListed(@Nullable Fingerprint end) {
+    void onListed(Fingerprint end) {
         lastListed = end;
     }
 

@@ -144,7 +144,6 @@ public final class LossGuard implements AutoCloseable {
 
     /** What is in the archive's place can prove nothing about this history, and asking again will not help. */
     void onNothingToCompare() {
-        verdict.onListed(null);
         verdict.endFirstLook();
     }
 

@@ -246,7 +246,7 @@ final class ChainVerifier {
     private ChainVerdict compareThrough(long index) {
         ChainVerdict verdict = compareWithEach(index);
         if (verdict == ChainVerdict.DIFFERENT && !condemned) return ChainVerdict.DISPUTED;
-        whyKept = null;
+        if (verdict != ChainVerdict.DISPUTED) whyKept = null;
         return verdict;
     }
 
