@@ -111,6 +111,9 @@ public interface Consensus extends AutoCloseable {
         return durableIndex();
     }
 
+    /** Applies what only its seal knows to be committed, so that the next checkpoint records it. A reboot ends the seal. */
+    default void applySealedCommits() {}
+
     /** How many entries this node knows to be committed, and has yet to apply. */
     default long entriesBehind() {
         return 0;

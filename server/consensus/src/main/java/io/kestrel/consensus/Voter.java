@@ -187,6 +187,11 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
+    public void applySealedCommits() {
+        if (ticker.raft() instanceof Raft raft) raft.applySealedCommits();
+    }
+
+    @Override
     public long entriesBehind() {
         Raft raft = ticker.raft();
         return raft == null ? 0 : raft.entriesBehind();

@@ -173,6 +173,25 @@ class RightDiskTest {
         assertHoldsEverySale("n1");
     }
 
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void andOnceItHasSaidSoItKeepsThemThroughAReboot() throws IOException {
+        sellAndRollBack(Later.WRONG_DISKS);
+        setCheckpointBack("n1");
+        goOnWithoutN1(1);
+        assertThat(givesWayOnItsRightDisk("n1")).isFalse();
+        await(() -> DataFolder.inspect(rightDisk("n1"), "test", "n1")
+                        .lastCheckpoint()
+                        .index()
+                == ((Number) Objects.requireNonNull(nodes.status("n1").details().get("lastIndex"))).longValue());
+
+        nodes.stop("n1");
+        SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+
+        assertThat(givesWayOnItsRightDisk("n1")).isFalse();
+        assertHoldsEverySale("n1");
+    }
+
     /** Expected to fail: it holds and hears what a voter does whose last entries were never committed. */
     @Test
     void alsoIfItHasRebootedSince() throws IOException {

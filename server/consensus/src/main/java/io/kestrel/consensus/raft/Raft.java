@@ -292,6 +292,11 @@ public final class Raft {
         applyKnownCommit();
     }
 
+    /** No leader can have replaced them: see {@link RaftReceiver}. */
+    public void applySealedCommits() {
+        if (sealedCommitIndex > commitIndex()) node.ballotBox().setLastCommittedIndex(sealedCommitIndex);
+    }
+
     void applyKnownCommit() {
         LogPoint committed = Objects.requireNonNull(knownCommit.get());
         if (committed.index() > commitIndex() && node.logManager().getTerm(committed.index()) == committed.term()) {

@@ -245,8 +245,9 @@ final class ChainVerifier {
     /** Voters that have committed less say nothing of {@code index}, yet may be on another fork. Each is asked where it is. */
     private ChainVerdict compareThrough(long index) {
         ChainVerdict verdict = compareWithEach(index);
-        if (verdict == ChainVerdict.DIFFERENT && !condemned) return ChainVerdict.DISPUTED;
-        if (verdict != ChainVerdict.DISPUTED) whyKept = null;
+        if (verdict == ChainVerdict.DIFFERENT && !condemned) verdict = ChainVerdict.DISPUTED;
+        if (verdict == ChainVerdict.DISPUTED) consensus.applySealedCommits();
+        else whyKept = null;
         return verdict;
     }
 
