@@ -22,8 +22,10 @@ statement's `getConnection()` gives the guarded connection.
 
 ## Cost
 
-One more query before such a statement, also one that begins with a comment or holds a semicolon. The statements of
-`sql.connection()` are proxies, so a driver's own class takes `unwrap`.
+One more query before such a statement. At first it [failed good handlers](commit-guard-fails-good-handlers.md).
+The statements of `sql.connection()` are proxies, so a driver's own class takes `unwrap`.
 
 A handler can still go round the guard, to the driver's own connection or through a function that commits. By reading, so
 can one JDBC batch on H2 that deadlocks and goes on to DDL. The guide forbids all of these.
+`ViewFailureBehaviour.aCommitOnTheDriversConnectionAfterARollbackDoesNotTakeEffectTwice` is expected to fail. Such a
+commit leaves nothing by which to tell it from a plain rollback, and libraries need `unwrap` for a driver's own types.

@@ -111,8 +111,15 @@ record Checkpoints(String view, int version) {
     }
 
     /** For the handler of the transaction that has just made its {@link #mark}. */
-    CommitGuard guard(Sql sql, Dialect dialect, int partition) {
-        return new CommitGuard(() -> {
+    CommitGuard guard(Sql sql, Dialect dialect, int partition) throws SQLException {
+        // This names no table, which the handler could hide by changing its schema.
+        Optional<String> marked = dialect.currentTransaction(sql);
+        if (marked.isPresent()) {
+            return new CommitGuard(dialect, () -> {
+                if (!dialect.currentTransaction(sql).equals(marked)) throw ended();
+            });
+        }
+        return new CommitGuard(dialect, () -> {
             String text = "SELECT 1 FROM kestrel_view_checkpoints" + ONE + " AND failure = " + markOf(dialect);
             if (sql.query(text, row -> true, view, version, partition).isEmpty()) throw ended();
         });

@@ -15,33 +15,34 @@ import org.jspecify.annotations.Nullable;
  * Lets a handler's statement that might commit run only in the transaction that has marked the checkpoint. A commit there
  * stops the view. After a rollback it would leave no trace, and what it had committed would be made again.
  */
-record CommitGuard(Check stillMarked) {
+record CommitGuard(Dialect dialect, Check stillMarked) {
     /** For work that is safe to repeat. */
-    static final CommitGuard NONE = new CommitGuard(() -> {});
+    static final CommitGuard NONE = new CommitGuard(Dialect.STANDARD, () -> {});
 
-    private static final Pattern NEVER_COMMITS = Pattern.compile(
-            "(?i)\\s*(SELECT|INSERT|UPDATE|DELETE|MERGE|WITH|VALUES|ROLLBACK|SAVEPOINT|RELEASE)\\b[^;]*+[;\\s]*+");
-
-    /** There would be no moment for the check. */
-    private static final Pattern GOES_ON_AFTER_A_ROLLBACK =
-            Pattern.compile("(?i)(^|;)\\s*+(ROLLBACK|ABORT)(\\s++(WORK|TRANSACTION))?\\s*+;[;\\s]*+\\S");
+    /** Of the whole transaction, and not to a savepoint. */
+    private static final Pattern ROLLS_BACK =
+            Pattern.compile("(?i)(ROLLBACK|ABORT)\\b(?!(\\s++(WORK|TRANSACTION))?\\s++TO\\b)");
 
     @FunctionalInterface
     interface Check {
         void run() throws SQLException;
     }
 
-    /** It errs towards yes, which costs one query. */
-    static boolean mightCommit(String text) {
-        return !NEVER_COMMITS.matcher(text).matches();
+    /** Whether {@link #before} has anything to do. */
+    boolean watches(String text) {
+        List<String> statements = SqlScript.statements(text);
+        return statements.size() > 1 || statements.stream().anyMatch(dialect::mightCommit);
     }
 
     void before(String text) throws SQLException {
-        if (!mightCommit(text)) return;
-        if (GOES_ON_AFTER_A_ROLLBACK.matcher(text).find())
-            throw new SQLException(
-                    "a handler may not roll back and go on: the view commits with its checkpoint", "2D000");
-        stillMarked.run();
+        List<String> statements = SqlScript.statements(text);
+        // There would be no moment for the check.
+        for (int i = 0; i < statements.size() - 1; i++) {
+            if (ROLLS_BACK.matcher(statements.get(i)).lookingAt())
+                throw new SQLException(
+                        "a handler may not roll back and go on: the view commits with its checkpoint", "2D000");
+        }
+        if (statements.stream().anyMatch(dialect::mightCommit)) stillMarked.run();
     }
 
     /** @param prepared its text, or null for a plain statement */
@@ -56,7 +57,7 @@ record CommitGuard(Check stillMarked) {
                     if (name.equals("addBatch") && given != null) batch.add(given);
                     if (name.equals("clearBatch")) batch.clear();
                     if (name.startsWith("execute")) {
-                        String text = given != null ? given : prepared != null ? prepared : String.join(";", batch);
+                        String text = given != null ? given : prepared != null ? prepared : String.join("\n;", batch);
                         if (name.endsWith("Batch")) batch.clear();
                         before(text);
                     }

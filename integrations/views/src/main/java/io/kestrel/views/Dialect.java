@@ -3,14 +3,19 @@ package io.kestrel.views;
 import io.kestrel.model.Position;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 
 /** The little that standard SQL cannot do. Exactly-once updates need none of it, if handlers leave their transactions open. */
 interface Dialect {
     Dialect STANDARD = new Dialect() {};
 
     String SNAPSHOT_TOO_OLD = "This transaction began before the view was rebuilt. Try it again.";
+
+    Pattern NEVER_COMMITS =
+            Pattern.compile("(?i)(SELECT|INSERT|UPDATE|DELETE|MERGE|WITH|VALUES|ROLLBACK|SAVEPOINT|RELEASE)\\b");
 
     static Dialect of(Connection connection) throws SQLException {
         return switch (connection.getMetaData().getDatabaseProductName()) {
@@ -23,9 +28,22 @@ interface Dialect {
     /** Comes before each piece of work, and throws if the instance must no longer touch the database. */
     default void requireSound(Sql sql) throws SQLException {}
 
+    /** Returns once all that has committed would outlive a crash. */
+    default void saveCommits(Sql sql) throws SQLException {}
+
     /** An expression of text that differs between the transactions of a session, once they have locked a row. */
     default String transactionId() {
         return "'unknown'";
+    }
+
+    /** The value of {@link #transactionId}, or nothing if it would cost each transaction a round trip to ask. */
+    default Optional<String> currentTransaction(Sql sql) throws SQLException {
+        return Optional.empty();
+    }
+
+    /** For one of {@link SqlScript#statements}. It errs towards yes, which costs one query. */
+    default boolean mightCommit(String statement) {
+        return !NEVER_COMMITS.matcher(statement).lookingAt();
     }
 
     /**

@@ -25,6 +25,9 @@ final class Failures {
     /** Syntax errors, unknown names and missing rights. */
     private static final String BAD_STATEMENT = "42";
 
+    /** H2 cannot make a table's trigger, as when its class is gone. */
+    private static final String BAD_TRIGGER = "90043";
+
     private static final int MOST_CAUSES = 20;
 
     private Failures() {}
@@ -39,7 +42,7 @@ final class Failures {
             if (sql instanceof SQLTransientException
                     || sql instanceof SQLRecoverableException
                     || PASSING.stream().anyMatch(state::startsWith)) return Blame.OUTAGE;
-            if (state.startsWith(BAD_STATEMENT)) blame = Blame.DEPLOYMENT;
+            if (state.startsWith(BAD_STATEMENT) || state.equals(BAD_TRIGGER)) blame = Blame.DEPLOYMENT;
         }
         return blame;
     }

@@ -1,12 +1,20 @@
 package io.kestrel.views;
 
 import io.kestrel.model.Position;
+import java.sql.SQLException;
+import java.util.Optional;
 
 /** H2, which does not tell what snapshots its sessions hold. */
 class H2Dialect implements Dialect {
     @Override
     public String transactionId() {
         return "TRANSACTION_ID()";
+    }
+
+    @Override
+    public Optional<String> currentTransaction(Sql sql) throws SQLException {
+        return Optional.of(sql.query("SELECT " + transactionId(), row -> String.valueOf(row.getString(1)))
+                .get(0));
     }
 
     /**

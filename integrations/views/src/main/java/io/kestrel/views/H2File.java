@@ -54,6 +54,11 @@ final class H2File extends H2Dialect {
         }
     }
 
+    @Override
+    public void saveCommits(Sql sql) throws SQLException {
+        H2Saves.save(sql.connection());
+    }
+
     /** Drops what a crash of an earlier build has left of this view, so that it starts anew. */
     @Override
     public void beforeRegistering(Sql sql, View view) throws SQLException {

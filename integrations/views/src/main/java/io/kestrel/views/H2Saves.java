@@ -46,6 +46,11 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
     private static final Field MAP_ID = open(() -> UNDO_RECORD.getDeclaredField("mapId"));
     private static final Field KEY = open(() -> UNDO_RECORD.getDeclaredField("key"));
     private static final Field OLD_VALUE = open(() -> UNDO_RECORD.getDeclaredField("oldValue"));
+    private static final Field UNDO_LOGS = open(() -> TransactionStore.class.getDeclaredField("undoLogs"));
+    private static final Field SESSION = open(() -> Transaction.class.getDeclaredField("listener"));
+
+    /** A rollback restores no row in a map that is closed. */
+    private static final MVMap<?, ?> CLOSED = closedMap();
 
     /** An operation's id has that of its transaction above these bits. */
     private static final int LOG_ID_BITS = 40;
@@ -53,7 +58,7 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
     private static final int SPINS = 1_000;
     private static final long PAUSE_NANOS = 200_000;
 
-    /** At least a tenth of a second. The rollback may itself be waiting for this save, which then goes on as H2's own would. */
+    /** At least a tenth of a second. The rollback may itself be waiting for this save, which then goes on. */
     private static final int MOST_PAUSES_FOR_A_ROLLBACK = 500;
 
     /** At least a second in all. An undo record that stays stale for so long is of a table that was emptied under it. */
@@ -84,6 +89,9 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
 
     private transient volatile @Nullable Thread saver;
 
+    /** From before a save touches the undo log of a rollback, until a later save finds no rollback. */
+    private transient volatile boolean hasOutwaitedRollbacks;
+
     private H2Saves(Store file) {
         store = file.getMvStore();
         transactions = file.getTransactionStore();
@@ -93,15 +101,33 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
 
     /** It lasts until H2 closes the file. The connection must be to a file that this process has open. */
     static void makeAtomic(Connection connection) throws SQLException {
-        SessionLocal session =
-                (SessionLocal) connection.unwrap(JdbcConnection.class).getSession();
-        Store file = session.getDatabase().getStore();
+        Store file = fileOf(connection);
         MVStore store = file.getMvStore();
-        if (mapsOf(store) instanceof H2Saves) return;
+        if (isAtomic(store)) return;
         // Under the lock for saves, so that none is under way.
         store.executeFilestoreOperation(() -> {
-            if (!(mapsOf(store) instanceof H2Saves)) set(MAPS, store, new H2Saves(file));
+            if (!isAtomic(store)) set(MAPS, store, new H2Saves(file));
         });
+    }
+
+    /** By name, since another application in this process may have its own copy of this class. */
+    private static boolean isAtomic(MVStore store) {
+        return mapsOf(store).getClass().getSimpleName().equals(H2Saves.class.getSimpleName());
+    }
+
+    /** Puts all that has committed on the disk. {@code CHECKPOINT SYNC} would take an administrator's rights. */
+    static void save(Connection connection) throws SQLException {
+        MVStore store = fileOf(connection).getMvStore();
+        store.commit();
+        // There is nothing to save if a save in the background has it all, but that may still be writing.
+        store.executeFilestoreOperation(() -> {});
+        store.sync();
+    }
+
+    private static Store fileOf(Connection connection) throws SQLException {
+        SessionLocal session =
+                (SessionLocal) connection.unwrap(JdbcConnection.class).getSession();
+        return session.getDatabase().getStore();
     }
 
     @Override
@@ -169,7 +195,10 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
     private void lockAll() {
         for (int pauses = 0; ; ) {
             saver = Thread.currentThread();
-            Locking outcome = tryLockAll(pauses < MOST_PAUSES_FOR_A_ROLLBACK);
+            boolean mindRollbacks = pauses < MOST_PAUSES_FOR_A_ROLLBACK;
+            if (!mindRollbacks) hasOutwaitedRollbacks = true;
+            Locking outcome = tryLockAll(mindRollbacks);
+            if (mindRollbacks && outcome == Locking.DONE) hasOutwaitedRollbacks = false;
             if (outcome == Locking.DONE && (pauses >= MOST_PAUSES_FOR_A_RECORD || !hasAStaleUndoRecord())) return;
             if (outcome != Locking.BUSY) pauses++;
             undoLocks();
@@ -239,10 +268,48 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
             MVMap<?, ?> table = maps.get(get(MAP_ID, last));
             if (table == null || table.isClosed()) continue;
             VersionedValue<?> row = (VersionedValue<?>) table.get(get(KEY, last));
-            boolean isOwned = row != null && row.getOperationId() >>> LOG_ID_BITS == operation >>> LOG_ID_BITS;
-            if (!isOwned && row != get(OLD_VALUE, last)) return true;
+            if (!isOwned(row, operation) && row != get(OLD_VALUE, last)) return true;
         }
         return false;
+    }
+
+    private static boolean isOwned(@Nullable VersionedValue<?> row, long operation) {
+        return row != null && row.getOperationId() >>> LOG_ID_BITS == operation >>> LOG_ID_BITS;
+    }
+
+    /**
+     * A rollback that a save has outwaited repeats its step, for which it asks for the table again. It has given the row up by
+     * then, and must leave it alone. A row that it does own stays its own until this very thread gives it up.
+     */
+    private boolean isRepeatingARollback(MVMap<?, ?> table) {
+        for (Transaction transaction : transactions.getOpenTransactions()) {
+            if (transaction.getStatus() <= Transaction.STATUS_COMMITTED) continue;
+            if (!(get(SESSION, transaction) instanceof SessionLocal session) || !session.isLockedByCurrentThread())
+                continue;
+            // First, since to read an undo log H2 asks for tables too.
+            if (!isAskedByARollback()) return false;
+            MVMap<?, ?> log = ((MVMap<?, ?>[]) get(UNDO_LOGS, transactions))[transaction.getId()];
+            if (!(log.lastKey() instanceof Long operation)) continue;
+            Object last = log.get(operation);
+            if (last == null || !get(MAP_ID, last).equals(table.getId())) continue;
+            return !isOwned((VersionedValue<?>) table.get(get(KEY, last)), operation);
+        }
+        return false;
+    }
+
+    /** The step calls {@code TransactionStore.openMap}, and that {@code MVStore.getMap}. */
+    private static boolean isAskedByARollback() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.map(StackWalker.StackFrame::getClassName)
+                        .dropWhile(H2Saves.class.getName()::equals)
+                        .limit(3)
+                        .anyMatch(name -> name.endsWith(".RollbackDecisionMaker")));
+    }
+
+    private static MVMap<?, ?> closedMap() {
+        try (MVStore inMemory = MVStore.open(null)) {
+            return inMemory.openMap("closed");
+        }
     }
 
     private static boolean isUndoLog(MVMap<?, ?> map) {
@@ -253,7 +320,8 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
 
     @Override
     public @Nullable MVMap<?, ?> get(Object id) {
-        return maps.get(id);
+        MVMap<?, ?> map = maps.get(id);
+        return map != null && hasOutwaitedRollbacks && isRepeatingARollback(map) ? CLOSED : map;
     }
 
     @Override

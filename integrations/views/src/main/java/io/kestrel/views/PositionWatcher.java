@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Position;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -94,15 +96,19 @@ final class PositionWatcher {
     private void answerThoseReached() throws Exception {
         Optional<UUID> history = client.history();
         if (history.isEmpty()) return;
-        Position reached = database.autoCommitted(sql -> sql.query(
-                        LIVE_POSITION,
-                        row -> Position.of(row.getLong(1)),
-                        history.get().toString(),
-                        view.name()))
-                .get(0);
-        for (Waiter waiter : waiting) {
-            if (!waiter.wanted().isAfter(reached)) waiter.future().complete(reached);
-        }
+        List<Waiter> due = new ArrayList<>();
+        Position reached = database.autoCommitted(sql -> {
+            Position live = sql.query(
+                            LIVE_POSITION,
+                            row -> Position.of(row.getLong(1)),
+                            history.get().toString(),
+                            view.name())
+                    .get(0);
+            for (Waiter waiter : waiting) if (!waiter.wanted().isAfter(live)) due.add(waiter);
+            if (!due.isEmpty()) database.dialect().saveCommits(sql);
+            return live;
+        });
+        for (Waiter waiter : due) waiter.future().complete(reached);
     }
 
     private void cancelAll() {

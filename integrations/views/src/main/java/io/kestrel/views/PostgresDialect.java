@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** PostgreSQL. Every setting here lasts for one transaction, so a pooled connection goes back as it came. */
 final class PostgresDialect implements Dialect {
@@ -29,11 +30,19 @@ final class PostgresDialect implements Dialect {
             FROM pg_stat_activity WHERE datname = current_database() AND starts_with(application_name, %s)
             AND xact_start < clock_timestamp() - interval '1 second'""".formatted(LABEL_OF_VIEW);
 
+    private static final Pattern COMMITS = Pattern.compile("(?i)(COMMIT|END|PREPARE\\s++TRANSACTION)\\b");
+
     private record Session(int number, String instance) {}
 
     @Override
     public String transactionId() {
         return "txid_current()";
+    }
+
+    /** No other can, within a transaction. A check would fail there after an error, or under another role or search path. */
+    @Override
+    public boolean mightCommit(String statement) {
+        return COMMITS.matcher(statement).lookingAt();
     }
 
     @Override

@@ -60,7 +60,7 @@ public final class ViewTransaction {
         PreparedStatement next = prepared.get(statement);
         if (next == null) {
             next = connection.prepareStatement(Tables.resolve(view, statement));
-            if (CommitGuard.mightCommit(statement))
+            if (commits.watches(statement))
                 next = (PreparedStatement) commits.around(PreparedStatement.class, next, statement, connection());
             prepared.put(statement, next);
         }

@@ -1,6 +1,7 @@
 package io.kestrel.views;
 
 import static io.kestrel.views.TestCluster.PATIENCE;
+import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -65,6 +66,43 @@ class H2FileTest extends ViewFixture {
 
         awaitRows(start(counting()), append("A:2"), "A:12");
         assertThat(handled).hasValue(2);
+    }
+
+    @Test
+    void whatWasAwaitedIsThereAfterACrash() throws Exception {
+        RunningView running = start(counting());
+        awaitRows(running, append("A:1"), "A:1");
+        database.execute("CHECKPOINT");
+        awaitRows(running, append("A:2"), "A:12");
+
+        try (Connection connection = database.pool().getConnection()) {
+            SlowSaves.copy(SlowSaves.storeOf(connection).getMvStore(), image());
+        }
+        goOnWithImage();
+
+        assertThat(rows()).containsExactly("A:12");
+    }
+
+    /** An earlier build left such triggers on the tables of a view that it did not close. */
+    @Test
+    void aTriggerWhoseClassIsGoneStopsTheViewAndParksNothing() throws Exception {
+        database.execute("""
+                CREATE TABLE outbox (step VARCHAR);
+                CREATE FORCE TRIGGER kestrel_guard_1 BEFORE SELECT, INSERT ON outbox CALL 'io.kestrel.views.H2Guard'""");
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            apply(event, sql);
+            sql.update("INSERT INTO outbox VALUES (?)", data(event));
+        }));
+        Position last = append("A:1");
+
+        eventually()
+                .until(() -> view.status().state() == ViewStatus.State.STOPPED
+                        || !view.parked().isEmpty());
+        assertThat(view.parked()).isEmpty();
+        assertThat(view.status().problem()).contains("H2Guard");
+
+        database.execute("DROP TRIGGER kestrel_guard_1");
+        awaitRows(view, last, "A:1");
     }
 
     @Test
@@ -231,7 +269,9 @@ class H2FileTest extends ViewFixture {
                     CREATE TABLE shop.lines (id INTEGER REFERENCES shop."Orders" ON DELETE CASCADE) AS VALUES 1""");
             saves.crashInASave(image(), () -> {
                 last[0] = append(step);
-                running.reached(last[0]).join();
+                // To await it would save it.
+                String applied = "SELECT 1 FROM kestrel_view_checkpoints WHERE log_position >= " + last[0].value();
+                eventually().until(() -> !database.select(applied).isEmpty());
             });
         }
         goOnWithImage();

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -20,6 +24,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.h2.engine.IsolationLevel;
+import org.h2.engine.SessionLocal;
+import org.h2.jdbc.JdbcConnection;
 import org.h2.mvstore.MVMap;
 import org.h2.mvstore.MVStore;
 import org.h2.mvstore.tx.Transaction;
@@ -105,9 +111,36 @@ class H2SavesTest {
         }
     }
 
-    /** Expected to fail: a save cannot wait for ever, and then goes on as H2's own would. */
+    /** A save cannot wait for ever, and H2 then repeats the step. */
     @Test
     void aRollbackThatStandsStillThroughASaveUndoesNoOtherCommit() throws Exception {
+        TransactionStore transactions = SlowSaves.storeOf(connection).getTransactionStore();
+        WatchedRows rows = WatchedRows.in(store);
+        connection.setAutoCommit(false);
+        execute("UPDATE early SET n = 1");
+        SessionLocal session =
+                (SessionLocal) connection.unwrap(JdbcConnection.class).getSession();
+        session.getTransaction().openMapX(rows).put("key", "undone");
+        // By then it has given the row up, and still has the undo record.
+        rows.afterNextChange.set(() -> CompletableFuture.runAsync(
+                        () -> {
+                            Transaction other = transactions.begin();
+                            other.openMapX(rows).put("key", "second");
+                            other.commit();
+                            store.commit();
+                        },
+                        Thread.ofPlatform()::start)
+                .join());
+
+        connection.rollback();
+
+        assertThat(transactions.begin().openMapX(rows).get("key")).isEqualTo("second");
+        assertThat(requireWhole("file")).isZero();
+    }
+
+    /** Expected to fail: the file then has an undo record for a row that another has changed. */
+    @Test
+    void aCrashAfterAnOutwaitedRollbackUndoesNoOtherCommit() throws Exception {
         TransactionStore transactions = SlowSaves.storeOf(connection).getTransactionStore();
         AtomicBoolean once = new AtomicBoolean();
         TransactionStore.RollbackListener overtaken = (_, _, _, _) -> {
@@ -115,14 +148,43 @@ class H2SavesTest {
             commit(transactions, "second");
             CompletableFuture.runAsync(store::commit, Thread.ofPlatform()::start)
                     .join();
+            SlowSaves.copy(store, image());
         };
         Transaction undone = transactions.begin(overtaken, 0, 0, IsolationLevel.READ_COMMITTED);
         rows(undone).put("key", "undone");
 
         undone.rollback();
 
-        if (!"second".equals(rows(transactions.begin()).get("key")))
-            abort("expected failure: H2 repeats the step of a rollback that a save has outwaited");
+        try (Connection crashed = connect("image")) {
+            Transaction reader =
+                    SlowSaves.storeOf(crashed).getTransactionStore().begin();
+            if (!"second".equals(rows(reader).get("key")))
+                abort("expected failure: H2 recovers by an undo record that a save has outwaited");
+        }
+    }
+
+    @Test
+    void aSecondCopyOfTheClassLeavesTheFirstInPlace() throws Exception {
+        Field maps = MVStore.class.getDeclaredField("maps");
+        maps.setAccessible(true);
+        Object first = maps.get(store);
+        URL[] classes = {H2Saves.class.getProtectionDomain().getCodeSource().getLocation()};
+        ClassLoader shared = new ClassLoader(getClass().getClassLoader()) {
+            @Override
+            protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+                if (name.startsWith("io.kestrel.views.")) throw new ClassNotFoundException(name);
+                return super.loadClass(name, resolve);
+            }
+        };
+
+        try (URLClassLoader other = new URLClassLoader(classes, shared)) {
+            Method makeAtomic =
+                    other.loadClass(H2Saves.class.getName()).getDeclaredMethod("makeAtomic", Connection.class);
+            makeAtomic.setAccessible(true);
+            makeAtomic.invoke(null, connection);
+        }
+
+        assertThat(maps.get(store)).isSameAs(first);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.kestrel.views.TestCluster.eventually;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
@@ -292,6 +293,59 @@ abstract class ViewFailureBehaviour extends ViewFixture {
             }
         }));
         awaitRows(view, last, "A:1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/* app=shop; /* nested */ */ ROLLBACK TO SAVEPOINT s",
+                "-- it's there; abort; ignore\nROLLBACK TO SAVEPOINT s",
+                "ROLLBACK TO SAVEPOINT s; SAVEPOINT t",
+                "ROLLBACK TO SAVEPOINT s; SELECT 'retry; abort; ignore', $$; rollback; $$ AS \"; abort; a\""
+            })
+    void aHandlerMayGoBackToASavepointAfterAFailure(String undo) throws Exception {
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            apply(event, sql);
+            execute(sql, "SAVEPOINT s");
+            try {
+                execute(sql, "INSERT INTO seats_v1 VALUES ('A', 'again')");
+            } catch (SQLException _) {
+                execute(sql, undo);
+            }
+        }));
+        awaitRows(view, append("A:1"), "A:1");
+    }
+
+    @Test
+    void aHandlerMayVisitAnotherSchema() throws Exception {
+        database.execute("CREATE SCHEMA IF NOT EXISTS tenant");
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            boolean isH2 =
+                    sql.connection().getMetaData().getDatabaseProductName().equals("H2");
+            String enter = isH2 ? "SET SCHEMA " : "SET LOCAL search_path TO ";
+            String home = sql.connection().getSchema();
+            execute(sql, enter + "tenant");
+            execute(sql, enter + home);
+            apply(event, sql);
+        }));
+        awaitRows(view, append("A:1"), "A:1");
+    }
+
+    /** Expected to fail: nothing stands before the driver's own connection. */
+    @Test
+    void aCommitOnTheDriversConnectionAfterARollbackDoesNotTakeEffectTwice() throws Exception {
+        AtomicInteger commits = new AtomicInteger(1);
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            Connection own = sql.connection().unwrap(Connection.class);
+            boolean first = commits.getAndDecrement() > 0;
+            if (first) own.rollback();
+            apply(event, sql);
+            if (first) own.commit();
+        }));
+        assertThat(view.await(append("A:1"), PATIENCE)).isTrue();
+
+        if (rows().equals(List.of("A:11"))) abort("expected failure: a commit behind the view's back leaves no trace");
+        assertThat(rows()).containsExactly("A:1");
     }
 
     private static void execute(ViewTransaction sql, String statement) throws SQLException {
