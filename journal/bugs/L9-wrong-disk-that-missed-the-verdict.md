@@ -38,3 +38,8 @@ In `RightDiskTest`, each fails without the fix: `aWrongDiskThatMissedTheVerdictD
 - By reasoning, one of five voters can take the verdict in a sound cluster: it has an uncommitted entry of a later term, and
   reaches only holders that lag. It counts again once it has caught up.
 - A voter that no other shows the end in time, and that cannot list it, stands as before.
+
+A second tester ran 47 rounds of faults on healthy clusters of three and five, with archives that were slow, hung or came and went, and met no false
+verdict. It showed a further cost. With the archive and one voter down, a restart of the leader stops commits for 9.8 s, where it took 1 s, since
+only that voter can be elected (`hang-sealed-voter-waits-to-stand` in [lab/known-bugs](../../lab/known-bugs/README.md)). A sealed voter that a
+confirmed peer supports could be exempt. That is not tried.

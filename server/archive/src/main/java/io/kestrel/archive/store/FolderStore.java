@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Objects as files. Several machines may share the folder, since no file is written under its final name. */
 final class FolderStore implements ObjectStore {
@@ -30,6 +32,8 @@ final class FolderStore implements ObjectStore {
     private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
 
     private final Path root;
+    /** The folders just below the root that were there. If one is gone, its share may be, and this is a bare mount point. */
+    private final Set<Path> seen = ConcurrentHashMap.newKeySet();
 
     FolderStore(Path root) {
         this.root = root;
@@ -40,6 +44,8 @@ final class FolderStore implements ObjectStore {
         Path file = root.resolve(key);
         Path folder = Objects.requireNonNull(file.getParent());
         if (!Files.isDirectory(folder)) {
+            Path top = topOf(key);
+            if (seen.contains(top) && !Files.exists(top)) throw new IOException(top + " was there, and is gone");
             PrivateFolder.prepare(root, Path.of(key).getName(0).toString());
             Disk.createDirectory(folder);
         }
@@ -55,6 +61,7 @@ final class FolderStore implements ObjectStore {
             }
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
             Disk.syncDirectory(folder);
+            if (!folder.equals(root)) seen.add(topOf(key));
         } finally {
             Files.deleteIfExists(draft);
         }
@@ -77,6 +84,7 @@ final class FolderStore implements ObjectStore {
         var names = new TreeSet<String>();
         boolean hasMore = false;
         try (var entries = Files.newDirectoryStream(root.resolve(folder))) {
+            if (!folder.isEmpty()) seen.add(topOf(folder));
             for (Path entry : entries) {
                 String name = String.valueOf(entry.getFileName());
                 if (name.startsWith(DRAFT)) deleteIfAbandoned(entry);
@@ -104,7 +112,16 @@ final class FolderStore implements ObjectStore {
     }
 
     @Override
+    public void allowANewBeginning() {
+        seen.clear();
+    }
+
+    @Override
     public void close() {}
+
+    private Path topOf(String key) {
+        return root.resolve(Path.of(key).getName(0));
+    }
 
     private static void deleteIfAbandoned(Path draft) {
         try {

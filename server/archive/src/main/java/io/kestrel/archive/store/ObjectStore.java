@@ -36,6 +36,9 @@ public interface ObjectStore extends AutoCloseable {
     /** Does nothing if there is no such object. */
     void delete(String key) throws IOException;
 
+    /** A store that can go missing does not write again where it has seen objects vanish, until this is called. */
+    default void allowANewBeginning() {}
+
     @Override
     void close();
 }

@@ -36,5 +36,10 @@ public record WatchedStore(ObjectStore store, Runnable onProgress) implements Ob
     }
 
     @Override
+    public void allowANewBeginning() {
+        store.allowANewBeginning();
+    }
+
+    @Override
     public void close() {}
 }

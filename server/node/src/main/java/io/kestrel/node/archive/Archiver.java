@@ -198,6 +198,7 @@ public final class Archiver implements AutoCloseable {
         if (marked == 0 && reached.index() > 0) reached = log.findEnd();
         if (presence.objectionTo(known.history(), reached, marked) instanceof String objection)
             throw vanished(objection);
+        if (reached.index() == 0 && marked == 0) store.allowANewBeginning();
         return new Sighting(reached, new ArchiveEnd(log.lastListed(), marked));
     }
 
