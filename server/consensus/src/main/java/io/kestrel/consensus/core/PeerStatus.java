@@ -127,7 +127,10 @@ public record PeerStatus(
     /** An earlier release does not read misgivings, so a caller that they bar hears that this node wants no leader. */
     public PeerStatus asToldTo(PeerStatus caller) {
         boolean isProvedWhole = standing() == Standing.SEALED || standing() == Standing.CONFIRMED;
-        return isProvedWhole || misgivings.allow(caller)
+        // To a caller without a log, the flag shows that an empty node has read its own. Two spares would await each
+        // other for ever. One that has misgivings itself also reads these, so it needs no such hint.
+        boolean isEmptyAndReadsThem = caller.lastEntry.index() == 0 && !caller.misgivings.equals(Misgivings.NONE);
+        return isProvedWhole || isEmptyAndReadsThem || misgivings.allow(caller)
                 ? this
                 : new PeerStatus(id, incarnation, profile, term, lastEntry, voters, leader, false, health, misgivings);
     }
