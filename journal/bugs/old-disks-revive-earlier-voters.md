@@ -67,4 +67,4 @@ paused was still condemned by its scrubber, and so was one whose checkpoint did 
 has a paused case, which failed before. So a node that is no voter keeps a differing log until it is emptied. Nobody has attacked that last mend.
 A later voter that [can call, but cannot be called](later-voter-that-cannot-be-called-is-not-heard.md), was not heard.
 A moved voter's [former process answered for it](moved-voters-former-process-answers-for-it.md).
-Two [spares awaited each other](two-spares-await-each-other.md).
+Two [spares awaited each other](two-spares-await-each-other.md), and [a failed addition left its address](failed-addition-leaves-its-address.md).

@@ -79,6 +79,13 @@ record RunningNode(
     }
 
     @Override
+    public boolean isNamedElsewhere(String node) {
+        return addedAt(node) instanceof String added
+                && context.options().voters().get(node) instanceof String named
+                && !named.equals(added);
+    }
+
+    @Override
     public boolean isLogDisputed() {
         return listener.isLogDisputed() || context.self().lostCommit() != null;
     }

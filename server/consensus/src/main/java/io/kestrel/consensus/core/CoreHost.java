@@ -46,6 +46,11 @@ public interface CoreHost {
     @Nullable
     String addedAt(String node);
 
+    /** Whether its command line has that node at another address than its log, by which it is called. */
+    default boolean isNamedElsewhere(String node) {
+        return false;
+    }
+
     /** Whether another voter's log contradicts this one's, and no majority has said which is right. */
     boolean isLogDisputed();
 

@@ -68,10 +68,15 @@ final class LaterVoterWatch {
                 .filter(node -> !node.equals(own.id()) && !own.founders().containsKey(node));
         List<String> unheard = Stream.concat(named, callers.recovering())
                 .distinct()
-                .filter(node ->
-                        !answered.contains(node) && !(peers.get(node) instanceof PeerStatus peer && isEmpty(peer)))
+                .filter(node -> !hasAnswered(node, peers))
                 .toList();
         return new Misgivings(env.now() - startedNanos < SoleVoter.LISTEN_NANOS, unheard, later);
+    }
+
+    private boolean hasAnswered(String node, Map<String, PeerStatus> peers) {
+        // The log's address may be of an addition that never committed. What answers there is not the node meant.
+        if (env.node().isNamedElsewhere(node)) return false;
+        return answered.contains(node) || (peers.get(node) instanceof PeerStatus peer && isEmpty(peer));
     }
 
     private static boolean hasReadLogOf(PeerStatus own, PeerStatus peer) {
