@@ -21,6 +21,10 @@ a candidate all the same. What a node with a log is told has not changed.
 
 `SparesTest`, which fails without the fix. The tester's script passes with it.
 
+In one of three runs of the module, on overloaded cores, `OutgrownDiskTest.anAcceptedLossKeepsTheLongerLogAndTheShorterOneNeverLeadsAlone`
+failed. Its leader gave up before the other node had lost its mark of lost data, and both then waited for the third. Every node there has
+entries, so this fix does not come into it. Why the leader gave up has not been established.
+
 ## Cost
 
 None. A running spare whose own `--voters` names a silent node still holds up an election after a power cut, as a voter's does.
