@@ -54,6 +54,10 @@ final class LeaderSearch {
         removed = false;
     }
 
+    void onLost(String leader) {
+        lostLeader = leader;
+    }
+
     /** Whether this node could form a working cluster without its leader. The leader cannot see that for itself. */
     boolean reachesFitMajorityWithout(@Nullable String leader) {
         long oldestNanos = env.now() - RESTING_INTERVAL_NANOS - env.electionTimeoutNanos() / 2;

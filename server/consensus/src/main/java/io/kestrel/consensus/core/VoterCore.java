@@ -113,6 +113,8 @@ public final class VoterCore {
 
     /** The first sign that a peer's process has died. */
     public void onDisconnected(String peer) {
+        // No tick may have seen it lead yet.
+        if (peer.equals(timer.leader())) search.onLost(peer);
         timer.onGone(peer);
         if (wantsLeader()) search.search();
     }

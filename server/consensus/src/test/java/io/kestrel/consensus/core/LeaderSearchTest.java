@@ -28,6 +28,22 @@ class LeaderSearchTest {
     }
 
     @Test
+    void aLeaderThatDiesBeforeTheNextTickIsNotWaitedForEither() {
+        var patient = new ScriptedWorld(1000 * TIMEOUT, CONFIRMED);
+        patient.voters = Voters.of(List.of("n0", "n1", "n2"));
+        patient.core.onHeartbeat(new Heartbeat("n0", "n1", 1, 100, false));
+        patient.core.onDisconnected("n0");
+
+        for (int tick = 0; tick < 100 && patient.stands == 0; tick++) {
+            patient.now += 10 * MILLISECOND;
+            patient.core.tick();
+            if (patient.asked.containsKey("n2")) patient.tell("n2", patient.doubter("n2"));
+        }
+
+        assertThat(patient.stands).isPositive();
+    }
+
+    @Test
     void itStandsOnTheAnswerThatDecidesAndOnlyOnce() {
         core.tick();
         world.tell("n2", world.doubter("n2"));
