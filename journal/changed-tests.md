@@ -25,3 +25,13 @@ Each now has its demand back, and its changed cases passed five runs of five. No
 | The simulation's `NodeProcess`, `Network` and stand-ins | `afff0e69` to `ec1a28d9` | They follow the new rules, and have more ailments | The fixes | As strict: the older runs keep their seeds, ailments and `SafetyChecker` | Reading |
 | `RestartAfterCopyTest`, `UnfitLeaderTest` | `a90d60a4`, `ba0d29e7` | Founding is repeated while a peer is unavailable | It raced the nodes' start | As strict: it comes before the fault, and no assertion changed | Reading |
 | `FakeNode`, `FeederTest`, `PreAuthLimiterTest`, `ScriptedConsensus`, the tests of messages, and other fixtures | Several | New arguments, names, levers and ports | The code's own changed | As strict | Reading the whole difference from `a69ddc4f` |
+
+## Later changes
+
+| Test | Verdict of a second reader |
+|---|---|
+| The three mends above | As strict, by reading |
+| `H2FileTest`, `BusyH2FileTest`, `ViewFaultsTest`, `Instance` and the views' `LayeringTest` (`1b02f5b6`) | As strict or stricter, but `H2FileTest` had lost two cases. `311719a7` has tests for both |
+| `H2FileTest.crashInASave` (`311719a7`) | As strict: both forms fail with the fix switched off |
+| `H2SavesTest.aRollbackThatStandsStill…` (`311719a7`) | Narrower. Its old form is back, as an expected failure |
+| `HistoryViewTest` (`fbcf820f`) | Stricter, by reading |

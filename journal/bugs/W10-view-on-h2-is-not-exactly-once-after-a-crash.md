@@ -64,7 +64,7 @@ on throughput was not measured.
 ## Still open
 
 Those waits have bounds, since the writer may itself be waiting for the save. Waiting for ever would freeze the database.
-A rollback that is outwaited [now does no harm](long-rollback-undoes-a-views-commit.md). But after a second a stale undo
+A rollback that is outwaited [now does no harm](long-rollback-undoes-a-views-commit.md), unless another thread has closed its session. But after a second a stale undo
 record is saved, which matters only if the process crashes before the next save. That takes a writer that stands still
 for so long between two steps of one row's change. `H2SavesTest.aCrashAfterAnOutwaitedRollbackUndoesNoOtherCommit`
 is expected to fail.

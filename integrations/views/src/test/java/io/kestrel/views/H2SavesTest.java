@@ -138,6 +138,26 @@ class H2SavesTest {
         assertThat(requireWhole("file")).isZero();
     }
 
+    /** Expected to fail: that is how {@code ABORT_SESSION} rolls back, and the repeat is not recognised. */
+    @Test
+    void norDoesOneWhoseSessionIsNotLocked() throws Exception {
+        TransactionStore transactions = SlowSaves.storeOf(connection).getTransactionStore();
+        AtomicBoolean once = new AtomicBoolean();
+        TransactionStore.RollbackListener overtaken = (_, _, _, _) -> {
+            if (once.getAndSet(true)) return;
+            commit(transactions, "second");
+            CompletableFuture.runAsync(store::commit, Thread.ofPlatform()::start)
+                    .join();
+        };
+        Transaction undone = transactions.begin(overtaken, 0, 0, IsolationLevel.READ_COMMITTED);
+        rows(undone).put("key", "undone");
+
+        undone.rollback();
+
+        if (!"second".equals(rows(transactions.begin()).get("key")))
+            abort("expected failure: H2 repeats the step of a rollback that a save has outwaited");
+    }
+
     /** Expected to fail: the file then has an undo record for a row that another has changed. */
     @Test
     void aCrashAfterAnOutwaitedRollbackUndoesNoOtherCommit() throws Exception {
