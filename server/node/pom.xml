@@ -12,6 +12,11 @@
   <artifactId>kestrel-node</artifactId>
   <description>The commit path, reads, subscriptions and healing.</description>
 
+  <properties>
+    <!-- A test JVM for every ten cores. These tests mostly wait, and most other modules wait for this one. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>

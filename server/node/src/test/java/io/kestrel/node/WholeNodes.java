@@ -19,6 +19,7 @@ import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.config.TreeOptions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -49,8 +50,9 @@ final class WholeNodes implements AutoCloseable {
     private final Map<String, Path> folders = new TreeMap<>();
     private final Map<String, KestrelNode> running = new TreeMap<>();
     /** Below the ephemeral range, which would steal a port from a node that restarts. */
-    private int nextPort = 10_000 + new Random().nextInt(1900);
+    private int nextPort = 10_000 + 2 * new Random().nextInt(950);
 
+    private final List<ServerSocket> claims = new ArrayList<>();
     private final List<Path> everyFolder = new ArrayList<>();
 
     WholeNodes(Path directory) {
@@ -200,20 +202,34 @@ final class WholeNodes implements AutoCloseable {
         return everyFolder.getLast();
     }
 
+    /** A node leaves its port free while it is down. Holding the even port before it keeps other JVMs' tests away. */
     private String freeAddress() {
         while (true) {
-            try (var free = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
-                return "127.0.0.1:" + free.getLocalPort();
+            int even = nextPort;
+            nextPort += 2;
+            try {
+                claims.add(listenOn(even));
+                listenOn(even + 1).close();
+                return "127.0.0.1:" + (even + 1);
             } catch (IOException _) {
                 // Taken: try the next.
             }
         }
     }
 
+    private static ServerSocket listenOn(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+    }
+
     @Override
     public void close() {
         running.values().forEach(KestrelNode::close);
         everyFolder.forEach(SealDirectory.usual()::removeSealsOf);
+        try {
+            for (ServerSocket claim : claims) claim.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         assertThat(fatal).isEmpty();
     }
 }
