@@ -1,13 +1,16 @@
 package io.kestrel.index.rocks;
 
 import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -25,7 +28,7 @@ public final class IndexScrubber {
     }
 
     long verifyFile(long number) {
-        Path file = database.folder.resolve(String.format(Locale.ROOT, "%06d.sst", number));
+        Path file = table(database.folder, number);
         return database.call(rocks -> {
             try {
                 SstCheck.verify(file.toString());
@@ -68,28 +71,71 @@ public final class IndexScrubber {
         }
     }
 
+    /** For the folder of a node that may have been killed. What RocksDB had not finished writing is no damage. */
     public static List<String> damagedFilesIn(Path folder) {
-        return damagedFilesIn(folder, () -> {});
+        if (!Files.isDirectory(folder) || !wasCreated(folder)) return List.of();
+        Map<Path, String> damaged = damageIn(folder, () -> {});
+        if (!damaged.isEmpty() && !damaged.containsKey(folder)) keepOnlyLiveTables(folder, damaged);
+        return describe(damaged);
     }
 
-    /** @param beforeEachFile may throw to end this */
+    /**
+     * For a copy, in which every table must be whole.
+     *
+     * @param beforeEachFile may throw to end this
+     */
     public static List<String> damagedFilesIn(Path folder, Runnable beforeEachFile) {
-        if (!Files.isDirectory(folder)) return List.of();
+        return Files.isDirectory(folder) ? describe(damageIn(folder, beforeEachFile)) : List.of();
+    }
+
+    /** RocksDB writes {@code CURRENT} before any of the others. */
+    private static boolean wasCreated(Path folder) {
+        try (var files = Files.newDirectoryStream(folder, "{CURRENT,OPTIONS-*,*.sst}")) {
+            return files.iterator().hasNext();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A table gets into the manifest only once it is whole, and the next start deletes the others. */
+    private static void keepOnlyLiveTables(Path folder, Map<Path, String> damaged) {
+        try (var store = RocksStore.readOnly(folder, IndexOptions.SMALL)) {
+            damaged.keySet()
+                    .retainAll(store.call(IndexScrubber::liveFiles).stream()
+                            .map(number -> table(folder, number))
+                            .collect(Collectors.toSet()));
+        } catch (DamagedIndexException e) {
+            damaged.put(folder, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** By table. Damage to the manifest is under the folder's own path. */
+    private static Map<Path, String> damageIn(Path folder, Runnable beforeEachFile) {
         NativeLibrary.load();
-        List<String> damaged = new ArrayList<>();
-        if (!RocksManifest.isSound(folder)) damaged.add(folder + ": its manifest is missing or damaged");
+        Map<Path, String> damaged = new LinkedHashMap<>();
+        if (!RocksManifest.isSound(folder)) damaged.put(folder, "its manifest is missing or damaged");
         try (var tables = Files.newDirectoryStream(folder, "*.sst")) {
             for (Path table : tables) {
                 beforeEachFile.run();
                 try {
                     SstCheck.verify(table.toString());
                 } catch (RocksDBException e) {
-                    damaged.add(table + ": " + e.getMessage());
+                    damaged.put(table, String.valueOf(e.getMessage()));
                 }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return damaged;
+    }
+
+    private static List<String> describe(Map<Path, String> damaged) {
+        return damaged.entrySet().stream()
+                .map(damage -> damage.getKey() + ": " + damage.getValue())
+                .toList();
+    }
+
+    private static Path table(Path folder, long number) {
+        return folder.resolve(String.format(Locale.ROOT, "%06d.sst", number));
     }
 }
