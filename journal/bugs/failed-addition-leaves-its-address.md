@@ -27,8 +27,12 @@ n1 still keeps the address until the id is added again, and as leader refuses an
 ## Test
 
 `SparesTest.aSpareAtAFormerAddressDoesNotAnswerForTheNodeOnTheCommandLine`, which fails without the fix. It gets the former address
-into the log by an addition and a removal. The tester's script passes with the fix. Nobody has attacked the fix, nor has it been
-through the model.
+into the log by an addition and a removal. The tester's script passes with the fix. The fix has not been through the model.
+
+Another tester found that it [missed a sole voter](sole-voter-takes-a-spares-answer.md), and suspected by reading that it also misses an
+old disk that still holds the uncommitted addition. It does not. The tester's script, with n1's disk copied before the entry is cut off,
+ended with all three waiting for n4, in one run. A start reads the addresses in the log's tail, and that entry changes no voters. The
+entry that does is written only once the address has committed, and then every leader refuses another.
 
 ## Cost
 

@@ -61,4 +61,30 @@ class SparesTest {
             cluster.commitAmong(founders, "b");
         }
     }
+
+    @Test
+    void norToADiskFromWhenItsNodeVotedAlone(@TempDir Path directory) {
+        try (var cluster = TestCluster.founded(directory, 1)) {
+            TestNode founder = cluster.leader();
+            TestNode former = cluster.newNode().start();
+            HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(former.id, former.address));
+            HistoryTest.change(cluster, () -> cluster.leader().consensus().removeVoter(former.id));
+            former.wipe();
+            cluster.commitAmong(List.of(founder), "a");
+            cluster.assertAllHold("a");
+            founder.kill();
+            founder.nameVoters(List.of(founder, new TestNode(former.id, directory.resolve("elsewhere"), cluster)));
+
+            former.start();
+            founder.start();
+
+            Eventually.throughout(
+                    TestCluster.A_WHILE.multipliedBy(4),
+                    () -> assertThat(founder.leads()).isFalse());
+            cluster.await("it to say so", () -> founder.waitingFor().contains("n2 may hold a later log"));
+            founder.kill();
+            founder.nameVoters(cluster.nodes);
+            cluster.commitAmong(List.of(founder.start()), "b");
+        }
+    }
 }

@@ -112,11 +112,15 @@ public final class SoleVoter {
         boolean sealed = env.rejoin().standing() == Standing.SEALED;
         Stream<String> silent = Stream.concat(env.node().namedVoters().stream(), callers.recovering())
                 .filter(node -> !node.equals(env.id()) && !(sealed && env.node().isInHistory(node)))
-                .filter(node -> !(peers.get(node) instanceof PeerStatus peer && hasNoLeader(peer)));
+                .filter(node -> !hasAnswered(node, peers));
         return Stream.concat(silent, Stream.ofNullable(ahead).map(PeerStatus::id))
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    private boolean hasAnswered(String node, Map<String, PeerStatus> peers) {
+        return !env.node().isNamedElsewhere(node) && peers.get(node) instanceof PeerStatus peer && hasNoLeader(peer);
     }
 
     /** One that has a history wants no leader until it has read its log. */
