@@ -22,11 +22,17 @@ final class Failures {
     /** SQLSTATEs: connection, read-only standby, rollback, resources, lock, shutdown, I/O, and H2's lock timeout. */
     private static final List<String> PASSING = List.of("08", "25006", "25P03", "40", "53", "55P03", "57", "58", "HYT");
 
-    /** Syntax errors, unknown names and missing rights. */
-    private static final String BAD_STATEMENT = "42";
+    /** H2's own states: I/O, a damaged file, a lost connection, no memory, and a read-only, closed or locked database. */
+    private static final List<String> PASSING_ON_H2 =
+            List.of("90028", "90031", "90030", "90067", "90108", "90097", "90098", "90121", "90135");
 
-    /** H2 cannot make a table's trigger, as when its class is gone. */
-    private static final String BAD_TRIGGER = "90043";
+    /** Syntax errors, unknown names and missing rights, and an unknown schema. */
+    private static final List<String> MISSING = List.of("42", "3F");
+
+    /** H2's own states: a missing right, schema, function, sequence, domain or class, and an invalid view. */
+    private static final List<String> MISSING_ON_H2 = List.of(
+            "90096", "90040", "90134", "90079", "90022", "90077", "90132", "90036", "90120", "90043", "90086", "90139",
+            "90109");
 
     private static final int MOST_CAUSES = 20;
 
@@ -41,8 +47,9 @@ final class Failures {
             String state = sql.getSQLState() == null ? "" : sql.getSQLState();
             if (sql instanceof SQLTransientException
                     || sql instanceof SQLRecoverableException
-                    || PASSING.stream().anyMatch(state::startsWith)) return Blame.OUTAGE;
-            if (state.startsWith(BAD_STATEMENT) || state.equals(BAD_TRIGGER)) blame = Blame.DEPLOYMENT;
+                    || PASSING.stream().anyMatch(state::startsWith)
+                    || PASSING_ON_H2.contains(state)) return Blame.OUTAGE;
+            if (MISSING.stream().anyMatch(state::startsWith) || MISSING_ON_H2.contains(state)) blame = Blame.DEPLOYMENT;
         }
         return blame;
     }

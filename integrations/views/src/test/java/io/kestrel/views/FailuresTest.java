@@ -1,0 +1,70 @@
+package io.kestrel.views;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.kestrel.views.Failures.Blame;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** H2 has states of its own for much that is no event's fault. */
+class FailuresTest {
+    private String url;
+
+    @BeforeEach
+    void create(@TempDir Path folder) throws SQLException {
+        url = "jdbc:h2:" + folder.resolve("views");
+        try (Connection admin = DriverManager.getConnection(url)) {
+            new Sql(admin).execute("""
+                    CREATE TABLE seats (seat INT PRIMARY KEY);
+                    CREATE TABLE notes (note INT);
+                    CREATE USER clerk PASSWORD 'pw';
+                    GRANT ALL ON seats TO clerk;
+                    CREATE FORCE VIEW sales AS SELECT * FROM gone""");
+            new Sql(admin).execute("GRANT SELECT ON sales TO clerk");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO notes VALUES 1",
+                "INSERT INTO shop.lines VALUES 1",
+                "INSERT INTO seats VALUES price_of(1)",
+                "INSERT INTO seats VALUES NEXT VALUE FOR numbers",
+                "SELECT * FROM sales",
+                "CHECKPOINT"
+            })
+    void whatIsMissingIsBlamedOnTheDeployment(String statement) throws SQLException {
+        assertThat(blameFor(statement, ";USER=CLERK;PASSWORD=pw")).isEqualTo(Blame.DEPLOYMENT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"INSERT INTO seats VALUES 1, 1", "INSERT INTO seats VALUES 'A'", "INSERT INTO seats VALUES NULL"
+            })
+    void badDataIsBlamedOnTheEvent(String statement) throws SQLException {
+        assertThat(blameFor(statement, ";USER=CLERK;PASSWORD=pw")).isEqualTo(Blame.EVENT);
+    }
+
+    @Test
+    void aReadOnlyDatabaseIsAnOutage() throws SQLException {
+        assertThat(blameFor("INSERT INTO seats VALUES 1", ";ACCESS_MODE_DATA=r"))
+                .isEqualTo(Blame.OUTAGE);
+    }
+
+    private Blame blameFor(String statement, String settings) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(url + settings)) {
+            Throwable failure = catchThrowable(() -> new Sql(connection).execute(statement));
+            assertThat(failure).isInstanceOf(SQLException.class);
+            return Failures.blame(failure);
+        }
+    }
+}
