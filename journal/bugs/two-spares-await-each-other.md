@@ -23,7 +23,7 @@ a candidate all the same. What a node with a log is told has not changed.
 
 In one of three runs of the module, on overloaded cores, `OutgrownDiskTest.anAcceptedLossKeepsTheLongerLogAndTheShorterOneNeverLeadsAlone`
 failed. Its leader gave up before the other node had lost its mark of lost data, and both then waited for the third. Every node there has
-entries, so this fix does not come into it. Why the leader gave up has not been established.
+entries, so this fix does not come into it. That has [its own account](refilled-voter-forfeits-in-mid-step.md).
 
 ## Cost
 

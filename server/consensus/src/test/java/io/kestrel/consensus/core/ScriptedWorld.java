@@ -41,6 +41,7 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     final List<String> warnings = new ArrayList<>();
     Voters voters = Voters.of(List.of("n1", "n2", "n3"));
     Runnable onCommitIndexRead = () -> {};
+    Runnable onLogRead = () -> {};
     Health disk = Health.FIT;
     long now;
     long term = 1;
@@ -143,11 +144,13 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
 
     @Override
     public Voters voters() {
+        onLogRead.run();
         return voters;
     }
 
     @Override
     public LogPoint lastEntry() {
+        onLogRead.run();
         return new LogPoint(lastIndex, 1);
     }
 
