@@ -41,5 +41,18 @@ In `RightDiskTest`, each fails without the fix: `aWrongDiskThatMissedTheVerdictD
 
 A second tester ran 47 rounds of faults on healthy clusters of three and five, with archives that were slow, hung or came and went, and met no false
 verdict. It showed a further cost. With the archive and one voter down, a restart of the leader stops commits for 9.8 s, where it took 1 s, since
-only that voter can be elected (`hang-sealed-voter-waits-to-stand` in [lab/known-bugs](../../lab/known-bugs/README.md)). A sealed voter that a
-confirmed peer supports could be exempt. That is not tried.
+only that voter can be elected (`hang-sealed-voter-waits-to-stand` in [lab/known-bugs](../../lab/known-bugs/README.md)).
+
+## Why a sealed voter still waits
+
+It was proposed to exempt a sealed voter that a confirmed peer supports. By reading, that would bring this bug back, so it was not
+built. Let n1 and n2 go back and elect n2 in a later term, while n3 runs on, cut off, with the right disk. Then n1 dies, n2's process
+restarts, and n3 is reached again. Now n2 is sealed, since a seal says only that the disk has not gone back *again*. And n3 is
+confirmed, and supports it for its term. A confirmed voter does not show what it has listed, so only the wait lets n2 list the
+archive and take the verdict before it stands. As a leader, it could cut off whatever n3 does not know to be committed.
+
+| Narrower rule | Why not |
+|---|---|
+| The peer's last entry has the same term | Old disks use their terms again. |
+| The peer's chain is a prefix of this log's | Then a majority lacks whatever this log lacks. But a third voter may hold the archive's end, and the verdict must come first. It needs a new survey before each such election. It is the one to try. |
+| A shorter wait | An archive that is merely slow would then be passed over. |
