@@ -39,3 +39,24 @@ Both cases of `ForkedFollowerTest` fail without the fix, and so does
 - A probe has a field of 32 bytes, which `a69ddc4f` skips. Nothing is compared while either side runs that release.
 - A probe may read one record's header on each side, and waits for a repair if that is damaged.
 - A follower that restarts unnoticed is sent its first entries twice. A forked one may store those, though they do not count.
+
+The first of these is open. `ChainProbeTest.alsoThatOfAnEarlierRelease` gives a forked follower the probe that `a69ddc4f` sends, and is
+expected to fail. To refuse such probes would stop every rolling upgrade, and a follower of that release cannot be changed.
+
+## Review
+
+Two leads came from reading. Neither needed a fix.
+
+**A probe reads the log under Raft's locks.** A read that hangs there does not stop a healthy majority. On a leader it holds the
+lock of one follower's replicator. The read is watched like any other, and the thread that sends heartbeats takes no such lock, so
+the leader hands over or gives up. On a follower it holds up only that follower's entries. In `SickDiskTest`,
+`soDoesOneThatHangsInAProbeUnderRaftsLock` and `aFollowerThatHangsInAProbeHoldsNobodyUp` hang just that read, and the others commit.
+
+**The chain does not cover barriers,** so a fork that differs only in those passes the probe. But an equal chain means that the
+follower holds every batch, and what follows is sent to it or compared byte by byte. So it is a true copy of each event that it
+acknowledges. In `ForkedFollowerTest.oneThatDiffersOnlyInABarrierCountsAndKeepsWhatItAcknowledged`, a sale commits on such a
+follower, and outlives the leader.
+
+By reading, the two logs may still differ in who votes, or in which starts they know of. That takes a term with two leaders, and so
+[more old disks than are tolerated](../who-may-vote.md#what-no-rule-can-fix). A refused probe would not mend it, since that follower
+would vote and stand by its own log all the same.

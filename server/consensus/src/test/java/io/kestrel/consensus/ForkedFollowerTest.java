@@ -3,11 +3,15 @@ package io.kestrel.consensus;
 import static io.kestrel.consensus.TestCluster.A_WHILE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +47,46 @@ class ForkedFollowerTest {
 
             Eventually.throughout(
                     A_WHILE, () -> assertThat(leader.applied().keys).doesNotContain("on one disk"));
+        }
+    }
+
+    /** The chain does not cover barriers, so this one passes the probe. But it has every batch, and is a true copy of the next. */
+    @Test
+    void oneThatDiffersOnlyInABarrierCountsAndKeepsWhatItAcknowledged() {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            cluster.commit("a");
+            TestNode leader = cluster.leader();
+            TestNode forked = cluster.others(leader).getFirst();
+            TestNode other = cluster.others(leader).getLast();
+            long barrier = Eventually.result(leader.consensus().barrier(leader.applied().leaderTerm));
+            cluster.await("the whole log", () -> forked.log().lastIndex() >= barrier);
+            forked.kill();
+            replaceTheBarrier(forked, barrier);
+            forked.start();
+            cluster.awaitAllConfirmed();
+
+            other.kill();
+            cluster.commit("sold");
+            assertThat(forked.log().entry(barrier).payload())
+                    .isNotEqualTo(leader.log().entry(barrier).payload());
+            leader.kill();
+            other.start();
+
+            cluster.commit("next");
+            cluster.assertAllHold("a", "sold", "next");
+        }
+    }
+
+    private static void replaceTheBarrier(TestNode node, long index) {
+        byte[] another = new Barrier(Set.of(1L), Map.of()).toBytes();
+        try (var log = SegmentLog.open(node.directory.resolve("log"), node.logOptions)) {
+            List<LogEntry> forged = LongStream.rangeClosed(index, log.lastIndex())
+                    .mapToObj(log::entry)
+                    .map(entry ->
+                            entry.index() == index ? new LogEntry(index, entry.term(), entry.kind(), another) : entry)
+                    .toList();
+            log.truncateAfter(index - 1);
+            log.append(forged);
         }
     }
 

@@ -17,9 +17,25 @@ final class SickDisk implements DiskHealth {
     volatile State state = State.WELL;
     volatile boolean readsHang;
 
+    /** Only the reads of the class of this name hang, if it is not empty. */
+    volatile String hungReader = "";
+
+    volatile boolean thatReaderHasHung;
+
     @Override
     public void beforeRead(Path file, long offset) {
         while (readsHang) LockSupport.parkNanos(2_000_000);
+        while (isCalledBy(hungReader)) {
+            thatReaderHasHung = true;
+            LockSupport.parkNanos(2_000_000);
+        }
+    }
+
+    private static boolean isCalledBy(String name) {
+        return !name.isEmpty()
+                && StackWalker.getInstance()
+                        .walk(frames ->
+                                frames.anyMatch(frame -> frame.getClassName().endsWith("." + name)));
     }
 
     @Override

@@ -180,4 +180,46 @@ class SickDiskTest {
             }
         }
     }
+
+    @Test
+    void soDoesOneThatHangsInAProbeUnderRaftsLock() throws IOException {
+        try (var cluster = threeVoters()) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode laggard = cluster.others(cluster.leader()).getFirst();
+            laggard.kill();
+            cluster.commit("b");
+            TestNode leader = cluster.leader();
+
+            diskOf(leader).hungReader = "ChainProbe";
+            try {
+                laggard.start();
+                cluster.await("its probe to hang", () -> diskOf(leader).thatReaderHasHung);
+                cluster.commitAmong(cluster.others(leader), "c");
+            } finally {
+                diskOf(leader).hungReader = "";
+            }
+            cluster.assertAllHold("a", "b", "c");
+        }
+    }
+
+    @Test
+    void aFollowerThatHangsInAProbeHoldsNobodyUp() throws IOException {
+        try (var cluster = threeVoters()) {
+            TestNode sick = cluster.leader();
+            cluster.isolate(sick);
+            sick.offer("never committed");
+            cluster.commitAmong(cluster.others(sick), "a");
+
+            diskOf(sick).hungReader = "ChainProbe";
+            try {
+                cluster.wires.mend();
+                cluster.await("its answer to hang", () -> diskOf(sick).thatReaderHasHung);
+                cluster.commitAmong(cluster.others(sick), "b");
+            } finally {
+                diskOf(sick).hungReader = "";
+            }
+            cluster.assertAllHold("a", "b");
+        }
+    }
 }
