@@ -45,12 +45,13 @@ expected to fail. To refuse such probes would stop every rolling upgrade, and a 
 
 ## Review
 
-Two leads came from reading. Neither needed a fix.
+Two leads came from reading. Neither breaks a promise, but the first led to [a wrong status](hung-read-keeps-a-vote-back.md).
 
 **A probe reads the log under Raft's locks.** A read that hangs there does not stop a healthy majority. On a leader it holds the
 lock of one follower's replicator. The read is watched like any other, and the thread that sends heartbeats takes no such lock, so
 the leader hands over or gives up. On a follower it holds up only that follower's entries. In `SickDiskTest`,
 `soDoesOneThatHangsInAProbeUnderRaftsLock` and `aFollowerThatHangsInAProbeHoldsNobodyUp` hang just that read, and the others commit.
+Such a leader cannot vote until the read returns, so the others must be a ready majority by themselves.
 
 **The chain does not cover barriers,** so a fork that differs only in those passes the probe. But an equal chain means that the
 follower holds every batch, and what follows is sent to it or compared byte by byte. So it is a true copy of each event that it

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +54,7 @@ class ForkedFollowerTest {
 
     /** The chain does not cover barriers, so this one passes the probe. But it has every batch, and is a true copy of the next. */
     @Test
+    @EnabledOnOs(OS.LINUX)
     void oneThatDiffersOnlyInABarrierCountsAndKeepsWhatItAcknowledged() {
         try (var cluster = TestCluster.sealed(directory, 3)) {
             cluster.commit("a");

@@ -1,0 +1,27 @@
+# A hung read keeps a former leader's vote back, and no status says so
+
+## How it showed
+
+A developer who followed [a lead about the chain probe](L9-forked-voter-acknowledges.md#review) hung that read on the leader of three,
+while a follower rebooted. The leader gave up. The third voter then stood again and again, 26 terms in a minute, and all three said
+"an election is due. No action is needed."
+
+## Cause
+
+The wait itself is [a known one](../../docs/guarantees.md#where-the-cluster-waits): a rebooted voter and one other are too few. The
+status is wrong. By reading, the read holds a replicator's lock, and stepping down waits for that under the node's lock, which a vote
+needs too. But a hung read makes a voter only unfit to lead, and not stalled, so the others count on its vote. JRaft reads a laggard's
+entries under the same lock, and one run hung alike in a read that was not the probe's.
+
+## Fix
+
+None yet, and none was tried. To call every voter with a hung read stalled would take away the votes of those whose read holds no lock.
+A voter should count as stalled once a request for its vote has waited too long.
+
+## Test
+
+`SickDiskTest.ifTheLaggardHasRebootedTheOthersGoOnOrSayWhomTheyAwait` is expected to fail. It also shows that all go on once the read returns.
+
+## Cost
+
+None.
