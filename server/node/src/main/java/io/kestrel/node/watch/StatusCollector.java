@@ -22,6 +22,8 @@ public final class StatusCollector {
 
     private final PeerNetwork network;
     private final Supplier<NodeStatus> ownStatus;
+    private CompletableFuture<List<NodeStatus>> latest = CompletableFuture.completedFuture(List.of());
+    private boolean latestHasBegun = true;
 
     public StatusCollector(PeerNetwork network, Supplier<NodeStatus> ownStatus) {
         this.network = network;
@@ -32,7 +34,29 @@ public final class StatusCollector {
                         StatusWire.toWire(ownStatus.get()).toByteArray()));
     }
 
+    /**
+     * One survey runs at a time, since forwarded appends wait behind its calls. Callers share the next one to begin, so
+     * no answer is older than its call.
+     */
     public CompletableFuture<List<NodeStatus>> ask() {
+        var turn = new CompletableFuture<Void>();
+        CompletableFuture<List<NodeStatus>> before;
+        CompletableFuture<List<NodeStatus>> next;
+        synchronized (this) {
+            if (!latestHasBegun) return latest;
+            before = latest;
+            next = turn.thenCompose(_ -> begin());
+            latest = next;
+            latestHasBegun = false;
+        }
+        var _ = before.whenComplete((_, _) -> turn.complete(null));
+        return next;
+    }
+
+    private CompletableFuture<List<NodeStatus>> begin() {
+        synchronized (this) {
+            latestHasBegun = true;
+        }
         NodeStatus own = ownStatus.get();
         // Of a larger fleet the members are a random sample, and asking each new one would end in a connection to them
         // all.
