@@ -39,7 +39,9 @@ A file that an earlier build left with a lease in it may be torn already. Its vi
 
 `H2SavesTest` and `H2FileTest` hold a save up and run a transaction in the middle of it. Six of their tests failed with
 `H2Saves` left out. Four of `H2SavesTest` failed without the first three points above and the unlocking after a failed
-save. The fourth point has no test. `ViewFaultsTest.onAnEmbeddedDatabaseWhoseProcessIsKilled` is again as in `a69ddc4f`,
+save. The fourth point has `aRollbackThatHoldsItsUndoLogDoesNotWaitForASaveForWantOfMemory`, whose rollback waits for
+the save if the limit is not lifted.
+`ViewFaultsTest.onAnEmbeddedDatabaseWhoseProcessIsKilled` is again as in `a69ddc4f`,
 and the script that first showed the bug passes.
 
 [Kills.java](../paths/h2-after-a-crash/Kills.java) has six writers compete for three rows, and roll a quarter of their
@@ -61,13 +63,13 @@ refused. A save can wait a tenth of a second for rollbacks before it takes the r
 writers and 300 tables on two cores, 7 of about 50 `CHECKPOINT`s took over 0.3 s, and 2 of about 70 without it. The effect
 on throughput was not measured.
 
-## Still open
+## When a wait runs out
 
 Those waits have bounds, since the writer may itself be waiting for the save. Waiting for ever would freeze the database.
-A rollback that is outwaited [now does no harm](long-rollback-undoes-a-views-commit.md), unless another thread has closed its session. But after a second a stale undo
-record is saved, which matters only if the process crashes before the next save. That takes a writer that stands still
-for so long between two steps of one row's change. `H2SavesTest.aCrashAfterAnOutwaitedRollbackUndoesNoOtherCommit`
-is expected to fail.
+A rollback that is outwaited [does no harm](long-rollback-undoes-a-views-commit.md), also if
+[another thread has closed its session](aborted-session-undoes-a-views-commit.md). A stale undo record
+[is saved blank](crash-while-a-writer-stands-still-undoes-a-commit.md). An abort of
+[the view's own session](aborting-a-views-session-applies-an-event-twice.md) is still open.
 
 ## What lost
 

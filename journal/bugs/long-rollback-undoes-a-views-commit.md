@@ -29,16 +29,11 @@ through a session, as SQL does, and fails without the fix.
 ## Cost
 
 From such a save until one that meets no rollback, each step of a rollback walks its stack and looks its row up. That was
-not measured. `H2Saves` reads two more private fields of H2. By reading, a rollback by a thread that has not locked the
-session, as when H2 closes, is not covered.
+not measured. `H2Saves` reads two more private fields of H2.
 
 ## What is left
 
-A second tester got past the fix with `ABORT_SESSION`, at thousands a second, in two runs of three: 6,717 events had counted 6,716. H2 then rolls
-back without the session's lock, by which `H2Saves` finds the transaction. Finding it in another way is not tried.
-`H2SavesTest.norDoesOneWhoseSessionIsNotLocked` is expected to fail. It is the test that the fix had narrowed, as that tester saw.
-
-In one run of six, aborts of the view's own session left 81,908 rows for 81,907 events. By reading, H2 closes a session by a rollback and then a commit,
-without its lock. That did not repeat, and has no test. H2's shutdown hook closes sessions so too, but 37 stops showed nothing.
+A second tester got past the fix with `ABORT_SESSION`. That is [fixed for other sessions](aborted-session-undoes-a-views-commit.md),
+and [open for the view's own](aborting-a-views-session-applies-an-event-twice.md).
 
 Each awaited event grew the file by about 18 KB, with no baseline to compare.

@@ -22,6 +22,7 @@ import org.h2.mvstore.RootReference;
 import org.h2.mvstore.db.Store;
 import org.h2.mvstore.tx.Transaction;
 import org.h2.mvstore.tx.TransactionStore;
+import org.h2.mvstore.type.DataType;
 import org.h2.value.VersionedValue;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>H2 keeps each table, index and undo log in a map. To save, {@code MVStore.collectChangedMapRoots} takes their roots one after
  * another while transactions go on. This takes the place of the store's list of maps, and holds H2's own lock of every root for
- * as long as that method goes through the list. No file is written meanwhile. It is the only class that reaches into H2.
+ * as long as that method goes through the list. No file is written meanwhile. Only this and {@link H2UndoKeys} reach into H2.
  */
 final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
     private static final long serialVersionUID = 1;
@@ -39,6 +40,7 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
     private static final Field MAPS = open(() -> MVStore.class.getDeclaredField("maps"));
     private static final Field MOST_UNSAVED = open(() -> MVStore.class.getDeclaredField("autoCommitMemory"));
     private static final Field CREATE_VERSION = open(() -> MVMap.class.getDeclaredField("createVersion"));
+    private static final Field KEY_TYPE = open(() -> MVMap.class.getDeclaredField("keyType"));
     private static final Method TRY_LOCK = open(() -> RootReference.class.getDeclaredMethod("tryLock", int.class));
     private static final Method UNLOCK = open(() -> MVMap.class.getDeclaredMethod("unlockRoot"));
     private static final Method SWAP_ROOT =
@@ -49,11 +51,15 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
     private static final Field UNDO_LOGS = open(() -> TransactionStore.class.getDeclaredField("undoLogs"));
     private static final Field SESSION = open(() -> Transaction.class.getDeclaredField("listener"));
 
+    /** It names no map, so nothing is undone by it. Only its place in a log, and not this value, marks a commit. */
+    private static final Object BLANK_RECORD =
+            find(() -> open(() -> UNDO_RECORD.getDeclaredField("COMMIT_MARKER")).get(null));
+
     /** A rollback restores no row in a map that is closed. */
     private static final MVMap<?, ?> CLOSED = closedMap();
 
     /** An operation's id has that of its transaction above these bits. */
-    private static final int LOG_ID_BITS = 40;
+    static final int LOG_ID_BITS = 40;
 
     private static final int SPINS = 1_000;
     private static final long PAUSE_NANOS = 200_000;
@@ -61,7 +67,7 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
     /** At least a tenth of a second. The rollback may itself be waiting for this save, which then goes on. */
     private static final int MOST_PAUSES_FOR_A_ROLLBACK = 500;
 
-    /** At least a second in all. An undo record that stays stale for so long is of a table that was emptied under it. */
+    /** At least a second in all. The writer may itself be waiting for this save, which then blanks its stale record. */
     private static final int MOST_PAUSES_FOR_A_RECORD = 5_000;
 
     @FunctionalInterface
@@ -199,7 +205,16 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
             if (!mindRollbacks) hasOutwaitedRollbacks = true;
             Locking outcome = tryLockAll(mindRollbacks);
             if (mindRollbacks && outcome == Locking.DONE) hasOutwaitedRollbacks = false;
-            if (outcome == Locking.DONE && (pauses >= MOST_PAUSES_FOR_A_RECORD || !hasAStaleUndoRecord())) return;
+            if (outcome == Locking.DONE) {
+                List<MVMap<?, ?>> stale = locked.keySet().stream()
+                        .filter(this::endsInAStaleRecord)
+                        .toList();
+                if (stale.isEmpty()) return;
+                if (pauses >= MOST_PAUSES_FOR_A_RECORD) {
+                    stale.forEach(H2Saves::blankLastRecord);
+                    return;
+                }
+            }
             if (outcome != Locking.BUSY) pauses++;
             undoLocks();
             LockSupport.parkNanos(PAUSE_NANOS);
@@ -217,8 +232,17 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
             for (MVMap<?, ?> map : rest) if (!isUndoLog(map) && !tryLock(map)) return Locking.BUSY;
             if (mindRollbacks && isRollingBack()) return Locking.ROLLING_BACK;
             if (rest.isEmpty()) return Locking.DONE;
+            for (MVMap<?, ?> map : rest) if (isUndoLog(map) && !mindRollbacks) watchRollbacksOf(map);
             for (MVMap<?, ?> map : rest) if (isUndoLog(map) && !tryLock(map)) return Locking.BUSY;
         }
+    }
+
+    /** Before its root changes, so that a step which is repeated for that change is seen. */
+    @SuppressWarnings("unchecked")
+    private void watchRollbacksOf(MVMap<?, ?> log) {
+        DataType<Long> keys = (DataType<Long>) log.getKeyType();
+        if (!(keys instanceof H2UndoKeys))
+            set(KEY_TYPE, log, new H2UndoKeys(keys, transactions, () -> hasOutwaitedRollbacks));
     }
 
     private boolean tryLock(MVMap<?, ?> map) {
@@ -259,18 +283,23 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
      * gives the row up before the record. Recovery would put that old value over what the other has committed.
      */
     @SuppressWarnings("ReferenceEquality")
-    private boolean hasAStaleUndoRecord() {
-        for (MVMap<?, ?> log : locked.keySet()) {
-            if (!isUndoLog(log) || !(log.lastKey() instanceof Long operation)) continue;
-            Object last = log.get(operation);
-            if (last == null) continue;
-            // The record of a commit names no map.
-            MVMap<?, ?> table = maps.get(get(MAP_ID, last));
-            if (table == null || table.isClosed()) continue;
-            VersionedValue<?> row = (VersionedValue<?>) table.get(get(KEY, last));
-            if (!isOwned(row, operation) && row != get(OLD_VALUE, last)) return true;
-        }
-        return false;
+    private boolean endsInAStaleRecord(MVMap<?, ?> log) {
+        if (!isUndoLog(log) || !(log.lastKey() instanceof Long operation)) return false;
+        Object last = log.get(operation);
+        if (last == null) return false;
+        // The record of a commit names no map.
+        MVMap<?, ?> table = maps.get(get(MAP_ID, last));
+        if (table == null || table.isClosed()) return false;
+        VersionedValue<?> row = (VersionedValue<?>) table.get(get(KEY, last));
+        return !isOwned(row, operation) && row != get(OLD_VALUE, last);
+    }
+
+    /** Its writer has no more use for it, but will take the last record away, so one must stay in its place. */
+    @SuppressWarnings("unchecked")
+    private static void blankLastRecord(MVMap<?, ?> log) {
+        // H2 gives up one hold of the lock after a change, even one that it has not taken itself.
+        find(() -> TRY_LOCK.invoke(log.getRoot(), 1));
+        ((MVMap<Object, Object>) log).put(log.lastKey(), BLANK_RECORD);
     }
 
     private static boolean isOwned(@Nullable VersionedValue<?> row, long operation) {
@@ -284,17 +313,21 @@ final class H2Saves extends ConcurrentHashMap<Integer, MVMap<?, ?>> {
     private boolean isRepeatingARollback(MVMap<?, ?> table) {
         for (Transaction transaction : transactions.getOpenTransactions()) {
             if (transaction.getStatus() <= Transaction.STATUS_COMMITTED) continue;
-            if (!(get(SESSION, transaction) instanceof SessionLocal session) || !session.isLockedByCurrentThread())
-                continue;
+            MVMap<?, ?> log = ((MVMap<?, ?>[]) get(UNDO_LOGS, transactions))[transaction.getId()];
+            if (!isOfThisThread(transaction, log)) continue;
             // First, since to read an undo log H2 asks for tables too.
             if (!isAskedByARollback()) return false;
-            MVMap<?, ?> log = ((MVMap<?, ?>[]) get(UNDO_LOGS, transactions))[transaction.getId()];
             if (!(log.lastKey() instanceof Long operation)) continue;
             Object last = log.get(operation);
             if (last == null || !get(MAP_ID, last).equals(table.getId())) continue;
             return !isOwned((VersionedValue<?>) table.get(get(KEY, last)), operation);
         }
         return false;
+    }
+
+    private static boolean isOfThisThread(Transaction transaction, MVMap<?, ?> log) {
+        if (get(SESSION, transaction) instanceof SessionLocal session && session.isLockedByCurrentThread()) return true;
+        return log.getKeyType() instanceof H2UndoKeys keys && keys.isRolledBackByThisThread(transaction);
     }
 
     /** The step calls {@code TransactionStore.openMap}, and that {@code MVStore.getMap}. */

@@ -1,10 +1,11 @@
 package io.kestrel.views;
 
 import static io.kestrel.views.TestCluster.PATIENCE;
+import static io.kestrel.views.TestCluster.eventually;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.abort;
+import static org.assertj.core.api.Assertions.entry;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -16,6 +17,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,7 @@ import org.h2.engine.SessionLocal;
 import org.h2.jdbc.JdbcConnection;
 import org.h2.mvstore.MVMap;
 import org.h2.mvstore.MVStore;
+import org.h2.mvstore.db.Store;
 import org.h2.mvstore.tx.Transaction;
 import org.h2.mvstore.tx.TransactionMap;
 import org.h2.mvstore.tx.TransactionStore;
@@ -46,13 +49,15 @@ class H2SavesTest {
     Path folder;
 
     private Connection connection;
+    private Store file;
     private MVStore store;
     private SlowSaves saves;
 
     @BeforeEach
     void open() throws SQLException {
         connection = connect("file" + SlowSaves.NO_OTHER_SAVES);
-        store = SlowSaves.storeOf(connection).getMvStore();
+        file = SlowSaves.storeOf(connection);
+        store = file.getMvStore();
         H2Saves.makeAtomic(connection);
         execute("CREATE TABLE early (id INTEGER PRIMARY KEY, n BIGINT) AS VALUES (0, 0), (1, 0)");
         saves = SlowSaves.in(connection);
@@ -138,7 +143,7 @@ class H2SavesTest {
         assertThat(requireWhole("file")).isZero();
     }
 
-    /** Expected to fail: that is how {@code ABORT_SESSION} rolls back, and the repeat is not recognised. */
+    /** That is how {@code ABORT_SESSION} rolls back. */
     @Test
     void norDoesOneWhoseSessionIsNotLocked() throws Exception {
         TransactionStore transactions = SlowSaves.storeOf(connection).getTransactionStore();
@@ -154,11 +159,78 @@ class H2SavesTest {
 
         undone.rollback();
 
-        if (!"second".equals(rows(transactions.begin()).get("key")))
-            abort("expected failure: H2 repeats the step of a rollback that a save has outwaited");
+        assertThat(rows(transactions.begin()).get("key")).isEqualTo("second");
     }
 
-    /** Expected to fail: the file then has an undo record for a row that another has changed. */
+    /** The save finds nothing stale, and the other writer comes just before the step is repeated. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatStillOwnsItsRowAtTheSave(boolean aborted) throws Exception {
+        WatchedRows rows = WatchedRows.in(store);
+        try (Connection undone = connect("file")) {
+            undone.setAutoCommit(false);
+            new Sql(undone).execute("UPDATE early SET n = 1");
+            sessionOf(undone).getTransaction().openMapX(rows).put("key", "undone");
+            rows.beforeNextChange.set(() -> onAnotherThread(store::commit));
+            rows.afterNextChange.set(() -> onAnotherThread(() -> commit(rows, "second")));
+
+            if (aborted) execute("CALL ABORT_SESSION(" + sessionOf(undone).getId() + ")");
+            else undone.rollback();
+        }
+
+        assertThat(transactions().begin().openMapX(rows).get("key")).isEqualTo("second");
+        assertThat(requireWhole("file")).isZero();
+    }
+
+    /** The save has to end, and the writer's undo record is of a row that another has changed. */
+    @Test
+    void aCrashWhileAWriterStandsStillUndoesNoOtherCommit() throws Exception {
+        WatchedRows rows = WatchedRows.in(store);
+        commit(rows, "first");
+        Transaction slow = transactions().begin();
+        slow.openMapX(rows).put("earlier", "slow");
+        rows.inNextChange.set(() -> onAnotherThread(() -> {
+            commit(rows, "second");
+            store.commit();
+            SlowSaves.copy(store, image());
+        }));
+
+        slow.openMapX(rows).put("key", "slow");
+        slow.rollback();
+
+        assertThat(transactions().begin().openMapX(rows)).containsExactly(entry("key", "second"));
+        try (MVStore crashed = MVStore.open(image().toString())) {
+            WatchedRows recovered = WatchedRows.in(crashed);
+            TransactionStore recovery = new TransactionStore(crashed);
+            recovery.init();
+            recovery.endLeftoverTransactions();
+            assertThat(recovery.begin().openMapX(recovered)).containsExactly(entry("key", "second"));
+        }
+    }
+
+    /** The save needs that log, so neither would end if the rollback waited for the save. */
+    @Test
+    void aRollbackThatHoldsItsUndoLogDoesNotWaitForASaveForWantOfMemory() throws Exception {
+        Transaction undone = transactions().begin();
+        rows(undone).put("key", "undone");
+        MVMap<Object, Object> log = store.openMap(TransactionStore.UNDO_LOG_NAME_PREFIX + "." + undone.getId());
+        Thread rollback = Thread.ofPlatform().daemon().unstarted(undone::rollback);
+        int tooMuch = 2 * store.getAutoCommitMemory();
+
+        saves.saveWith("tryLock", () -> {
+            // A rollback that meets the lock of its log takes it next.
+            whileLocked(log, () -> {
+                rollback.start();
+                eventually().until(() -> isIn(rollback, "lockRoot"));
+                store.registerUnsavedMemory(tooMuch);
+            });
+            eventually().until(() -> !rollback.isAlive());
+        });
+
+        assertThat(rows(transactions().begin())).isEmpty();
+    }
+
+    /** The file would have an undo record for a row that another has changed. */
     @Test
     void aCrashAfterAnOutwaitedRollbackUndoesNoOtherCommit() throws Exception {
         TransactionStore transactions = SlowSaves.storeOf(connection).getTransactionStore();
@@ -178,8 +250,7 @@ class H2SavesTest {
         try (Connection crashed = connect("image")) {
             Transaction reader =
                     SlowSaves.storeOf(crashed).getTransactionStore().begin();
-            if (!"second".equals(rows(reader).get("key")))
-                abort("expected failure: H2 recovers by an undo record that a save has outwaited");
+            assertThat(rows(reader).get("key")).isEqualTo("second");
         }
     }
 
@@ -288,6 +359,41 @@ class H2SavesTest {
         Transaction transaction = transactions.begin();
         rows(transaction).put("key", value);
         transaction.commit();
+    }
+
+    private void commit(WatchedRows rows, String value) {
+        Transaction transaction = transactions().begin();
+        transaction.openMapX(rows).put("key", value);
+        transaction.commit();
+    }
+
+    private TransactionStore transactions() {
+        return file.getTransactionStore();
+    }
+
+    private static SessionLocal sessionOf(Connection connection) throws SQLException {
+        return (SessionLocal) connection.unwrap(JdbcConnection.class).getSession();
+    }
+
+    private static void onAnotherThread(Runnable work) {
+        CompletableFuture.runAsync(work, Thread.ofPlatform()::start).join();
+    }
+
+    private static boolean isIn(Thread thread, String method) {
+        return Arrays.stream(thread.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals(method));
+    }
+
+    /** H2 locks a root once a change has had to be repeated a few times. */
+    private static void whileLocked(MVMap<Object, Object> map, Runnable work) {
+        map.operate(0L, null, new MVMap.DecisionMaker<>() {
+            @Override
+            public MVMap.Decision decide(Object existing, Object provided) {
+                if (!map.getRoot().isLockedByCurrentThread()) return MVMap.Decision.REPEAT;
+                work.run();
+                return MVMap.Decision.ABORT;
+            }
+        });
     }
 
     private static TransactionMap<String, String> rows(Transaction transaction) {

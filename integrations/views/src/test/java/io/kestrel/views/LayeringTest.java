@@ -40,7 +40,7 @@ class LayeringTest {
     void onlyTheSavesOfAnH2FileNeedH2() {
         noClasses()
                 .that()
-                .haveNameNotMatching(".*\\.H2Saves(\\$.*)?")
+                .haveNameNotMatching(".*\\.H2(Saves|UndoKeys)(\\$.*)?")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.h2..")
@@ -51,6 +51,13 @@ class LayeringTest {
                 .should()
                 .dependOnClassesThat()
                 .haveSimpleName("H2Saves")
+                .check(views);
+        noClasses()
+                .that()
+                .haveNameNotMatching(".*\\.H2(Saves|UndoKeys)(\\$.*)?")
+                .should()
+                .dependOnClassesThat()
+                .haveSimpleName("H2UndoKeys")
                 .check(views);
     }
 }
