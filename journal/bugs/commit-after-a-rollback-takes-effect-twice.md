@@ -25,7 +25,32 @@ statement's `getConnection()` gives the guarded connection.
 One more query before such a statement. At first it [failed good handlers](commit-guard-fails-good-handlers.md).
 The statements of `sql.connection()` are proxies, so a driver's own class takes `unwrap`.
 
-A handler can still go round the guard, to the driver's own connection or through a function that commits. By reading, so
-can one JDBC batch on H2 that deadlocks and goes on to DDL. The guide forbids all of these.
-`ViewFailureBehaviour.aCommitOnTheDriversConnectionAfterARollbackDoesNotTakeEffectTwice` is expected to fail. Such a
-commit leaves nothing by which to tell it from a plain rollback, and libraries need `unwrap` for a driver's own types.
+## A commit that no statement shows
+
+A handler could still roll back, write through the view, and commit through the driver's own connection or a function. On
+H2 every statement now counts as one that might commit, so the writes are refused, and such a commit finds nothing.
+`H2CommitsTest.whatFollowsARollbackIsRefusedSoAHiddenCommitFindsNothing` applied its event twice, both ways, without that.
+
+A transient refusal would keep a handler that repeats its statement after a deadlock going for ever. So only its cause is
+transient. `aHandlerMayRepeatAStatementForAsLongAsItsFailureIsTransient` fails otherwise. A handler that repeats a statement
+after any failure at all, with no limit, does now go on for ever, as it would on PostgreSQL.
+
+On H2 this costs one query before each statement or batch, and a proxy around the statements of `update`.
+
+## Still open
+
+A handler can write behind the guard too: on the driver's own connection, inside a function, or, by reading, in the rest of a JDBC
+batch on H2 that has deadlocked. On PostgreSQL its writes through the view are not checked either. The guide forbids such commits.
+`ViewFailureBehaviour.aCommitOnTheDriversConnectionAfterARollbackDoesNotTakeEffectTwice` is expected to fail. It now writes on the
+driver's connection, since its old form passes on H2, and is in `H2CommitsTest`.
+
+No guard can close this. Once the rollback is over, the database holds nothing of the view's, and no code of the view runs
+before the commit. What the handler does there is what it could do on a connection of its own.
+
+| Way | Why it lost |
+|---|---|
+| On PostgreSQL, make the session's later transactions read-only | Tried in `psql`. Set in the view's transaction, the setting is rolled back with it. Set before, it stops the plain case, but `ROLLBACK AND CHAIN` still wrote. It also outlasts the transaction, so behind a pooler it would fail the application's own writes. |
+| On H2, `setCommitOrRollbackDisabled` | By reading, it also refuses the rollback of a deadlock, of a handler that hangs, and of a session that closes. |
+| Check each statement on PostgreSQL too | Not tried. It adds a round trip to each, such a check [failed good handlers](commit-guard-fails-good-handlers.md), and writes on the driver's connection would still pass. |
+| Stop the view if a handler has unwrapped and its transaction has ended | Not tried. A good handler would need a rebuild after a mere deadlock, and the effect would be there already. |
+| Refuse `unwrap` | Libraries need it for a driver's own types, and for `COPY`. |

@@ -17,6 +17,12 @@ class H2Dialect implements Dialect {
                 .get(0));
     }
 
+    /** Any statement may call a function, and that may commit. */
+    @Override
+    public boolean mightCommit(String statement) {
+        return true;
+    }
+
     /**
      * A plain condition is tried only on the rows that are found, so a missing row would pass. But a bound on the row id is
      * worked out before any index is searched. But for the random number, H2 would keep the answer of an old snapshot for the

@@ -337,10 +337,13 @@ abstract class ViewFailureBehaviour extends ViewFixture {
         AtomicInteger commits = new AtomicInteger(1);
         RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
             Connection own = sql.connection().unwrap(Connection.class);
-            boolean first = commits.getAndDecrement() > 0;
-            if (first) own.rollback();
-            apply(event, sql);
-            if (first) own.commit();
+            if (commits.getAndDecrement() <= 0) {
+                apply(event, sql);
+                return;
+            }
+            own.rollback();
+            new Sql(own).execute("INSERT INTO seats_v1 VALUES ('A', '1')");
+            own.commit();
         }));
         assertThat(view.await(append("A:1"), PATIENCE)).isTrue();
 
