@@ -21,7 +21,7 @@ Guessing among the closed sessions lost: two aborts can be in one table at once,
 
 `H2SavesTest.norDoesOneThatStillOwnsItsRowAtTheSave` fails with `ABORT_SESSION` if the keys are not watched.
 `norDoesOneWhoseSessionIsNotLocked` was expected to fail, and is now an ordinary test. Both pass on all three releases of H2.
-The tester's program was wrong after 52 seconds without the fix, and right for 100 seconds and 673,213 aborts with it.
+The tester's program was wrong after 52 seconds without the fix, and right in two runs with it: 220 seconds, and 1.4 million aborts.
 
 ## Cost
 

@@ -35,7 +35,8 @@ A transient refusal would keep a handler that repeats its statement after a dead
 transient. `aHandlerMayRepeatAStatementForAsLongAsItsFailureIsTransient` fails otherwise. A handler that repeats a statement
 after any failure at all, with no limit, does now go on for ever, as it would on PostgreSQL.
 
-On H2 this costs one query before each statement or batch, and a proxy around the statements of `update`.
+On H2 this costs one query before each statement or batch, and a proxy around the statements of `update`. In one rough run
+of each on three cores, a handler with one trivial query and one insert for each event took about twice as long for 400,000 events.
 
 ## Still open
 
