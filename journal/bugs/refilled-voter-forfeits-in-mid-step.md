@@ -19,11 +19,13 @@ With a pause put between those two looks, and the refill let in during it, the t
 
 ## Fix
 
-None yet. The step should ask again whether it votes alone, once it has read the log's end.
+The step asks again whether it votes alone, once it has read the log's end. If not, it does nothing, as it would have a moment later.
+A node that is trusted alone still takes no other leader's entries until it has forfeited.
 
 ## Test
 
-Both cases of `RefillWithinAStepTest` are expected to fail. Each lets the refill arrive before every look of a step in turn.
+Both cases of `RefillWithinAStepTest` fail without the fix. Each lets the refill arrive before every look of a step in turn.
+With the fix and the same pause, the first test passed four times of four.
 
 ## Cost
 

@@ -49,6 +49,8 @@ public final class SoleVoter {
         peers.values().forEach(this::learnFrom);
         callers.otherThan(peers).forEach(this::learnFrom);
         LogPoint last = env.raft().lastEntry();
+        // Raft's threads may have refilled the log since the first look. That end would then pass for a sole voter's.
+        if (!env.votesAlone()) return;
         // It may have committed entries of its own by now. The mark outlasts the process, and the others judge its log.
         // A marked one has a seal if its last process died between hearing of its barrier and this step.
         if ((outgrown || env.rejoin().countsDespiteMark()) && env.rejoin().isTrustedAlone(last))
@@ -67,6 +69,8 @@ public final class SoleVoter {
         // A stranger's word marks no disk. If it is a voter, its status will name it as one.
         if (heartbeat.leader().equals(env.id()) || !env.node().isInHistory(heartbeat.leader())) return;
         LogPoint last = env.raft().lastEntry();
+        // Once more, as in a tick.
+        if (!env.votesAlone()) return;
         if (heartbeat.commitIndex() > 0) {
             env.raft().ifLacking(new LogPoint(heartbeat.commitIndex(), heartbeat.term()), () -> outgrown = true);
         } else if (heartbeat.term() > last.term() && env.rejoin().isTrustedAlone(last)) {

@@ -2,7 +2,6 @@ package io.kestrel.consensus.core;
 
 import static io.kestrel.consensus.core.ScriptedWorld.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
@@ -33,9 +32,7 @@ class RefillWithinAStepTest {
     }
 
     private static void assertKeepsItsStanding(Heartbeat heard, Consumer<VoterCore> step) {
-        boolean forfeits =
-                IntStream.range(0, MORE_LOOKS_THAN_A_STEP_TAKES).anyMatch(looks -> forfeits(heard, step, looks));
-        assumeFalse(forfeits, "expected failure: a voter that is refilled in mid-step gives up its standing");
+        assertThat(IntStream.range(0, MORE_LOOKS_THAN_A_STEP_TAKES)).noneMatch(looks -> forfeits(heard, step, looks));
     }
 
     private static boolean forfeits(Heartbeat heard, Consumer<VoterCore> step, int looksBeforeTheRefill) {
