@@ -29,7 +29,7 @@ voter that has that stretch answers, either the others elect one of themselves, 
 
 `ChangedEntryTest.aRestartDoesNotEndADispute`, with the entry in the last segment and in a finished one, and
 `aHealthyMajorityServesOnceTheVoterThatContradictsItIsAway`. Each fails without its part of the fix. The tester's script
-passes. No test forces digests to come late.
+passes. `DigestComparisonTest` has [digests that come late](voter-stands-while-digests-are-late.md).
 
 ## Cost
 

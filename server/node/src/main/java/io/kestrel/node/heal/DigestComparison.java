@@ -34,6 +34,9 @@ final class DigestComparison {
     /** A voter of an earlier release never gives digests. */
     private static final int MOST_ATTEMPTS = 30;
 
+    /** For so many turns after the start, a voter that is asked again keeps this one from standing. */
+    private static final int MOST_TURNS_AWAITED = 3;
+
     private enum Standing {
         SETTLED,
         /** It is still open, but this node may stand. */
@@ -50,6 +53,7 @@ final class DigestComparison {
     private final Disputes disputes;
     private final Set<Long> beingReplaced = new HashSet<>();
     private volatile boolean holdsBack;
+    private long turns;
 
     DigestComparison(Path folder, SegmentLog log, RepairPeers voters, Incidents incidents) {
         this.log = log;
@@ -61,7 +65,7 @@ final class DigestComparison {
         holdsBack = isNeeded(voters.roll());
     }
 
-    /** Whether this node must not stand: until it has asked the others once, and while it has a dispute. */
+    /** Whether this node must not stand: until it has asked the others, and while it has a dispute. */
     boolean holdsBack() {
         return holdsBack;
     }
@@ -83,7 +87,8 @@ final class DigestComparison {
             LOG.debug("Cannot compare the entries that have no digests", notNow);
         }
         disputes.save();
-        holdsBack = settleAll(roll);
+        boolean awaitsDigests = ++turns < MOST_TURNS_AWAITED && !compared.containsAll(attempts.keySet());
+        holdsBack = settleAll(roll) || awaitsDigests;
         boolean isOver = disputes.save() && disputes.indexes().isEmpty() && compared.containsAll(others);
         return isOver ? Loop.UNTIL_SIGNALLED : RETRY_NANOS;
     }

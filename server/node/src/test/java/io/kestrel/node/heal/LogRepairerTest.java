@@ -104,7 +104,7 @@ class LogRepairerTest {
         return log;
     }
 
-    private static PeerNetwork listen(String id) throws IOException {
+    static PeerNetwork listen(String id) throws IOException {
         while (true) {
             String address;
             try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
