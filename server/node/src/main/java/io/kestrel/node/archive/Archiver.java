@@ -178,6 +178,8 @@ public final class Archiver implements AutoCloseable {
             seen = look(log);
             if (seen.reached().index() < stored.last().index())
                 throw new IOException("it does not list a segment that it has just accepted");
+            // Not only at the end, since to catch up after an outage can take hours.
+            health.onSuccess(ArchiveHealth.Part.LOG);
         }
         // Before the lag is shown as 0, since an archive with no mark is not restored unasked.
         if (health.uploads()
