@@ -149,7 +149,8 @@ final class NodeRuntime implements AutoCloseable {
                 workers.failures(),
                 size.subscriptionPace(),
                 config.onFatal()));
-        ReplicaTree tree = own(new ReplicaTree(config, network, state, consensus, readIndex, isUndisputed));
+        ReplicaTree tree = own(new ReplicaTree(
+                config, network, state, consensus, readIndex, isUndisputed, () -> verdict.lostEnd() != null));
         BooleanSupplier beingCopied = follows
                 ? () -> false
                 : own(new FileService(config.folder(), state, consensus, network, config.onFatal()))::isGivingSegments;

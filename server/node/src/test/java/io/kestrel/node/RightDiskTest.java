@@ -17,6 +17,9 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.ArchiveOptions;
 import java.io.IOException;
@@ -218,6 +221,41 @@ class RightDiskTest {
         assertThat(nodes.fatal).hasSize(1);
         assertThat(nodes.fatal.removeFirst()).hasMessageContainingAll("gave up", "Keep this folder");
         assertHoldsEverySale("n1");
+    }
+
+    @Test
+    void aReadReplicaOfTheWrongDisksStopsWithTheirVerdictUntilTheRightOnesAreBack() throws IOException {
+        archiving.addAll(VOTERS);
+        sellAndRollBack(Later.WRONG_DISKS);
+        archiving.clear();
+        goOnWithoutN1(1);
+        nodes.startReplica("r4");
+        await(() -> seatsOnTheReplica().equals(List.of("seat:B1")));
+        WRONG.forEach(nodes::stop);
+        archiving.addAll(VOTERS);
+        VOTERS.forEach(nodes::start);
+        await(() -> VOTERS.stream().allMatch(this::hasTheVerdict));
+
+        await(() -> seatsOnTheReplica().isEmpty());
+
+        assertThat(nodes.status("r4").waitingFor()).contains("the archive shows that this cluster has lost");
+        VOTERS.forEach(nodes::stop);
+        for (String id : VOTERS) nodes.mount(id, rightDisk(id));
+        SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+        VOTERS.forEach(nodes::start);
+        await(() -> seatsOnTheReplica().equals(List.of("seat:A1", "seat:A2", "seat:A3", "seat:A4")));
+    }
+
+    /** By an {@code any} read. None if that is refused. */
+    private List<String> seatsOnTheReplica() {
+        return nodes.node("r4")
+                .store()
+                .read(new Read(List.of(Selection.events(Query.ALL)), Consistency.ANY), ScriptedNode.caller())
+                .thenApply(result -> result.first().events().stream()
+                        .flatMap(stored -> stored.event().tags().stream())
+                        .toList())
+                .exceptionally(_ -> List.of())
+                .join();
     }
 
     @Test

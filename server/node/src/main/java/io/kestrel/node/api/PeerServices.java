@@ -24,6 +24,7 @@ public final class PeerServices {
     public static final int RELAYED_APPEND = PeerNetwork.FIRST_NODE_SERVICE + 33;
     public static final int RELAYED_FRESH_HEAD = PeerNetwork.FIRST_NODE_SERVICE + 34;
     public static final int SUBTREE_SUMMARY = PeerNetwork.FIRST_NODE_SERVICE + 35;
+    public static final int IS_BEHIND_ARCHIVE = PeerNetwork.FIRST_NODE_SERVICE + 38;
     public static final int FIRST_BATCH = PeerNetwork.FIRST_NODE_SERVICE + 39;
     public static final int CLOCK = PeerNetwork.FIRST_NODE_SERVICE + 48;
     public static final int ARCHIVE_END = PeerNetwork.FIRST_NODE_SERVICE + 56;

@@ -4,6 +4,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
 import io.kestrel.model.Member;
+import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.tree.FeedResponse.Verdict;
 import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
@@ -51,6 +52,10 @@ final class ParentSearch implements AutoCloseable {
     private final Loop loop;
     private volatile String lastSetback = "none has been asked yet";
     private volatile @Nullable String superseded;
+    private volatile @Nullable String behindArchive;
+    /** A voter that this search has found to be behind its archive. */
+    private @Nullable Member showsALoss;
+
     private volatile boolean closed;
     private @Nullable ClusterView hearsay;
     /** They leave when this node is cut off from above, and may then be the only ones it can reach. */
@@ -89,10 +94,10 @@ final class ParentSearch implements AutoCloseable {
         return lastSetback;
     }
 
-    /** See {@link ReplicaFile#whySuperseded}. */
+    /** Why this replica's events may not be the cluster's: by {@link ReplicaFile#whySuperseded}, or by the archive. */
     @Nullable
     String whySuperseded() {
-        return superseded;
+        return superseded instanceof String reason ? reason : behindArchive;
     }
 
     private long turn() {
@@ -113,13 +118,20 @@ final class ParentSearch implements AutoCloseable {
         if (parent != null && hearsay instanceof ClusterView clusterView && !isStale()) {
             retryMillis = FIRST_RETRY_MILLIS;
             superseded = null;
+            behindArchive = null;
             remember(clusterView);
             if (isFedTooSlowly(parent)) search(everyLead(), JUST_LEFT);
             else improve(parent, clusterView);
             return jittered(REVIEW_MILLIS);
         }
         searchAtNanos = System.nanoTime() + jittered(FIRST_RETRY_MILLIS);
+        showsALoss = null;
         boolean moved = search(everyLead(), Integer.MAX_VALUE);
+        if (!moved && showsALoss instanceof Member voter) {
+            behindArchive =
+                    "by the word of %s, the archive shows that this cluster has lost what it had committed. It serves again once it hears from a leader. See docs/archive.md."
+                            .formatted(voter.id());
+        }
         // The voter that showed it may go away again. Only a parent that hears from a leader of this history undoes it.
         if (superseded == null) superseded = file.whySuperseded(network, firstBatch);
         return moved ? Loop.AGAIN : retryLater();
@@ -205,6 +217,8 @@ final class ParentSearch implements AutoCloseable {
         lastSetback = "%s is %s"
                 .formatted(
                         answer.sender().id(), answer.verdict() == Verdict.FULL ? "full" : "not ready, or out of date");
+        if (answer.verdict() == Verdict.UNFIT && answer.sender().voter() && isBehindItsArchive(address))
+            showsALoss = answer.sender();
         if (!(answer.clusterView() instanceof ClusterView clusterView)) return false;
         if (hearsay == null || clusterView.term() >= hearsay.term()) hearsay = clusterView;
         if (followLeads) {
@@ -216,6 +230,14 @@ final class ParentSearch implements AutoCloseable {
         if (!remember(clusterView)) return false;
         treePosition.moveUnder(answer);
         return true;
+    }
+
+    /** Blocks. It uses the connection that is open. A voter of an earlier release refuses the call. */
+    private boolean isBehindItsArchive(String address) {
+        return network.callInTurn(address, PeerServices.IS_BEHIND_ARCHIVE, new byte[0], ASK_LIMIT)
+                .thenApply(answer -> answer[0] == 1)
+                .exceptionally(_ -> false)
+                .join();
     }
 
     /** The history is on disk before any of its entries, and from then on no node of another history is talked to. */

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** A node's part in the tree of read replicas, whether it is a voter at a root or a replica further down. */
@@ -21,14 +22,18 @@ public final class ReplicaTree implements AutoCloseable {
     private final FeedSource source;
     private final Feeder feeder;
 
-    /** @param agreed whether neither healing nor the archive has anything against this node's log */
+    /**
+     * @param agreed whether neither healing nor the archive has anything against this node's log
+     * @param isBehindArchive whether the archive has proved to this voter that the cluster has lost entries
+     */
     public ReplicaTree(
             NodeConfig config,
             PeerNetwork network,
             LocalState state,
             Consensus consensus,
             ReadIndex readIndex,
-            BooleanSupplier agreed) {
+            BooleanSupplier agreed,
+            BooleanSupplier isBehindArchive) {
         this.network = network;
         self = network.self();
         source = consensus instanceof ReadReplica replica
@@ -46,6 +51,9 @@ public final class ReplicaTree implements AutoCloseable {
         if (consensus instanceof ReadReplica replica) replica.passOnThrough(feeder);
         if (source instanceof VoterFeedSource root) root.serveSummary(feeder::subtree);
         if (self.voter()) new FirstBatch(network, state.log()).serve(() -> consensus.leader() != null);
+        network.serve(
+                PeerServices.IS_BEHIND_ARCHIVE,
+                _ -> CompletableFuture.completedFuture(new byte[] {(byte) (isBehindArchive.getAsBoolean() ? 1 : 0)}));
         feeder.start();
         network.serve(PeerServices.FEED, request -> feeder.answer(FeedRequest.decode(request)));
     }
