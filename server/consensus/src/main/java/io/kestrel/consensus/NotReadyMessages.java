@@ -15,7 +15,7 @@ final class NotReadyMessages {
     private NotReadyMessages() {}
 
     static String notAVoter(Member self) {
-        return "%s is not a voter: it was removed, or has not been added yet. Stop it, or add it with `kestrel member add %s %s`. A removed founder may need a new id."
+        return "%s is not a voter: it was removed, or has not been added yet. Stop it, or add it with `kestrel member add %s %s`. It needs a new id if it was once added at another address, and a removed founder may."
                 .formatted(self.id(), self.id(), self.peerAddress());
     }
 

@@ -164,6 +164,9 @@ class MembershipTest {
                 return refusal.toString().contains("n4 was added before, at " + former.address);
             });
 
+            cluster.await("it to say so", () -> moved.waitingFor().contains("is not a voter"));
+            assertThat(moved.waitingFor()).contains("added at another address");
+
             moved.kill();
             former.start();
             HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(former.id, former.address));
