@@ -28,6 +28,7 @@ vote of each. Both stored the addition, and only one disk may be old. If it grow
 | Refuse only where five would vote | The model loses an entry with ABC, ABCD, ABD, ABCD, ACD. |
 
 A founder that an earlier release added again, also as the leader during an upgrade, is still not awaited by disks from before that.
+`EarlierVotersScenariosTest.oldDisksWaitForFoundersThatAnEarlierReleaseAddedAgain` shows it, and is expected to fail.
 
 ## Test
 

@@ -28,3 +28,5 @@ entries, so this fix does not come into it. That has [its own account](refilled-
 ## Cost
 
 None. A running spare whose own `--voters` names a silent node still holds up an election after a power cut, as a voter's does.
+So does one whose address the voters spell otherwise than `member add` did. `SparesTest` has a case of each, which is
+expected to fail. Both passed once that silent node or that spelling was taken out.

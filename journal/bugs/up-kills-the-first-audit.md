@@ -33,3 +33,7 @@ A small synced file every two seconds of the audit. `up` may wait up to ten minu
 
 A sole voter, or a cluster that is stopped as a whole for its upgrade, still serves nothing until the audit ends. An
 index that stores no digest is held against the whole log afterwards, and a restart begins that reading again.
+`WrongIndexTest.aSoleVoterServesDuringThatAudit` shows that wait, and is expected to fail.
+
+By reading, `up` also goes on waiting for a node that follows the log but never gets ready, for as long as clients append.
+That was left so. It looks like a node that catches up under load, and to give up would kill a cluster that serves.

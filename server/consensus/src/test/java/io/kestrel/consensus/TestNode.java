@@ -272,8 +272,10 @@ final class TestNode {
 
     /** Its next start has these on its command line. */
     void nameVoters(List<TestNode> voters) {
-        Map<String, String> addresses =
-                voters.stream().collect(Collectors.toMap(node -> node.id, node -> node.address));
+        nameVoters(voters.stream().collect(Collectors.toMap(node -> node.id, node -> node.address)));
+    }
+
+    void nameVoters(Map<String, String> addresses) {
         tuning = usual -> new ConsensusOptions(
                 usual.directory(),
                 addresses,

@@ -193,6 +193,22 @@ class WrongIndexTest {
         assertThat(isChecked()).isTrue();
     }
 
+    /** Expected to fail. This audit is short, but it reads the whole index, however large. */
+    @Test
+    void aSoleVoterServesDuringThatAudit() throws RocksDBException {
+        sellSeats();
+        openAsAnEarlierReleaseDoes();
+        assertThat(isChecked()).isFalse();
+
+        try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
+            ScriptedNode.await(() -> node.store().status().ready());
+
+            assumeFalse(
+                    node.node.state().indexer().index() instanceof EventIndex index && index.isChecked(),
+                    "expected failure: after an upgrade a node serves nothing until its whole index has been audited");
+        }
+    }
+
     /** The file is forged after this release has checked it. A bit that flips within a merge, between two checks, leaves the same. */
     @Test
     void itGivesNoWrongAnswerBeforeItsAuditEnds(@TempDir Path scratch) throws Exception {

@@ -1,11 +1,14 @@
 package io.kestrel.consensus.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.MembershipChange;
 import io.kestrel.consensus.core.Misgivings;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +171,32 @@ class EarlierVotersScenariosTest {
             }
             assertThat(ends).allMatch(Completion.Impossible.class::isInstance);
         });
+    }
+
+    /** Expected to fail: the three hold and hear just what voters do after a power cut. */
+    @Test
+    void oldDisksWaitForFoundersThatAnEarlierReleaseAddedAgain() {
+        var cluster = namingItsFounders(0, 5);
+        List<String> left = List.of("n4", "n5");
+        left.forEach(id -> retire(cluster, id));
+        List<Disk> copies =
+                founders(cluster).stream().map(machine -> machine.disk).toList();
+        cluster.machine("n3").kill();
+        cluster.runFor(2000);
+        // A leader that knows of no founders accepts them, as an earlier release did.
+        Map<String, String> named = cluster.foundersInStatuses;
+        cluster.foundersInStatuses = Map.of();
+        left.forEach(id -> ask(cluster, MembershipChange.Kind.ADD, id));
+        cluster.foundersInStatuses = named;
+        cluster.machines.forEach(Machine::cutPower);
+        for (int i = 0; i < 2; i++) cluster.machines.get(i).disk = copies.get(i);
+
+        founders(cluster).forEach(Machine::start);
+
+        if (catchThrowable(() -> cluster.runFor(5000)) instanceof Throwable violation) {
+            assertThat(violation).hasMessageContaining("leads without a committed entry");
+            abort("expected failure: old disks do not wait for founders that an earlier release added again");
+        }
     }
 
     @Test
