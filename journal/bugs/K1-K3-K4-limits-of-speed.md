@@ -45,3 +45,6 @@ time watched, and slowdowns of 2.3 and 2.7 where 2 is allowed.
 Two parts have no such test, because a small run did not show them. A crowd of 5,000 was served in order in 95% of its pairs. A
 model of 500,000 events was not slower than a short log, whose cold start swamped the comparison. Their full sizes are
 `bench storm-plain --naive` and `bench history --aged`.
+
+Healing on a starved core has none either. It needs a busy loop beside the nodes for over two minutes, which is too much for CI.
+The README has the command that showed it.

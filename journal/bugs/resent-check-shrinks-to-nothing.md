@@ -23,6 +23,7 @@ round in that same way.
 
 The tester's script allows 30 s, and **still fails** on busy cores: a stretch of 700 events takes about as long as its whole timeout, so it needs
 some 1,700 attempts. Allowed 240 s, it settled twice, in 160 and 229 s. The build before did not, in two runs beside those.
+`CheckProgressTest.itNeedsFewMoreAttemptsThanTheWholeCountTakesTimeouts` shows that in a model, and is expected to fail.
 
 ## Cost
 
