@@ -3,6 +3,7 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.LocalNode;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -24,5 +25,18 @@ class SilentNodeTest extends RealProcessTest {
         assertThat(fault.nodes()).containsExactly(id);
         assertThat(run.join().exitCode()).isNotEqualTo(ExitCode.OK);
         assertThat(run.join().err()).contains("there is no voter no-such-voter");
+    }
+
+    @Test
+    void aLongTimeoutIsNotSpentOnTheVoterThatIsToBeRemoved() {
+        start(3);
+        LocalNode frozen = cluster.followers().getFirst();
+        frozen.pause();
+
+        CompletableFuture<CommandRun> run = CompletableFuture.supplyAsync(
+                () -> kestrel("member", "remove", frozen.id(), "--timeout", "3600"), Thread::startVirtualThread);
+
+        await("the command to end", run::isDone);
+        run.join().succeeded();
     }
 }

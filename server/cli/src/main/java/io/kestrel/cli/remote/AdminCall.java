@@ -40,7 +40,7 @@ final class AdminCall {
                 System.nanoTime() + connection.timeoutOr(DEFAULT_TIMEOUT).toNanos();
         var budget = new RetryBudget(connection.timeout());
         for (long beganNanos = System.nanoTime(); ; LockSupport.parkNanos(BETWEEN_TRIES.toNanos())) {
-            ClusterProbe survey = ClusterProbe.ofOneCluster(connection);
+            ClusterProbe survey = ClusterProbe.beforeAChange(connection);
             NodeStatus asked = survey.bestInformed().orElseThrow();
             try {
                 ask(survey, asked.node(), what, request);

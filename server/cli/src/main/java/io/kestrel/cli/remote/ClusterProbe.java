@@ -38,7 +38,10 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
     private static final int MOST_AT_ONCE = 64;
 
     static ClusterProbe of(ConnectOptions connection) {
-        Duration timeout = connection.timeoutOr(TIMEOUT);
+        return of(connection, connection.timeoutOr(TIMEOUT));
+    }
+
+    private static ClusterProbe of(ConnectOptions connection, Duration timeout) {
         Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
         var probe = new ClusterProbe(answers, connection.addresses());
         Credentials credentials = connection.credentials();
@@ -63,6 +66,12 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
     /** For a command that must know which cluster is meant. */
     static ClusterProbe ofOneCluster(ConnectOptions connection) {
         return of(connection).requireOneCluster().unlessAStranger(connection);
+    }
+
+    /** For a command whose timeout is meant for its work, which must not be spent on one silent node. */
+    static ClusterProbe beforeAChange(ConnectOptions connection) {
+        Duration timeout = Collections.min(List.of(TIMEOUT, connection.timeoutOr(TIMEOUT)));
+        return of(connection, timeout).requireOneCluster().unlessAStranger(connection);
     }
 
     /** A local cluster's folder says which addresses are its own. */

@@ -85,7 +85,7 @@ public final class MemberCommand {
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
         if (oldId.equals(newId)) throw CommandFailure.invalid("The new node needs an id of its own.");
-        List<Member> members = ClusterProbe.ofOneCluster(connection).voters();
+        List<Member> members = ClusterProbe.beforeAChange(connection).voters();
         // With the new voter in and the old one gone, this is a repeat. The leader still refuses an id that never was a
         // voter.
         if (members.stream()
