@@ -14,6 +14,8 @@ or the first case must not arise.
 
 ## Fix
 
+This is the first fix. It has since been [narrowed to a second founder](removed-founder-is-refused.md), and its tests with it.
+
 The leader refuses to add a founder that is no voter, and says to use a new id, which is awaited. It checks when the
 addition begins, and again when the newcomer has caught up.
 

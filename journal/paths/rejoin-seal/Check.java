@@ -26,6 +26,7 @@ public final class Check {
         Model model = new Model();
         model.groups = Arrays.stream(options.getOrDefault("voters", "ABC").split(","))
             .mapToInt(group -> group.chars().map(node -> 1 << node - 'A').sum()).toArray();
+        model.founders = options.containsKey("founders") ? options.get("founders").chars().map(node -> 1 << node - 'A').sum() : model.groups[0];
         model.voters = Integer.bitCount(Arrays.stream(model.groups).reduce(0, (a, b) -> a | b));
         model.reads = option("reads", 1) == 1;
         model.seals = option("seals", 1) == 1;

@@ -37,12 +37,15 @@ final class Model {
         LAST_VOTER_IS_BELIEVED, // the voter that a removal leaves alone counts although it is in doubt
         LAST_ENTRY_IS_IGNORED, // a node stands although the seals of a majority name entries that it lacks
         LATER_VOTERS_IGNORED, // a node in doubt backs a log without asking the nodes on its command line that the log lacks
-        FOUNDERS_RETURN      // a removed founder is added again, although there have been more than three nodes
+        FOUNDERS_RETURN,     // a removed founder is added again beside another, although there have been more than three nodes
+        RETURNED_FOUNDER_COUNTS // the voters change although too few of them, without such a founder, hold the last change
     }
 
     int voters, m = 1, maxTerm = 3, maxPerTerm = 2, maxLog = 3;
     /** The successive memberships, as bit sets of nodes. */
     int[] groups;
+    /** The others of the first membership were added before the search begins. */
+    int founders;
     boolean reads, seals, floors;
     /** Whether a laggard may restart within its process and go on counting, and whether its seal may be out of sight then. */
     boolean resumes, hides;
@@ -270,7 +273,7 @@ final class Model {
     private boolean hasMisgivings(Node x, int n, long log) {
         if (!later || flaw == Flaw.LATER_VOTERS_IGNORED || x.standing != Standing.UNCONFIRMED) return false;
         for (int p = 0; p < voters; p++) {
-            if (p == n || !in(x.named & ~groups[0] & ~votersBy(log), p)) continue;
+            if (p == n || !in(x.named & ~founders & ~votersBy(log), p)) continue;
             if (Logs.lastId(x.heard[p]) > Logs.lastId(log) && (votersBy(x.heard[p]) & ~votersBy(log)) != 0) return true;
         }
         return false;
@@ -282,12 +285,22 @@ final class Model {
         return Arrays.stream(s.campaigns).mapToInt(c -> Logs.changes(Logs.prefix(c.log, c.commit))).max().orElse(0);
     }
 
-    /** A newcomer is confirmed first, a founder returns only among three nodes, and the next voters must tolerate the bad disks. */
+    /** A newcomer is confirmed first, only one founder returns among more than three nodes, and the next voters must tolerate the bad disks. */
     private boolean mayChange(State s, int changes) {
         if (!later || changes % 2 == 1) return true;
-        int next = current(changes + 1), joining = next & ~current(changes), known = 0;
-        for (int g = 0; g <= changes / 2; g++) known |= groups[g];
-        if ((joining & groups[0]) != 0 && Integer.bitCount(known) > 3 && flaw != Flaw.FOUNDERS_RETURN) return false;
+        int next = current(changes + 1), joining = next & ~current(changes), known = next, left = 0;
+        for (int g = 0; g <= changes / 2; g++) {
+            known |= groups[g];
+            left |= ~groups[g];
+        }
+        int returned = Integer.bitCount(known) > 3 ? next & founders & left : 0;
+        if ((joining & returned) != 0) {
+            if (returned != joining && flaw != Flaw.FOUNDERS_RETURN) return false;
+        } else if (Integer.bitCount(returned) == 1 && Integer.bitCount(next) > 2 && flaw != Flaw.RETURNED_FOUNDER_COUNTS) {
+            int holders = 0;
+            for (int p = 0; p < voters; p++) if (in(next & ~returned, p) && Logs.changes(s.nodes[p].log) >= changes) holders++;
+            if (holders <= (Integer.bitCount(next) - 1) / 2) return false;
+        }
         for (int p = 0; p < voters; p++) if (in(joining, p) && s.nodes[p].standing != Standing.CONFIRMED) return false;
         return tolerates(s, next, -1, false);
     }

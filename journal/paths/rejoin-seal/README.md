@@ -72,9 +72,11 @@ with the earliest log that it has had since, and nobody calls unasked. A walk be
 | Without this rule | An entry is lost with the voters |
 |---|---|
 | A node in doubt waits for the added nodes on its command line | ABC, ABCD, ABCDE; and ABC, ABCD, ABD |
-| A founder does not return [once there have been four nodes](../../bugs/founders-added-again-are-not-awaited.md) | ABCDE, ABCD, ABC, ABCD, ABCDE; ABCD, ABC, ABCD, ABD; and ABC, ABCD, ABD, ABCD, ACD |
+| [Only one voter is a founder that has returned](../../bugs/removed-founder-is-refused.md), once there have been four nodes | ABCDE, ABCD, ABC, ABCD, ABCDE |
+| Beside it, enough of the others hold the last change before the next | ABCD, ABC, ABCD, ABD; and ABC, ABCD, ABD, ABCD, ACD |
 
-With both, nothing was lost in 200,000 walks for each of those, for four in which one of three founders returns, and for three longer replacements. A log has nine entries, so
+With all three, nothing was lost in 200,000 walks for each of those, for six more in which one founder of a larger cluster returns, for four in which one of three founders
+returns, and for three longer replacements. The last four lines of output are from before the last two rules took this form, which allow no more in those searches. A log has nine entries, so
 there are at most four changes. These searches have no second machines, frozen processes or seals that prove a disk old, and no command line is out of date.
 
 **Not checked here:** JRaft, timers, `vouch`, the seal's file, and whether the cluster makes progress.

@@ -13,10 +13,15 @@ for voters in ABC,ABCD,ABCDE ABC,ABCD,ABD; do
   check voters=$voters expect=loss reads=0 flaw=LATER_VOTERS_IGNORED
   check voters=$voters
 done
-for voters in ABCDE,ABCD,ABC,ABCD,ABCDE ABCD,ABC,ABCD,ABD ABC,ABCD,ABD,ABCD,ACD; do
-  check voters=$voters expect=loss reads=0 flaw=FOUNDERS_RETURN
+check voters=ABCDE,ABCD,ABC,ABCD,ABCDE expect=loss reads=0 flaw=FOUNDERS_RETURN
+check voters=ABCDE,ABCD,ABC,ABCD,ABCDE
+for voters in ABCD,ABC,ABCD,ABD ABC,ABCD,ABD,ABCD,ACD; do
+  check voters=$voters expect=loss reads=0 flaw=RETURNED_FOUNDER_COUNTS
   check voters=$voters
 done
+# One founder of a larger cluster returns.
+for voters in ABCDE,ABCD,ABCDE,ABCE,ABE ABCD,ABC,ABCD,ABCDE,ABDE ABCD,ABC,AB,ABD,AD ABCDEF,ABCDE,ABCDEF,ABCDF; do check voters=$voters; done
+for voters in ABCDE,ABDE,ADE,ACDE,ACD ABCDE,ABDE,ABD,ABCD,ABCDE; do check voters=$voters founders=ABC; done
 # One of three founders returns.
 for voters in ABC,AB,ABC,AC ABC,AB,A,AC,ABC ABC,AB,ABC,ABCD,ACD ABC,AB,ABC,ABCD,ABCDE; do check voters=$voters; done
 for voters in ABC,ABCD,ABD,ABDE,ADE ABC,ABCD,ABCDE,ABDE,ADE ABCDE,ABCDEF,ABCDF; do check voters=$voters; done

@@ -121,15 +121,18 @@ class MembershipTest {
         }
     }
 
-    /** Old disks would not wait for it, since a command line that names it again looks like one that was never changed. */
+    /** Old disks would wait for neither, since a command line that names them again looks like one that was never changed. */
     @ParameterizedTest
     @CsvSource({"4, 0", "3, 1"})
-    void butNotAFounderOfAClusterThatHasHadMoreThanThreeNodes(int founders, int added) {
+    void butNotASecondFounderOfAClusterThatHasHadMoreThanThreeNodes(int founders, int added) {
         try (var cluster = TestCluster.founded(directory, founders)) {
             for (int i = 0; i < added; i++) {
                 TestNode node = cluster.newNode().start();
                 HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(node.id, node.address));
             }
+            TestNode first = cluster.nodes.get(1);
+            HistoryTest.change(cluster, () -> cluster.leader().consensus().removeVoter(first.id));
+            HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(first.id, first.address));
             TestNode removed = cluster.nodes.getFirst();
             HistoryTest.change(cluster, () -> cluster.leader().consensus().removeVoter(removed.id));
 

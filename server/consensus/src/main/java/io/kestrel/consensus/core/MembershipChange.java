@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class MembershipChange {
 
     private final Environment env;
     private final Leader leader;
+    private final ReturnedFounders returned;
     private final String id;
     private final BooleanSupplier isTurnFree;
     private final List<Consumer<Completion>> callers = new ArrayList<>();
@@ -53,6 +55,7 @@ public final class MembershipChange {
         this.leader = leader;
         this.command = command;
         this.isTurnFree = isTurnFree;
+        returned = new ReturnedFounders(env);
         id = command.id;
         stageNanos = env.now();
         onTick = this::awaitOffice;
@@ -104,26 +107,16 @@ public final class MembershipChange {
         if (id.equals(env.id())) settle();
         // A repeated request waits too, for its caller may remove another voter next.
         else if (voters().contains(id)) next(() -> awaitFit(0, this::settle));
-        else if (wouldNotBeAwaited()) refuseFounder();
+        else if (returned.bars(id, voters())) refuseFounder();
         else if (env.node().addedAt(id) instanceof String former && !former.equals(address)) refuseMove(former);
         else propose(new Barrier(Set.of(), Map.of(id, address)), index -> next(() -> feed(index)));
     }
 
-    /**
-     * Rejoin rule 12 awaits no founder, since a command line that names one again looks like one that was never changed. So
-     * disks from while it was away could elect a leader without it. Among three nodes they cannot: a log that lacks one of
-     * them needs the vote of each other one, and only one disk may be old.
-     */
-    private boolean wouldNotBeAwaited() {
-        return env.node().profile().founders().containsKey(id)
-                && env.node().nodesInHistory().size() > 3;
-    }
-
     private void refuseFounder() {
         end(new Completion.Impossible(
-                ("%s founded this cluster and was removed. It cannot return under that id, since old disks would not wait for it. "
-                                + "Start it on an empty folder with a new id, and add that.")
-                        .formatted(id)));
+                ("%s founded this cluster and was removed. It cannot return under that id while %s, which did so, is a voter, "
+                                + "since old disks would wait for neither. Start it on an empty folder with a new id, and add that.")
+                        .formatted(id, returned.among(voters()).getFirst())));
     }
 
     /** Rules 10 and 12 await an id, at the address in the old disk's log. What answers there must be that voter. */
@@ -161,13 +154,11 @@ public final class MembershipChange {
     }
 
     private void promote() {
-        // A fourth node may have come while this one caught up.
-        if (wouldNotBeAwaited()) {
-            refuseFounder();
-            return;
-        }
-        changeVoters(Stream.concat(voters().stream(), Stream.of(id)).toList());
-        next(this::nudge);
+        List<String> grown = Stream.concat(voters().stream(), Stream.of(id)).toList();
+        // A fourth node or another founder may have come while this one caught up.
+        if (returned.bars(id, voters())) refuseFounder();
+        else if (returned.needOthersIn(grown)) changeOnceStored(grown);
+        else changeVoters(grown);
     }
 
     /**
@@ -199,20 +190,29 @@ public final class MembershipChange {
             // change.
             next(() -> handOver(leader.followers.bestSuccessor(_ -> true), "no other voter is", this::end));
         } else {
-            next(() -> awaitStored(Long.MAX_VALUE, rest));
-            propose(Barrier.PLAIN, index -> onTick = () -> awaitStored(index, rest));
+            changeOnceStored(rest);
         }
     }
 
-    /** A voter may answer heartbeats and yet store nothing, so the rest must first show that they could commit an entry. */
-    private void awaitStored(long index, List<String> rest) {
-        if (env.quorum().reached(Voters.of(rest), voter -> worthAsHolderOf(index, voter))) {
-            next(() -> {});
-            changeVoters(rest);
+    private void changeOnceStored(List<String> wanted) {
+        next(() -> awaitStored(Long.MAX_VALUE, wanted));
+        propose(Barrier.PLAIN, index -> onTick = () -> awaitStored(index, wanted));
+    }
+
+    /** A voter may answer heartbeats and yet store nothing, so those wanted must first show that they could commit an entry. */
+    private void awaitStored(long index, List<String> wanted) {
+        boolean couldCommit = env.quorum().reached(Voters.of(wanted), voter -> worthAsHolderOf(index, voter));
+        Predicate<String> holdsIt = voter -> worthAsHolderOf(index, voter) instanceof Standing worth && worth.trusted();
+        if (couldCommit && returned.haveEnoughOthersIn(wanted, holdsIt)) {
+            changeVoters(wanted);
         } else if (env.now() - stageNanos > STORING_LIMIT_TIMEOUTS * env.electionTimeoutNanos()) {
             tryLater(
-                    "without %s, too few of %s store new entries. Remove a voter whose disk hangs or is full first, or let one that is behind catch up."
-                            .formatted(id, rest));
+                    "%s %s, too few of %s store new entries%s. Remove a voter whose disk hangs or is full first, or let one that is behind catch up."
+                            .formatted(
+                                    command.kind == Kind.ADD ? "with" : "without",
+                                    id,
+                                    wanted,
+                                    couldCommit ? ", not counting a founder that was added again" : ""));
         }
     }
 
@@ -253,6 +253,7 @@ public final class MembershipChange {
     }
 
     private void changeVoters(List<String> voters) {
+        next(command.kind == Kind.ADD ? this::nudge : () -> {});
         env.raft().changeVoters(leader.term, voters, this::end);
     }
 

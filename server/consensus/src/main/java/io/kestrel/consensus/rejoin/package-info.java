@@ -47,7 +47,8 @@
  * <ol start="12">
  *   <li><b>Later voters.</b> A node that is not trusted first listens for other nodes. It backs no candidate whose log lacks a
  *       node on its command line, until that one has answered. Nor one whose log is behind a peer's that has further voters.
- *       Founders are not awaited, so one that was removed cannot return under its id once there have been four nodes.
+ *       Founders are not awaited. So once there have been four nodes, only one voter may be a founder that has returned, and
+ *       before each change more of the others must hold the log than can have old disks.
  *       An id that was added keeps its address for good, so that no former machine can answer for it.
  * </ol>
  *

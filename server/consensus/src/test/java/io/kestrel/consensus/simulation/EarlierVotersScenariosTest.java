@@ -163,13 +163,14 @@ class EarlierVotersScenariosTest {
                     .map(id -> cluster.awaitEnd(cluster.ask(cluster.leader(), MembershipChange.Kind.ADD, id)))
                     .toList();
 
-            if (ends.contains(Completion.DONE)) {
+            if (ends.stream().allMatch(Completion.DONE::equals)) {
                 cluster.machines.forEach(Machine::cutPower);
                 for (int i = 0; i < 2; i++) cluster.machines.get(i).disk = copies.get(i);
                 founders(cluster).forEach(Machine::start);
                 cluster.runFor(5000);
             }
-            assertThat(ends).allMatch(Completion.Impossible.class::isInstance);
+            assertThat(ends.getFirst()).isEqualTo(Completion.DONE);
+            assertThat(ends.getLast()).isInstanceOf(Completion.Impossible.class);
         });
     }
 
@@ -200,19 +201,82 @@ class EarlierVotersScenariosTest {
     }
 
     @Test
-    void norDoesOneOfThreeReturnIfAFourthNodeIsAddedWhileItCatchesUp() {
+    void norDoesOneReturnIfAnotherDoesWhileItCatchesUp() {
         Seeds.of(SEEDS).forEach(seed -> {
-            var cluster = namingItsFounders(seed, 3);
-            retire(cluster, "n3");
-            cluster.machine("n3").cannotServe = true;
-            List<Completion> returning = cluster.ask(cluster.leader(), MembershipChange.Kind.ADD, "n3");
+            var cluster = namingItsFounders(seed, 5);
+            List.of("n4", "n5").forEach(id -> retire(cluster, id));
+            cluster.machine("n5").cannotServe = true;
+            List<Completion> returning = cluster.ask(cluster.leader(), MembershipChange.Kind.ADD, "n5");
             cluster.runFor(1000);
             assertThat(returning).isEmpty();
 
-            ask(cluster, MembershipChange.Kind.ADD, cluster.newMachine().id);
-            cluster.machine("n3").cure();
+            ask(cluster, MembershipChange.Kind.ADD, "n4");
+            cluster.machine("n5").cure();
 
             assertThat(cluster.awaitEnd(returning)).isInstanceOf(Completion.Impossible.class);
+        });
+    }
+
+    @Test
+    void oneOfFiveFoundersReturnsAndTwoOldDisksElectNobodyWithAVoterThatMissedIt() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = namingItsFounders(seed, 5);
+            retire(cluster, "n5");
+            List<Disk> copies =
+                    founders(cluster).stream().map(machine -> machine.disk).toList();
+            cluster.machine("n3").kill();
+            cluster.runFor(2000);
+
+            ask(cluster, MembershipChange.Kind.ADD, "n5");
+
+            cluster.machines.forEach(Machine::cutPower);
+            for (int i = 0; i < 2; i++) cluster.machines.get(i).disk = copies.get(i);
+            founders(cluster).forEach(Machine::start);
+            cluster.runFor(5000);
+            assertThat(founders(cluster)).noneMatch(Machine::leads);
+            heal(cluster);
+        });
+    }
+
+    /** With n3 emptied, one old disk would leave nobody among the earlier voters that knows of the return. */
+    @Test
+    void aReturnedFounderDoesNotStandInForAVoterThatMissedItsReturn() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = namingItsFounders(seed, 4);
+            retire(cluster, "n4");
+            Disk copy = cluster.machine("n1").disk;
+            cluster.machine("n2").kill();
+            cluster.runFor(2000);
+            ask(cluster, MembershipChange.Kind.ADD, "n4");
+            ask(cluster, MembershipChange.Kind.TRANSFER, "n1");
+            cluster.runFor(500);
+
+            Completion end = cluster.awaitEnd(cluster.ask(cluster.leader(), MembershipChange.Kind.REMOVE, "n3"));
+
+            if (end.equals(Completion.DONE)) {
+                cluster.machines.forEach(Machine::cutPower);
+                cluster.machine("n1").disk = copy;
+                cluster.machine("n3").disk = Disk.EMPTY;
+                founders(cluster).forEach(Machine::start);
+                cluster.runFor(5000);
+            }
+            assertThat(end).isInstanceOf(Completion.TryLater.class);
+            heal(cluster);
+            retire(cluster, "n3");
+        });
+    }
+
+    @Test
+    void butAVoterThatIsDeadIsReplacedBesideIt() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = namingItsFounders(seed, 4);
+            retire(cluster, "n4");
+            cluster.machine("n2").kill();
+            cluster.runFor(2000);
+
+            ask(cluster, MembershipChange.Kind.ADD, "n4");
+            ask(cluster, MembershipChange.Kind.ADD, cluster.newMachine().id);
+            ask(cluster, MembershipChange.Kind.REMOVE, "n2");
         });
     }
 

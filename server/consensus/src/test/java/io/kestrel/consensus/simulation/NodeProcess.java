@@ -279,7 +279,12 @@ final class NodeProcess implements CoreHost, CoreTransport {
 
     @Override
     public @Nullable String addedAt(String node) {
-        return null; // No machine moves.
+        for (Entry entry : raft.log.entries()) {
+            if (entry.barrier() instanceof Barrier barrier
+                    && barrier.addresses().containsKey(node))
+                return barrier.addresses().get(node); // No machine moves.
+        }
+        return null;
     }
 
     @Override
