@@ -22,17 +22,17 @@ final class Failures {
     /** SQLSTATEs: connection, read-only standby, rollback, resources, lock, shutdown, I/O, and H2's lock timeout. */
     private static final List<String> PASSING = List.of("08", "25006", "25P03", "40", "53", "55P03", "57", "58", "HYT");
 
-    /** H2's own states: I/O, a damaged file, a lost connection, no memory, and a read-only, closed or locked database. */
+    /** H2's own states: a damaged file, a lost connection, no memory, and a read-only, closed or locked database. */
     private static final List<String> PASSING_ON_H2 =
-            List.of("90028", "90031", "90030", "90067", "90108", "90097", "90098", "90121", "90135");
+            List.of("90030", "90067", "90108", "90097", "90098", "90121", "90135");
 
-    /** Syntax errors, unknown names and missing rights, and an unknown schema. */
-    private static final List<String> MISSING = List.of("42", "3F");
+    /** Syntax errors, unknown names, missing rights, an unknown schema, a wrong number of columns, a spent sequence. */
+    private static final List<String> MISSING = List.of("42", "3F", "21S", "2200H");
 
-    /** H2's own states: a missing right, schema, function, sequence, domain or class, and an invalid view. */
+    /** H2's own states: a missing right, schema, function, sequence, domain or class, an invalid view, a spent sequence. */
     private static final List<String> MISSING_ON_H2 = List.of(
             "90096", "90040", "90134", "90079", "90022", "90077", "90132", "90036", "90120", "90043", "90086", "90139",
-            "90109");
+            "90109", "90006");
 
     private static final int MOST_CAUSES = 20;
 

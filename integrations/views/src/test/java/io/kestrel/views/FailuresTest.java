@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.views.Failures.Blame;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +29,7 @@ class FailuresTest {
             new Sql(admin).execute("""
                     CREATE TABLE seats (seat INT PRIMARY KEY);
                     CREATE TABLE notes (note INT);
+                    CREATE SEQUENCE spent MAXVALUE 2;
                     CREATE USER clerk PASSWORD 'pw';
                     GRANT ALL ON seats TO clerk;
                     CREATE FORCE VIEW sales AS SELECT * FROM gone""");
@@ -39,6 +44,8 @@ class FailuresTest {
                 "INSERT INTO shop.lines VALUES 1",
                 "INSERT INTO seats VALUES price_of(1)",
                 "INSERT INTO seats VALUES NEXT VALUE FOR numbers",
+                "INSERT INTO seats VALUES (1, 2)",
+                "INSERT INTO seats VALUES NEXT VALUE FOR spent, NEXT VALUE FOR spent, NEXT VALUE FOR spent",
                 "SELECT * FROM sales",
                 "CHECKPOINT"
             })
@@ -52,6 +59,28 @@ class FailuresTest {
             })
     void badDataIsBlamedOnTheEvent(String statement) throws SQLException {
         assertThat(blameFor(statement, ";USER=CLERK;PASSWORD=pw")).isEqualTo(Blame.EVENT);
+    }
+
+    /** H2 calls it an I/O error, like one of its own disk. */
+    @Test
+    void soIsDataThatFailsAsAStream() throws SQLException {
+        var cutShort = new InputStream() {
+            @Override
+            public int read() throws IOException {
+                throw new EOFException();
+            }
+
+            @Override
+            public int read(byte[] into, int offset, int length) throws IOException {
+                return read();
+            }
+        };
+        try (Connection connection = DriverManager.getConnection(url);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO notes VALUES ?")) {
+            Throwable failure = catchThrowable(() -> insert.setBinaryStream(1, cutShort));
+            assertThat(failure).isInstanceOf(SQLException.class);
+            assertThat(Failures.blame(failure)).isEqualTo(Blame.EVENT);
+        }
     }
 
     @Test
