@@ -218,8 +218,8 @@ public final class Admin {
                             });
                 }));
             } catch (InvalidRequestException e) {
-                // This node's word does not hold for a copy that went to another.
-                if (inDoubt && Failures.isOtherHistory(e))
+                // An earlier copy may meet another node, a token that is still good, or room for one more rule.
+                if (inDoubt)
                     throw Failures.unavailable("an earlier attempt was not answered, and now: " + e.getMessage());
                 throw e;
             } catch (UnavailableException e) {

@@ -28,7 +28,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +47,9 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     final AtomicInteger streams = new AtomicInteger();
     final AtomicInteger otherHistories = new AtomicInteger();
     final AtomicLong eventsStreamed = new AtomicLong();
+
+    /** How the next changes of a rule end. */
+    final Queue<Throwable> ruleChangeFailures = new ConcurrentLinkedQueue<>();
 
     volatile boolean voter = true;
     volatile int readMillis;
@@ -271,6 +276,11 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     }
 
     private final class StatusService extends AdminGrpc.AdminImplBase {
+        @Override
+        public void changeRule(AdminWire.RuleChange request, StreamObserver<AdminWire.RuleChanged> out) {
+            out.onError(ruleChangeFailures.remove());
+        }
+
         @Override
         public void status(AdminWire.StatusRequest request, StreamObserver<AdminWire.NodeStatus> out) {
             if (frozen) return;
