@@ -1,20 +1,29 @@
 package io.kestrel.client.records;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.Version;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.deser.std.NumberDeserializers.NumberDeserializer;
 import com.fasterxml.jackson.databind.introspect.AccessorNamingStrategy;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.DefaultAccessorNamingStrategy;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import java.io.IOException;
 import java.lang.annotation.Annotation;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /** A record as a JSON object with a field for each component. Times are ISO 8601 text. */
@@ -22,6 +31,7 @@ final class DefaultJson {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .annotationIntrospector(new RefusedAnnotations())
             .addModules(new Jdk8Module(), new JavaTimeModule())
+            .addModule(new SimpleModule().addDeserializer(Number.class, new AllDigits()))
             .accessorNaming(new OnlyComponents())
             // A repeated decision is recognised by its bytes, so the same record must give the same ones.
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
@@ -43,6 +53,25 @@ final class DefaultJson {
 
     static Object read(byte[] json, Class<?> record) throws IOException {
         return MAPPER.readValue(json, record);
+    }
+
+    /** Jackson also asks this for a number in an {@code Object}. It stays a Double unless that would change a digit. */
+    private static final class AllDigits extends JsonDeserializer<Number> {
+        @Override
+        public Number deserialize(JsonParser json, DeserializationContext context) throws IOException {
+            Number usual = (Number) NumberDeserializer.instance.deserialize(json, context);
+            if (!json.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) return usual;
+            BigDecimal written = new BigDecimal(json.getText());
+            return isPrintOf(usual.doubleValue(), written) ? usual : written;
+        }
+
+        /** Other languages, and Java before 19, may print a double with more digits than it needs. */
+        private static boolean isPrintOf(double value, BigDecimal written) {
+            if (!Double.isFinite(value)) return false;
+            BigDecimal rounded =
+                    new BigDecimal(value).round(new MathContext(written.precision(), RoundingMode.HALF_EVEN));
+            return written.compareTo(BigDecimal.valueOf(value)) == 0 || written.compareTo(rounded) == 0;
+        }
     }
 
     /** A method such as {@code isFree()} is derived from the event, and is no part of it. */

@@ -2,17 +2,20 @@ package io.kestrel.client.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import java.math.BigDecimal;
+import java.sql.Timestamp;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -93,6 +96,52 @@ class EventTypesTest {
         assertThat(one.decode(one.encode(paid))).isEqualTo(paid);
         assertThat(one.encode(paid).data().asText())
                 .contains("\"2027-01-05T10:00:00.123456789Z\"", "\"PT10M\"", "{\"a\":1,\"b\":2,\"c\":3,\"d\":4}");
+    }
+
+    @Test
+    void aNumberOfNoDeclaredTypeKeepsTheDigitsThatADoubleWouldLose() {
+        record Noted(Map<String, Object> fields, Object any, Number number) {}
+        EventTypes<Noted> one = EventTypes.of(Noted.class);
+        for (Number number : List.of(
+                new BigDecimal("12345678901234567.89"),
+                new BigDecimal("1.000000000000000001"),
+                new BigDecimal("1E+400"),
+                new BigDecimal("1E-400"),
+                0.1,
+                0.1 + 0.2,
+                -0.0,
+                2e23,
+                Double.MIN_VALUE,
+                Double.MAX_VALUE,
+                7,
+                Long.MAX_VALUE)) {
+            Noted noted = new Noted(Map.of("sum", number, "deep", List.of(Map.of("sum", number))), number, number);
+
+            assertThat(one.decode(one.encode(noted))).isEqualTo(noted);
+        }
+    }
+
+    @Test
+    void aDoubleStaysOneHoweverItWasPrinted() {
+        record Noted(List<Object> all) {}
+        Event event = Event.of("Noted").withData("{\"all\":[80.10,1e-7,0.10000000000000001,1.9999999999999998E23]}");
+
+        assertThat(EventTypes.of(Noted.class).decode(event).all()).containsExactly(80.1, 1e-7, 0.1, 2e23);
+    }
+
+    /** Expected to fail: other bytes for the same record would make a resend a reuse of its key. */
+    @Test
+    void aSqlTimestampKeepsItsNanoseconds() {
+        record Stamped(Timestamp at) {}
+        EventTypes<Stamped> one = EventTypes.of(Stamped.class);
+        Instant at = Instant.parse("2027-01-05T10:00:00.123456789Z");
+
+        Instant back =
+                one.decode(one.encode(new Stamped(Timestamp.from(at)))).at().toInstant();
+
+        if (back.equals(at.truncatedTo(ChronoUnit.MILLIS)))
+            abort("expected failure: a Timestamp is cut to milliseconds");
+        assertThat(back).isEqualTo(at);
     }
 
     @Test

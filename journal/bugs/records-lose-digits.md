@@ -1,0 +1,32 @@
+# `EventTypes` lost digits of a number, and cuts a `Timestamp` (the latter is open)
+
+## How it showed
+
+A tester of the clients put a `BigDecimal` in a record's `Map<String, Object>`, and read it back as a double:
+12345678901234567.89 becomes 1.2345678901234568E16. A `java.sql.Timestamp` comes back without its micro- and nanoseconds.
+
+## Cause
+
+The number is stored whole, but Jackson reads a fraction as a double unless the component's type says otherwise. The
+`Timestamp` is written as a `Date`, so the log never has the rest.
+
+## Fix
+
+In an `Object` or a `Number`, a fraction is read as a `BigDecimal` if the nearest double does not print as that number. The
+others stay Doubles, since JSON does not say which they were, and applications may cast them. So 80.10 is still read as 80.1.
+What is written has not changed.
+
+## Still open
+
+A `Timestamp` is cut as before. To write more digits would give the same record other bytes, and a keyed resend across the
+upgrade would be told that its key was reused. To refuse it would fail that resend too, and every application that stores the
+present time so. Neither was tried. An `Instant` keeps every digit.
+
+## Test
+
+`EventTypesTest.aNumberOfNoDeclaredTypeKeepsTheDigitsThatADoubleWouldLose` and `aDoubleStaysOneHoweverItWasPrinted`.
+`aSqlTimestampKeepsItsNanoseconds` is expected to fail.
+
+## Cost
+
+Code that casts such a number to `Double` now fails where it got a rounded one. Each such fraction is parsed twice.
