@@ -31,3 +31,5 @@ the commit until the statement has ended, so it needs no luck.
 
 It also showed that HikariCP goes on lending the aborted connection, which it does not test while it is in steady use. The view
 then stood still for two minutes, and logged why. The test has the pool drop its connections.
+That is open too, and `aViewGoesOnWhenASessionOfItsPoolIsAborted` is expected to fail. No fix was tried: it would take HikariCP's
+own `evictConnection`, and a view knows only a `DataSource`.

@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.kestrel.model.Position;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -116,6 +118,25 @@ class H2CommitsTest extends ViewFixture {
         List<String> seen = database.select("SELECT step FROM seen");
         if (seen.equals(List.of("1", "1"))) abort("expected failure: H2 commits what an aborted session goes on to do");
         assertThat(seen).containsExactly("1");
+    }
+
+    /** Expected to fail: HikariCP does not take H2's error for a lost connection, and tests only those that were idle. */
+    @Test
+    void aViewGoesOnWhenASessionOfItsPoolIsAborted() throws Exception {
+        RunningView view = start(seats().onFailure(QUICK_STOP).onEvent((event, sql) -> {
+            if (first.getAndSet(false)) {
+                int session =
+                        sql.query("SELECT SESSION_ID()", row -> row.getInt(1)).getFirst();
+                database.execute("CALL ABORT_SESSION(" + session + ")");
+            }
+            apply(event, sql);
+        }));
+        Position last = append("A:1");
+
+        boolean wentOn = view.await(last, Duration.ofSeconds(5));
+        database.pool().getHikariPoolMXBean().softEvictConnections();
+        awaitRows(view, last, "A:1");
+        if (!wentOn) abort("expected failure: HikariCP goes on lending a connection whose H2 session was aborted");
     }
 
     /** The pause lasts until the abort has rolled back, and the abort then waits for {@code resume}. */

@@ -380,6 +380,22 @@ abstract class ViewFailureBehaviour extends ViewFixture {
     }
 
     @Test
+    void anEventWithTwoPartitioningTagsIsNeverAppliedAfterThoseThatPassedIt() throws Exception {
+        RunningView view = start(seats().partitionedBy("seat:", 1)
+                .onFailure(QUICK_PARK)
+                .onEvent((event, sql) -> sql.update("INSERT INTO {seats} VALUES (?, '')", data(event))));
+        Position both =
+                cluster.append(List.of(Event.of(type, "seat:A", "seat:B").withData("both")));
+        Position last = append("A:first", "B:second");
+        awaitRows(view, last, "second:");
+
+        assertThat(view.retryParked()).isZero();
+        view.discardParked(both);
+        assertThat(view.retryParked()).isEqualTo(1);
+        awaitRows(view, last, "first:", "second:");
+    }
+
+    @Test
     void aRetryByAClientThatHasYetToHearOfANewHistoryAppliesNothingOfIt() throws Exception {
         poison.add("2");
         RunningView before = start(seats().onFailure(QUICK_PARK).onEvent(this::apply));
