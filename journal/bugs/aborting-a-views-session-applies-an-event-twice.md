@@ -33,3 +33,4 @@ It also showed that HikariCP goes on lending the aborted connection, which it do
 then stood still for two minutes, and logged why. The test has the pool drop its connections.
 That is open too, and `aViewGoesOnWhenASessionOfItsPoolIsAborted` is expected to fail. No fix was tried: it would take HikariCP's
 own `evictConnection`, and a view knows only a `DataSource`.
+That test shows the stall in about half of its runs, and passes in the others.
