@@ -49,7 +49,8 @@ public final class StatusCollector {
             latest = next;
             latestHasBegun = false;
         }
-        var _ = before.whenComplete((_, _) -> turn.complete(null));
+        // On a thread of its own, or a lone node's surveys would nest on one stack for as long as callers come.
+        var _ = before.whenCompleteAsync((_, _) -> turn.complete(null));
         return next;
     }
 
