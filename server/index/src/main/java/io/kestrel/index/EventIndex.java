@@ -6,6 +6,7 @@ import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.SyncedLog;
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.TypeCodes;
@@ -39,7 +40,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,7 @@ public final class EventIndex implements AutoCloseable {
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile boolean checked;
 
-    private EventIndex(IndexStore database, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
+    private EventIndex(IndexStore database, IndexOptions options, SyncedLog log, ChainHead origin) {
         this.database = database;
         this.files = new IndexFiles(database, options, origin.position());
         this.originPosition = origin.position();
@@ -83,7 +83,7 @@ public final class EventIndex implements AutoCloseable {
                 memory,
                 new MemtableWriter(database, files, typeCodes, options),
                 options,
-                logDurableThrough,
+                log,
                 origin,
                 failure);
     }
@@ -91,17 +91,16 @@ public final class EventIndex implements AutoCloseable {
     /**
      * Opens the index in a folder, or makes an empty one.
      *
-     * @param logDurableThrough the position through which the local log is committed and synced. The files never go
-     *     beyond it, so after a crash they hold no event that the log lacks.
+     * @param log the files never go beyond it, so after a crash they hold no batch that the log lacks
      * @throws DamagedIndexException if the folder is damaged or has another format
      */
-    public static EventIndex open(Path folder, IndexOptions options, LongSupplier logDurableThrough) {
-        return open(folder, options, logDurableThrough, ChainHead.EMPTY);
+    public static EventIndex open(Path folder, IndexOptions options, SyncedLog log) {
+        return open(folder, options, log, ChainHead.EMPTY);
     }
 
     /** For a log that does not begin at position 1: {@code origin} is the head that its first batch follows. */
-    public static EventIndex open(Path folder, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
-        EventIndex index = openWithoutFlushing(folder, options, logDurableThrough, origin);
+    public static EventIndex open(Path folder, IndexOptions options, SyncedLog log, ChainHead origin) {
+        EventIndex index = openWithoutFlushing(folder, options, log, origin);
         try {
             index.checked = CheckedMark.isIn(folder);
             if (index.files.checkpoint() == null) index.markChecked();
@@ -116,16 +115,15 @@ public final class EventIndex implements AutoCloseable {
     }
 
     /** Leaves it to the caller to drive the {@link #flusher()}, as a simulation does. */
-    static EventIndex openWithoutFlushing(
-            Path folder, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
+    static EventIndex openWithoutFlushing(Path folder, IndexOptions options, SyncedLog log, ChainHead origin) {
         IndexFolder.prepare(folder);
-        return openWithoutFlushing(new RocksStore(folder, options), options, logDurableThrough, origin);
+        return openWithoutFlushing(new RocksStore(folder, options), options, log, origin);
     }
 
     public static EventIndex openWithoutFlushing(
-            IndexStore database, IndexOptions options, LongSupplier logDurableThrough, ChainHead origin) {
+            IndexStore database, IndexOptions options, SyncedLog log, ChainHead origin) {
         try {
-            return new EventIndex(database, options, logDurableThrough, origin);
+            return new EventIndex(database, options, log, origin);
         } catch (RuntimeException e) {
             database.close();
             throw e;

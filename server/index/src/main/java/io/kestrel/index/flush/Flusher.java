@@ -2,6 +2,7 @@ package io.kestrel.index.flush;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.SyncedLog;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.files.FlushRateLimiter;
@@ -24,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,7 @@ public final class Flusher {
     private final long fullMemtableBytes;
     private final int horizonKeys;
     private final ChainHead origin;
-    private final LongSupplier logDurableThrough;
+    private final SyncedLog log;
     private final CompletableFuture<UncheckedIOException> failure;
     private final Thread thread =
             Thread.ofPlatform().name("index-flush").daemon().unstarted(this::run);
@@ -81,7 +81,7 @@ public final class Flusher {
             MemtableList memory,
             MemtableWriter writer,
             IndexOptions options,
-            LongSupplier logDurableThrough,
+            SyncedLog log,
             ChainHead origin,
             CompletableFuture<UncheckedIOException> failure) {
         this.failure = failure;
@@ -95,7 +95,7 @@ public final class Flusher {
         this.pace = new CompactionRateLimiter(options.compactionBytesPerSecond(), System.nanoTime());
         this.fullMemtableBytes = options.memtableBytes() / 2;
         this.horizonKeys = options.horizonKeys();
-        this.logDurableThrough = logDurableThrough;
+        this.log = log;
         this.horizonMillis = Math.max(0, memory.layers().keyHorizon().fromMillis());
     }
 
@@ -168,7 +168,7 @@ public final class Flusher {
     public boolean flushOne(RandomGenerator random, Consumer<List<String>> ingestion) {
         return save(() -> {
             ImmutableMemtable frozen = memory.nextToFlush(Duration.ZERO);
-            if (frozen == null || frozen.through() > logDurableThrough.getAsLong()) return false;
+            if (frozen == null || frozen.through() > log.through() || !log.has(frozen.head())) return false;
             FlushRateLimiter spread = paceFor(frozen.memtable());
             if (!ingestInDoubt || !reopen(frozen).equals(frozen.checkpoint())) {
                 List<String> written = writer.write(frozen, random, memory.memtablesToFlush() > 1, spread);

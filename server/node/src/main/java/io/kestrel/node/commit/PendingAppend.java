@@ -97,7 +97,7 @@ final class PendingAppend implements Deadlines.Watched {
         this.group = group;
         this.caller = caller;
         this.findings = new Findings(group, this::reserveRoomFor);
-        this.weightBytes = estimateBytes(group);
+        this.weightBytes = estimateBytes(group) + estimateBytes(ruleChange);
         this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft() / 8);
     }
 
@@ -262,6 +262,14 @@ final class PendingAppend implements Deadlines.Watched {
             for (Event event : member.events()) bytes += estimateBytes(event);
             for (Limit limit : member.limits()) bytes += estimateBytes(limit.taken()) + estimateBytes(limit.returned());
         }
+        return bytes;
+    }
+
+    private static int estimateBytes(@Nullable RuleChange change) {
+        if (change == null || !(change.rule() instanceof Rule rule)) return 0;
+        int bytes = rule.tag().length();
+        for (String type : rule.taken()) bytes += type.length();
+        for (String type : rule.returned()) bytes += type.length();
         return bytes;
     }
 

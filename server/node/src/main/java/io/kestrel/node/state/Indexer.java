@@ -3,6 +3,7 @@ package io.kestrel.node.state;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.SyncedLog;
 import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.Disk;
@@ -171,7 +172,7 @@ public final class Indexer implements AutoCloseable {
     private EventIndex open() {
         EventIndex open = index;
         if (open == null) {
-            open = EventIndex.open(folder, options, applied::durableThrough, origin);
+            open = EventIndex.open(folder, options, SyncedLog.endingAt(applied::durableHead), origin);
             open.failure().thenAccept(onFatal);
             index = open;
             awaitsRoom = false;
