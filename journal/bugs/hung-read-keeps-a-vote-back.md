@@ -15,13 +15,17 @@ entries under the same lock, and one run hung alike in a read that was not the p
 
 ## Fix
 
-None yet, and none was tried. To call every voter with a hung read stalled would take away the votes of those whose read holds no lock.
-A voter should count as stalled once a request for its vote has waited too long.
+Only the status has changed. If the votes suffice, `ClusterWait` counts them again without each voter that reports itself unfit to lead.
+It names those that the election cannot do without, and points to their `unfitToLead`.
+
+The wait remains until the read returns. To call every voter with a hung read stalled would take away the votes of those whose read
+holds no lock.
 
 ## Test
 
-`SickDiskTest.ifTheLaggardHasRebootedTheOthersGoOnOrSayWhomTheyAwait` is expected to fail. It also shows that all go on once the read returns.
+`SickDiskTest.ifTheLaggardHasRebootedTheOthersGoOnOrSayWhomTheyAwait` fails without the fix. It also shows that all go on once the read returns.
 
 ## Cost
 
-None.
+A voter's status does not tell its peers why it is unfit. So they also name one that is merely starting, for as long as the election
+takes. Two hung voters of five, either of which would do, are not named.

@@ -10,6 +10,7 @@ import io.kestrel.consensus.rejoin.Voters;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,7 +36,7 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
         }
         boolean electable = couldElect(this::worthOf);
         if (forLaterVoters(electable, address) instanceof String wait) return wait;
-        if (electable) return "an election is due. No action is needed.";
+        if (electable) return forElection();
 
         List<String> away = those(voter -> standingOf(voter) == null);
         List<String> lost = those(voter -> standingOf(voter) == Standing.LOST_DATA);
@@ -61,6 +62,23 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                 .toList();
         return "%s The voters that run may lack acknowledged events%s. No safe command ends this wait. %s"
                 .formatted(missing, causes.isEmpty() ? "" : ", since " + String.join(" and ", causes), LAST_RESORT);
+    }
+
+    /** A voter that is unfit to lead mostly votes all the same, but not if its read hangs under Raft's lock. */
+    private String forElection() {
+        List<String> unfit = those(voter -> statuses.get(voter) instanceof PeerStatus status
+                && status.health() == Health.IMPAIRED
+                && !couldElectWithout(voter));
+        if (unfit.isEmpty() || voters.all().size() == 1) return "an election is due. No action is needed.";
+        return ("an election is due, and needs the vote of %s, which is unfit to lead. If this lasts, see `unfitToLead` in "
+                        + "that node's status. A read that has not returned can keep its vote back: check the device.")
+                .formatted(names(unfit));
+    }
+
+    private boolean couldElectWithout(String voter) {
+        Map<String, PeerStatus> others = new TreeMap<>(statuses);
+        others.remove(voter);
+        return new ClusterWait(others, voters, quorum).couldElect(this::worthOf);
     }
 
     /** Null unless the voters may have changed since the longest log among these ended. */

@@ -1,7 +1,6 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.SickDisk.State;
 import io.kestrel.disks.FaultyDisk;
@@ -195,7 +194,7 @@ class SickDiskTest {
         }
     }
 
-    /** Expected to fail. The others need its vote, which waits for that lock, and it does not count as stalled. */
+    /** The others need its vote, which waits for that lock, and it does not count as stalled. */
     @Test
     void ifTheLaggardHasRebootedTheOthersGoOnOrSayWhomTheyAwait() throws IOException {
         try (var cluster = threeVoters(false)) {
@@ -205,14 +204,12 @@ class SickDiskTest {
                         .findAny()
                         .orElseThrow()
                         .id;
-                boolean goOn = Eventually.within(
-                        TestCluster.A_WHILE.multipliedBy(3),
-                        () -> others.stream().anyMatch(TestNode::leads));
-                assumeTrue(
-                        goOn
+                cluster.await(
+                        "them to go on, or to name it",
+                        () -> others.stream().anyMatch(TestNode::leads)
                                 || others.stream()
-                                        .anyMatch(node -> node.waitingFor().contains(hung)),
-                        "expected failure: voters wait for one whose read hangs, and say that no action is needed");
+                                        .allMatch(node -> node.waitingFor()
+                                                .matches(".*the vote of [^.]*" + hung + ".*unfitToLead.*")));
             });
         }
     }
