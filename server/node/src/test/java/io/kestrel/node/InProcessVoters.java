@@ -16,9 +16,6 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,8 +37,7 @@ final class InProcessVoters implements AutoCloseable {
     private final Map<String, String> addresses = new TreeMap<>();
     private final Map<String, String> founders;
     private final Map<String, KestrelNode> nodes = new ConcurrentSkipListMap<>();
-    /** Below the ephemeral range, which would steal a port from a node that restarts. */
-    private int nextPort = 12_800 + new Random().nextInt(150);
+    private final ClaimedPorts ports = new ClaimedPorts();
 
     InProcessVoters(Path root, int count) throws IOException {
         this.root = root;
@@ -52,16 +48,10 @@ final class InProcessVoters implements AutoCloseable {
         await(() -> addresses.keySet().stream().allMatch(id -> status(id).ready()));
     }
 
-    private String nameAnother() throws IOException {
-        while (true) {
-            try (var free = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
-                String id = "n" + (addresses.size() + 1);
-                addresses.put(id, "127.0.0.1:" + free.getLocalPort());
-                return id;
-            } catch (BindException _) {
-                // Taken: try the next.
-            }
-        }
+    private String nameAnother() {
+        String id = "n" + (addresses.size() + 1);
+        addresses.put(id, ports.freeAddress());
+        return id;
     }
 
     /** Every node is still started with the founders alone. */
@@ -134,5 +124,6 @@ final class InProcessVoters implements AutoCloseable {
     @Override
     public void close() {
         nodes.values().forEach(KestrelNode::close);
+        ports.close();
     }
 }

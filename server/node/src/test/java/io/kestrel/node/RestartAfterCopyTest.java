@@ -24,9 +24,6 @@ import io.kestrel.node.config.NodeSize;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +48,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class RestartAfterCopyTest {
     private static final int BACKLOG = 150;
+
+    @AutoClose
+    private final ClaimedPorts ports = new ClaimedPorts();
 
     private final StarvingSockets sockets = new StarvingSockets();
     private final Map<String, String> voters = new TreeMap<>();
@@ -191,14 +192,7 @@ class RestartAfterCopyTest {
     }
 
     private void found() throws IOException {
-        // Below the ephemeral range, which would steal a port from a node that restarts.
-        for (int port = 10_000 + new Random().nextInt(1900); voters.size() < 3; port++) {
-            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                voters.put("n" + (voters.size() + 1), "127.0.0.1:" + port);
-            } catch (BindException _) {
-                // Taken: try the next.
-            }
-        }
+        while (voters.size() < 3) voters.put("n" + (voters.size() + 1), ports.freeAddress());
         for (String id : voters.keySet()) {
             start(id, (options, log, network, onFatal) -> {
                 networks.put(id, network);

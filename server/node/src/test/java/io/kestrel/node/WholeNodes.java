@@ -19,9 +19,6 @@ import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.config.TreeOptions;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -49,10 +45,7 @@ final class WholeNodes implements AutoCloseable {
     private final Map<String, String> addresses = new TreeMap<>();
     private final Map<String, Path> folders = new TreeMap<>();
     private final Map<String, KestrelNode> running = new TreeMap<>();
-    /** Below the ephemeral range, which would steal a port from a node that restarts. */
-    private int nextPort = 10_000 + 2 * new Random().nextInt(950);
-
-    private final List<ServerSocket> claims = new ArrayList<>();
+    private final ClaimedPorts ports = new ClaimedPorts();
     private final List<Path> everyFolder = new ArrayList<>();
 
     WholeNodes(Path directory) {
@@ -73,7 +66,7 @@ final class WholeNodes implements AutoCloseable {
 
     /** It gets an empty disk and another address. */
     void moveToNewMachine(String id) {
-        addresses.put(id, freeAddress());
+        addresses.put(id, ports.freeAddress());
         folders.put(id, newFolder());
     }
 
@@ -120,7 +113,7 @@ final class WholeNodes implements AutoCloseable {
         Path folder = folders.computeIfAbsent(id, _ -> newFolder());
         running.put(
                 id,
-                KestrelNode.start(config(id, freeAddress(), false, folder, Map.of())
+                KestrelNode.start(config(id, ports.freeAddress(), false, folder, Map.of())
                         .withTree(new TreeOptions(List.copyOf(addresses.values()), 8, Duration.ZERO))));
     }
 
@@ -202,34 +195,11 @@ final class WholeNodes implements AutoCloseable {
         return everyFolder.getLast();
     }
 
-    /** A node leaves its port free while it is down. Holding the even port before it keeps other JVMs' tests away. */
-    private String freeAddress() {
-        while (true) {
-            int even = nextPort;
-            nextPort += 2;
-            try {
-                claims.add(listenOn(even));
-                listenOn(even + 1).close();
-                return "127.0.0.1:" + (even + 1);
-            } catch (IOException _) {
-                // Taken: try the next.
-            }
-        }
-    }
-
-    private static ServerSocket listenOn(int port) throws IOException {
-        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
-    }
-
     @Override
     public void close() {
         running.values().forEach(KestrelNode::close);
         everyFolder.forEach(SealDirectory.usual()::removeSealsOf);
-        try {
-            for (ServerSocket claim : claims) claim.close();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        ports.close();
         assertThat(fatal).isEmpty();
     }
 }
