@@ -35,3 +35,8 @@ Each now has its demand back, and its changed cases passed five runs of five. No
 | `H2FileTest.crashInASave` (`311719a7`) | As strict: both forms fail with the fix switched off |
 | `H2SavesTest.aRollbackThatStandsStill…` (`311719a7`) | Narrower. Its old form is back, as an expected failure |
 | `HistoryViewTest` (`fbcf820f`) | Stricter, by reading |
+| Torture's `Machine` (`f909e35d`, `5e51628d`, `c8948c58`) | As strict, and stricter in the second, by reading |
+| `SickDiskTest`, the hung probe (`c014825c`) | Looser: the laggard no longer started while the hung leader still led. That order is back as a case of its own |
+| `WholeNodes` (`d3ab1ff0`) | As strict, by reading: it only claims its ports |
+| The tests of a removed founder's return (`3fb78ac1`) | As strict, for the narrower refusal. The exemption for three nodes had lost its test, and has one again. No test now has a fourth node arrive while a founder catches up |
+| Schedule Y2 of `lab/blackbox` | As strict, by reading: its program is compiled with one more jar |

@@ -46,8 +46,14 @@ In `EarlierVotersScenariosTest`, `aReturnedFounderDoesNotStandInForAVoterThatMis
 The last three had asserted that the first founder is refused. No test fails without the new entry before an *addition*, which is there by
 argument: a newcomer may have caught up before the founder returned.
 
-XV has not been seen to pass on this fix. Two runs on a busy machine were stopped after five minutes, and neither had added a founder again.
+Two runs of XV on a busy machine were stopped after five minutes, and neither had added a founder again. A tester then ran it, unchanged, with
+seed 62829, which was chosen because it does. It passed.
 
 ## Cost
 
 Beside a returned founder, an addition takes one more entry, and a running voter may not be removable before a dead one is.
+
+## Review
+
+That tester made 58 changes beside a returned founder, each with a node frozen, and tried the model's unsafe orders on real processes. None hung or lost
+a sale. But the fix had left two voters unchecked, [which sold a seat twice](returned-founder-as-one-of-two.md).

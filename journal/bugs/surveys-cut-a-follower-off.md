@@ -24,3 +24,8 @@ surveys. The tester's script passes.
 ## Cost
 
 Beside a silent member, the route can take 1.5 seconds in place of 0.75.
+
+## Review
+
+A tester of the fix kept 4,500 readers on this route and on two others, and held up no append. On a lone node, each survey began on the stack
+of the one before, up to 119 deep. That could not be made to overflow, and has no test, but a survey now begins on another thread.

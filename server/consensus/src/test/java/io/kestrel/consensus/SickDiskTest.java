@@ -194,6 +194,29 @@ class SickDiskTest {
         }
     }
 
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void alsoIfTheLaggardStartsWhileItStillLeads() throws IOException {
+        try (var cluster = threeVoters(true)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode laggard = cluster.others(cluster.leader()).getFirst();
+            laggard.kill();
+            cluster.commit("b");
+            TestNode leader = cluster.leader();
+
+            diskOf(leader).hungReader = "ChainProbe";
+            try {
+                laggard.start();
+                cluster.await("its probe to hang", () -> diskOf(leader).thatReaderHasHung);
+                cluster.commitAmong(cluster.others(leader), "c");
+            } finally {
+                diskOf(leader).hungReader = "";
+            }
+            cluster.assertAllHold("a", "b", "c");
+        }
+    }
+
     /** The others need its vote, which waits for that lock, and it does not count as stalled. */
     @Test
     void ifTheLaggardHasRebootedTheOthersGoOnOrSayWhomTheyAwait() throws IOException {

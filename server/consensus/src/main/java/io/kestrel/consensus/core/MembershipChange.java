@@ -119,6 +119,13 @@ public final class MembershipChange {
                         .formatted(id, returned.among(voters()).getFirst())));
     }
 
+    private void refusePair(List<String> pair) {
+        end(new Completion.Impossible(
+                ("%s is a founder that was removed before. It cannot be one of just two voters, since old disks would not wait for it. "
+                                + "Add a node with a new id first, or do without that founder.")
+                        .formatted(returned.among(pair).getFirst())));
+    }
+
     /** Rules 10 and 12 await an id, at the address in the old disk's log. What answers there must be that voter. */
     private void refuseMove(String former) {
         end(new Completion.Impossible(
@@ -157,6 +164,7 @@ public final class MembershipChange {
         List<String> grown = Stream.concat(voters().stream(), Stream.of(id)).toList();
         // A fourth node or another founder may have come while this one caught up.
         if (returned.bars(id, voters())) refuseFounder();
+        else if (returned.leaveOneOther(grown)) refusePair(grown);
         else if (returned.needOthersIn(grown)) changeOnceStored(grown);
         else changeVoters(grown);
     }
@@ -176,6 +184,7 @@ public final class MembershipChange {
         List<String> rest = voters().stream().filter(voter -> !voter.equals(id)).toList();
         if (!voters().contains(id)) settle();
         else if (rest.isEmpty()) end(new Completion.Impossible(id + " is the only voter"));
+        else if (returned.leaveOneOther(rest)) refusePair(rest);
         // Asked now, not remembered: if the rest are no quorum, the change can neither commit nor be taken back.
         else leader.proveLeadership(() -> Voters.of(rest), proof -> removeIfProved(proof, rest));
     }

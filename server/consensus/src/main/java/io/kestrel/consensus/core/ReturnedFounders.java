@@ -17,9 +17,14 @@ record ReturnedFounders(Environment env) {
         return isFounderOfLargerCluster(node) && !among(voters).isEmpty();
     }
 
+    /** Whether these voters would be such a founder and one other, whose old disk nobody could then stop. */
+    boolean leaveOneOther(List<String> next) {
+        return next.size() == 2 && among(next).size() == 1;
+    }
+
     /**
-     * Whether the others must show that they hold the log before these become the voters. Two tolerate no old disk. Several
-     * founders have returned only among three nodes or under an earlier release, and the others may be too few for ever.
+     * Whether the others must show that they hold the log before these become the voters. Several founders have returned
+     * only among three nodes or under an earlier release, and the others may be too few for ever.
      */
     boolean needOthersIn(List<String> next) {
         return next.size() > 2 && among(next).size() == 1;

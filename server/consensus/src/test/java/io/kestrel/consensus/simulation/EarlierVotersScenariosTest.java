@@ -147,7 +147,7 @@ class EarlierVotersScenariosTest {
         });
     }
 
-    /** They are not awaited, so whichever additions are accepted must leave no room for two old disks. */
+    /** They are not awaited, so only the first returns. Two old disks would be within the tolerance of five. */
     @Test
     void fiveFoundersThatShrankToThreeDoNotGrowBackUnderTheSameIds() {
         Seeds.of(SEEDS).forEach(seed -> {
@@ -277,6 +277,44 @@ class EarlierVotersScenariosTest {
             ask(cluster, MembershipChange.Kind.ADD, "n4");
             ask(cluster, MembershipChange.Kind.ADD, cluster.newMachine().id);
             ask(cluster, MembershipChange.Kind.REMOVE, "n2");
+        });
+    }
+
+    /** The nodes that have left would elect the other one's old disk. */
+    @Test
+    void aReturnedFounderIsNotLeftWithOneOther() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = namingItsFounders(seed, 4);
+            retire(cluster, "n4");
+            ask(cluster, MembershipChange.Kind.ADD, "n4");
+            ask(cluster, MembershipChange.Kind.TRANSFER, "n1");
+            retire(cluster, "n2");
+
+            assertThat(cluster.awaitEnd(cluster.ask(cluster.leader(), MembershipChange.Kind.REMOVE, "n3")))
+                    .isInstanceOf(Completion.Impossible.class);
+            retire(cluster, "n4");
+        });
+    }
+
+    @Test
+    void norDoesItJoinASoleVoter() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = namingItsFounders(seed, 4);
+            for (String id : List.of("n4", "n3", "n2")) retire(cluster, id);
+
+            assertThat(cluster.awaitEnd(cluster.ask(cluster.leader(), MembershipChange.Kind.ADD, "n4")))
+                    .isInstanceOf(Completion.Impossible.class);
+        });
+    }
+
+    @Test
+    void butAmongThreeNodesEveryFounderMayReturn() {
+        Seeds.of(SEEDS).forEach(seed -> {
+            var cluster = namingItsFounders(seed, 3);
+            for (String id : List.of("n3", "n2")) {
+                retire(cluster, id);
+                ask(cluster, MembershipChange.Kind.ADD, id);
+            }
         });
     }
 
