@@ -40,3 +40,6 @@ Each now has its demand back, and its changed cases passed five runs of five. No
 | `WholeNodes` (`d3ab1ff0`) | As strict, by reading: it only claims its ports |
 | The tests of a removed founder's return (`3fb78ac1`) | As strict, for the narrower refusal. The exemption for three nodes had lost its test, and has one again. No test now has a fourth node arrive while a founder catches up |
 | Schedule Y2 of `lab/blackbox` | As strict, by reading: its program is compiled with one more jar |
+| `ViewFailureBehaviour.aCommitOnTheDriversConnection…` (`78803c78`) | Less strict on PostgreSQL: its old form, which writes through the view, ran only on H2. That form is back as `norDoesOneOfWhatWasWrittenThroughTheView`, an expected failure on PostgreSQL and a demand on H2. Nobody else has checked that mend |
+| `H2SavesTest` (`2d74bd9f`) | Stricter |
+| `WatchedRows` and the views' `LayeringTest` (`2d74bd9f`) | As strict |

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
@@ -348,6 +349,26 @@ abstract class ViewFailureBehaviour extends ViewFixture {
         assertThat(view.await(append("A:1"), PATIENCE)).isTrue();
 
         if (rows().equals(List.of("A:11"))) abort("expected failure: a commit behind the view's back leaves no trace");
+        assertThat(rows()).containsExactly("A:1");
+    }
+
+    /** Expected to fail on PostgreSQL, where the view does not check a plain change. */
+    @Test
+    void norDoesOneOfWhatWasWrittenThroughTheView() throws Exception {
+        AtomicInteger commits = new AtomicInteger(1);
+        AtomicBoolean onPostgres = new AtomicBoolean();
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            Connection own = sql.connection().unwrap(Connection.class);
+            onPostgres.set(own.getMetaData().getDatabaseProductName().equals("PostgreSQL"));
+            boolean first = commits.getAndDecrement() > 0;
+            if (first) own.rollback();
+            apply(event, sql);
+            if (first) own.commit();
+        }));
+        assertThat(view.await(append("A:1"), PATIENCE)).isTrue();
+
+        if (onPostgres.get() && rows().equals(List.of("A:11")))
+            abort("expected failure: on PostgreSQL the commit alone need go behind the view's back");
         assertThat(rows()).containsExactly("A:1");
     }
 
