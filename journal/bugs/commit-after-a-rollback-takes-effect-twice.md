@@ -31,8 +31,9 @@ A handler could still roll back, write through the view, and commit through the 
 H2 every statement now counts as one that might commit, so the writes are refused, and such a commit finds nothing.
 `H2CommitsTest.whatFollowsARollbackIsRefusedSoAHiddenCommitFindsNothing` applied its event twice, both ways, without that.
 
-A transient refusal would keep a handler that repeats its statement after a deadlock going for ever. So only its cause is
-transient. `aHandlerMayRepeatAStatementForAsLongAsItsFailureIsTransient` fails otherwise. A handler that repeats a statement
+A transient refusal would keep a handler that repeats its statement after a deadlock going for ever. So it is not
+transient, [nor is any cause](retry-after-a-deadlock-spins.md). `aHandlerMayRepeatAStatementForAsLongAsItsFailureIsTransient`
+fails otherwise. A handler that repeats a statement
 after any failure at all, with no limit, does now go on for ever, as it would on PostgreSQL.
 
 On H2 this costs one query before each statement or batch, and a proxy around the statements of `update`. In one rough run
@@ -43,7 +44,8 @@ of each on three cores, a handler with one trivial query and one insert for each
 A handler can write behind the guard too: on the driver's own connection, inside a function, or, by reading, in the rest of a JDBC
 batch on H2 that has deadlocked. On PostgreSQL its writes through the view are not checked either. The guide forbids such commits.
 `ViewFailureBehaviour.aCommitOnTheDriversConnectionAfterARollbackDoesNotTakeEffectTwice` is expected to fail. It now writes on the
-driver's connection, since its old form passes on H2, and is in `H2CommitsTest`.
+driver's connection, since its old form passes on H2. That form is `norDoesOneOfWhatWasWrittenThroughTheView`, which is
+expected to fail on PostgreSQL.
 
 No guard can close this. Once the rollback is over, the database holds nothing of the view's, and no code of the view runs
 before the commit. What the handler does there is what it could do on a connection of its own.

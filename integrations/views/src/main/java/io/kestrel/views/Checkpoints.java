@@ -116,18 +116,13 @@ record Checkpoints(String view, int version) {
         Optional<String> marked = dialect.currentTransaction(sql);
         if (marked.isPresent()) {
             return new CommitGuard(dialect, () -> {
-                if (!dialect.currentTransaction(sql).equals(marked)) throw refused();
+                if (!dialect.currentTransaction(sql).equals(marked)) throw new TransactionEndedException();
             });
         }
         return new CommitGuard(dialect, () -> {
             String text = "SELECT 1 FROM kestrel_view_checkpoints" + ONE + " AND failure = " + markOf(dialect);
-            if (sql.query(text, row -> true, view, version, partition).isEmpty()) throw refused();
+            if (sql.query(text, row -> true, view, version, partition).isEmpty()) throw new TransactionEndedException();
         });
-    }
-
-    /** Only its cause is transient, or a handler that repeats a statement after a deadlock would do so for ever. */
-    private static SQLException refused() {
-        return new SQLException("the statement was not run, since its transaction has ended", "25000", ended());
     }
 
     private static SQLException ended() {

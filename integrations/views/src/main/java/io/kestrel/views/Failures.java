@@ -41,7 +41,8 @@ final class Failures {
     static Blame blame(Throwable failure) {
         Blame blame = Blame.EVENT;
         for (Throwable cause : causes(failure)) {
-            if (cause instanceof UnavailableException) return Blame.OUTAGE;
+            if (cause instanceof UnavailableException || cause instanceof TransactionEndedException)
+                return Blame.OUTAGE;
             if (cause instanceof Error || cause instanceof BlockedException) blame = Blame.DEPLOYMENT;
             if (!(cause instanceof SQLException sql)) continue;
             String state = sql.getSQLState() == null ? "" : sql.getSQLState();

@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import io.kestrel.model.Position;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -95,6 +97,54 @@ class H2CommitsTest extends ViewFixture {
         }));
         awaitRows(view, append("A:1"), "A:1");
         assertThat(repeats).hasValue(0);
+    }
+
+    /** The usual way to see through a library's wrapper. There are more rollbacks than attempts before parking. */
+    @ParameterizedTest
+    @ValueSource(strings = {"plain", "wrapped", "batch", "next"})
+    void orForAsLongAsAnyCauseOfItIs(String way) throws Exception {
+        AtomicInteger rollbacks = new AtomicInteger(5);
+        AtomicInteger repeats = new AtomicInteger();
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            if (rollbacks.getAndDecrement() > 0) new Sql(sql.connection()).execute("ROLLBACK");
+            while (repeats.get() < 100) {
+                try {
+                    insert(sql.connection(), way);
+                    return;
+                } catch (SQLException | RuntimeException e) {
+                    if (!hasTransientCause(e)) throw e;
+                    repeats.incrementAndGet();
+                }
+            }
+        }));
+        assertThat(view.await(append("A:1"), PATIENCE)).isTrue();
+        assertThat(repeats).hasValue(0);
+        assertThat(rows()).containsExactly("A:1");
+    }
+
+    private static void insert(Connection connection, String way) throws SQLException {
+        String text = "INSERT INTO seats_v1 VALUES ('A', '1')";
+        try (Statement statement = connection.createStatement()) {
+            if (way.equals("batch")) {
+                statement.addBatch(text);
+                statement.executeBatch();
+            } else statement.execute(text);
+        } catch (SQLException e) {
+            if (way.equals("wrapped")) throw new IllegalStateException(e);
+            if (!way.equals("next")) throw e;
+            SQLException batch = new BatchUpdateException();
+            batch.setNextException(e);
+            throw batch;
+        }
+    }
+
+    private static boolean hasTransientCause(Throwable failure) {
+        if (failure instanceof SQLException sql) {
+            if (sql instanceof SQLTransientException
+                    || String.valueOf(sql.getSQLState()).startsWith("40")) return true;
+            if (sql.getNextException() != null && hasTransientCause(sql.getNextException())) return true;
+        }
+        return failure.getCause() != null && hasTransientCause(failure.getCause());
     }
 
     /** Expected to fail: H2 closes a session by a rollback and then a commit, and lets its statement run between them. */
