@@ -16,8 +16,6 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,16 +36,13 @@ class UnfitLeaderTest {
     private final List<KestrelNode> nodes = new ArrayList<>();
     private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     private final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
+    private final ClaimedPorts ports = new ClaimedPorts();
     private int sales;
 
     @BeforeEach
     void found(@TempDir Path folder) throws IOException {
         Map<String, String> voters = new TreeMap<>();
-        for (String id : List.of("n1", "n2", "n3")) {
-            try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                voters.put(id, "127.0.0.1:" + free.getLocalPort());
-            }
-        }
+        for (String id : List.of("n1", "n2", "n3")) voters.put(id, ports.freeAddress());
         voters.forEach((id, address) -> nodes.add(KestrelNode.start(NodeConfig.of(
                         PeerOptions.of("test", new Member(id, address, "", "", true), address),
                         ConsensusOptions.of(folder.resolve(id), voters))
@@ -62,6 +57,7 @@ class UnfitLeaderTest {
     @AfterEach
     void stop() {
         nodes.forEach(KestrelNode::close);
+        ports.close();
         assertThat(fatal).isEmpty();
     }
 

@@ -87,7 +87,8 @@ final class DigestComparison {
             LOG.debug("Cannot compare the entries that have no digests", notNow);
         }
         disputes.save();
-        boolean awaitsDigests = ++turns < MOST_TURNS_AWAITED && !compared.containsAll(attempts.keySet());
+        boolean awaitsDigests = ++turns < MOST_TURNS_AWAITED
+                && others.stream().anyMatch(voter -> attempts.containsKey(voter) && !compared.contains(voter));
         holdsBack = settleAll(roll) || awaitsDigests;
         boolean isOver = disputes.save() && disputes.indexes().isEmpty() && compared.containsAll(others);
         return isOver ? Loop.UNTIL_SIGNALLED : RETRY_NANOS;
@@ -100,12 +101,13 @@ final class DigestComparison {
     }
 
     private void compareWith(String voter, ChainReport report) {
-        if (lastCommonEntry(voter, report) instanceof Fingerprint anchor) {
+        Search search = lastCommonEntry(voter, report);
+        if (search.common() instanceof Fingerprint anchor) {
             long end = Math.min(anchor.index(), unsure.lastIndex());
             for (long first = unsure.firstIndex(); first <= end; first += EntriesWithoutDigests.MOST_ROWS) {
                 long last = Math.min(end, first + EntriesWithoutDigests.MOST_ROWS - 1);
                 byte[] rows = voters.askDigests(voter, new EntryRequest(first, last, anchor));
-                if (rows.length == 0 && attempts.merge(voter, 1, Integer::sum) < MOST_ATTEMPTS) return;
+                if (rows.length == 0 && asksAgain(voter)) return;
                 if (rows.length == 0) break;
                 for (long index : unsure.contradictedBy(rows, first)) {
                     disputes.add(index, anchor);
@@ -113,19 +115,26 @@ final class DigestComparison {
                 }
             }
         }
-        compared.add(voter);
+        if (search.finished() || !asksAgain(voter)) compared.add(voter);
     }
 
+    private boolean asksAgain(String voter) {
+        return attempts.merge(voter, 1, Integer::sum) < MOST_ATTEMPTS;
+    }
+
+    /** @param finished false if an answer was late, so that the logs may share more */
+    private record Search(@Nullable Fingerprint common, boolean finished) {}
+
     /** Two logs that share an entry should share all before it. Beyond it they may rightly differ. */
-    private @Nullable Fingerprint lastCommonEntry(String voter, ChainReport atTheEnd) {
-        if (!(atTheEnd.fingerprint() instanceof Fingerprint theirs)) return null;
-        if (holds(theirs)) return theirs;
+    private Search lastCommonEntry(String voter, ChainReport atTheEnd) {
+        if (!(atTheEnd.fingerprint() instanceof Fingerprint theirs)) return new Search(null, true);
+        if (holds(theirs)) return new Search(theirs, true);
         Fingerprint common = null;
         long same = unsure.firstIndex() - 1;
         for (long different = Math.min(theirs.index(), log.lastIndex() + 1); different - same > 1; ) {
             long middle = (same + different) >>> 1;
             ChainReport report = voters.ask(List.of(voter), middle, _ -> false).get(voter);
-            if (report == null) break;
+            if (report == null) return new Search(common, false);
             if (report.fingerprint() instanceof Fingerprint there && holds(there)) {
                 common = there;
                 same = middle;
@@ -133,7 +142,7 @@ final class DigestComparison {
                 different = middle;
             }
         }
-        return common;
+        return new Search(common, true);
     }
 
     private boolean holds(Fingerprint entry) {

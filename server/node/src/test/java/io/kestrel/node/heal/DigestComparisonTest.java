@@ -7,17 +7,20 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.work.Loop;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,6 +41,7 @@ class DigestComparisonTest {
     private SegmentLog log;
     private PeerNetwork network;
     private PeerNetwork other;
+    private RepairPeers voters;
 
     @BeforeEach
     void loseTheDigests() throws IOException {
@@ -50,6 +54,11 @@ class DigestComparisonTest {
         assertThat(log.withoutDigests().isEmpty()).isFalse();
         network = LogRepairerTest.listen("n1");
         other = LogRepairerTest.listen("n2");
+        voters = new RepairPeers(
+                "n1",
+                network,
+                Map.of("n1", network.self().peerAddress(), "n2", other.self().peerAddress()),
+                () -> false);
     }
 
     @AfterEach
@@ -67,8 +76,7 @@ class DigestComparisonTest {
         assertThat(comparison.holdsBack()).isTrue();
 
         answerForDigests(CompletableFuture.completedFuture(new byte[64]));
-        for (int turn = 0; comparison.turn() != Loop.UNTIL_SIGNALLED; turn++)
-            assertThat(turn).isLessThan(MOST_TURNS);
+        turnUntilOver(comparison);
         assertThat(requests).hasValueGreaterThan(1);
         assertThat(comparison.holdsBack()).isFalse();
     }
@@ -85,6 +93,44 @@ class DigestComparisonTest {
         assertThat(comparison.holdsBack()).isFalse();
     }
 
+    @Test
+    void norDoesOneThatHasBeenRemovedSince() throws IOException {
+        answerForDigests(CompletableFuture.failedFuture(new IOException("no such call")));
+        DigestComparison comparison = afterAFirstTurnThatAsked();
+        try (PeerNetwork newcomer = LogRepairerTest.listen("n3")) {
+            byte[] nothing = new ChainReport(true, true, 0, null).encode();
+            newcomer.serve(PeerServices.CHAIN_REPORT, _ -> CompletableFuture.completedFuture(nothing));
+            voters.follow(() -> List.of(network.self(), newcomer.self()));
+
+            turnUntilOver(comparison);
+        }
+
+        assertThat(comparison.holdsBack()).isFalse();
+    }
+
+    @Test
+    void aVoterThatFallsSilentInTheSearchForACommonEntryIsAskedAgain() {
+        answerForDigests(CompletableFuture.completedFuture(new byte[64]));
+        byte[] foreign = new ChainReport(true, true, 1, new Fingerprint(2, 2, ChainHead.EMPTY)).encode();
+        byte[] common = new ChainReport(true, true, 1, log.fingerprintAt(1)).encode();
+        var hasBeenSilent = new AtomicBoolean();
+        other.serve(PeerServices.CHAIN_REPORT, request -> {
+            if (ByteBuffer.wrap(request).getLong() > 1) return CompletableFuture.completedFuture(foreign);
+            return hasBeenSilent.getAndSet(true)
+                    ? CompletableFuture.completedFuture(common)
+                    : new CompletableFuture<>();
+        });
+
+        turnUntilOver(new DigestComparison(folder, log, voters, new Incidents()));
+
+        assertThat(requests).hasPositiveValue();
+    }
+
+    private static void turnUntilOver(DigestComparison comparison) {
+        for (int turn = 0; comparison.turn() != Loop.UNTIL_SIGNALLED; turn++)
+            assertThat(turn).isLessThan(MOST_TURNS);
+    }
+
     private void answerForDigests(CompletableFuture<byte[]> answer) {
         byte[] report = new ChainReport(true, true, 1, log.fingerprintAt(1)).encode();
         other.serve(PeerServices.CHAIN_REPORT, _ -> CompletableFuture.completedFuture(report));
@@ -95,11 +141,6 @@ class DigestComparisonTest {
     }
 
     private DigestComparison afterAFirstTurnThatAsked() {
-        var voters = new RepairPeers(
-                "n1",
-                network,
-                Map.of("n1", network.self().peerAddress(), "n2", other.self().peerAddress()),
-                () -> false);
         for (int start = 0; start < MOST_TURNS; start++) {
             var comparison = new DigestComparison(folder, log, voters, new Incidents());
             comparison.turn();
