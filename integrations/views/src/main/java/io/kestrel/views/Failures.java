@@ -1,6 +1,7 @@
 package io.kestrel.views;
 
 import io.kestrel.model.UnavailableException;
+import java.io.IOException;
 import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.sql.SQLRecoverableException;
@@ -43,6 +44,7 @@ final class Failures {
         for (Throwable cause : causes(failure)) {
             if (cause instanceof UnavailableException || cause instanceof TransactionEndedException)
                 return Blame.OUTAGE;
+            if (isOfH2sFiles(cause)) return Blame.OUTAGE;
             if (cause instanceof Error || cause instanceof BlockedException) blame = Blame.DEPLOYMENT;
             if (!(cause instanceof SQLException sql)) continue;
             String state = sql.getSQLState() == null ? "" : sql.getSQLState();
@@ -53,6 +55,12 @@ final class Failures {
             if (MISSING.stream().anyMatch(state::startsWith) || MISSING_ON_H2.contains(state)) blame = Blame.DEPLOYMENT;
         }
         return blame;
+    }
+
+    /** H2 gives these its general state. A parameter's broken stream is not wrapped so. By name, as H2 may be absent. */
+    private static boolean isOfH2sFiles(Throwable failure) {
+        return failure.getClass().getName().equals("org.h2.mvstore.MVStoreException")
+                && failure.getCause() instanceof IOException;
     }
 
     /** The first line of the innermost cause, which is where drivers put the database's own words. */

@@ -1,17 +1,27 @@
 package io.kestrel.views;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.views.Failures.Blame;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.List;
+import org.h2.message.DbException;
+import org.h2.mvstore.DataUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +91,46 @@ class FailuresTest {
             assertThat(failure).isInstanceOf(SQLException.class);
             assertThat(Failures.blame(failure)).isEqualTo(Blame.EVENT);
         }
+    }
+
+    /** H2 has begun to store it by then. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 100_000, 3 << 20})
+    void alsoIfTheStreamFailsPartWay(int goodBytes) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(url);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO notes VALUES ?")) {
+            Throwable ofBytes = catchThrowable(() -> insert.setBinaryStream(1, failingAfter(goodBytes)));
+            Throwable ofText = catchThrowable(
+                    () -> insert.setCharacterStream(1, new InputStreamReader(failingAfter(goodBytes), UTF_8)));
+
+            assertThat(List.of(ofBytes, ofText)).allSatisfy(failure -> {
+                assertThat(failure).hasRootCauseInstanceOf(EOFException.class);
+                assertThat(Failures.blame(failure)).isEqualTo(Blame.EVENT);
+            });
+        }
+    }
+
+    private static InputStream failingAfter(int goodBytes) {
+        return new FilterInputStream(new ByteArrayInputStream(new byte[goodBytes])) {
+            @Override
+            public int read(byte[] into, int offset, int length) throws IOException {
+                int count = super.read(into, offset, length);
+                if (count < 0) throw new EOFException();
+                return count;
+            }
+        };
+    }
+
+    @Test
+    void aFileThatH2CannotReadIsAnOutage(@TempDir Path folder) throws IOException {
+        FileChannel file = FileChannel.open(Files.createFile(folder.resolve("unreadable")));
+        file.close();
+
+        Throwable failure =
+                DbException.toSQLException(catchThrowable(() -> DataUtils.readFully(file, 0, ByteBuffer.allocate(1))));
+
+        assertThat(((SQLException) failure).getSQLState()).isEqualTo("HY000");
+        assertThat(Failures.blame(failure)).isEqualTo(Blame.OUTAGE);
     }
 
     @Test
