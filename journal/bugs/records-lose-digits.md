@@ -24,9 +24,20 @@ present time so. Neither was tried. An `Instant` keeps every digit.
 
 ## Test
 
-`EventTypesTest.aNumberOfNoDeclaredTypeKeepsTheDigitsThatADoubleWouldLose` and `aDoubleStaysOneHoweverItWasPrinted`.
+`EventTypesTest.aNumberOfNoDeclaredTypeKeepsTheDigitsThatADoubleWouldLose` and `aDoubleStaysOneAlsoAsJava17PrintsIt`.
 `aSqlTimestampKeepsItsNanoseconds` is expected to fail.
 
 ## Cost
 
 Code that casts such a number to `Double` now fails where it got a rounded one. Each such fraction is parsed twice.
+
+## Review
+
+A tester of the fix found that 88216004197038.91 still came back as 88216004197038.9, as did 1,376 of 20,000 amounts of 17
+digits. The fix had allowed for a double that is printed with more digits than it needs, and such an amount looks the same.
+That allowance now holds only for a number from 1E16 up in the notation of `Double.toString`, which no `BigDecimal` has: Java
+19 changed the digits of some such doubles. A `JsonNode` had been overlooked, and now follows the same rule.
+`aJsonNodeKeepsItsDigitsToo`, and the first test with its new amounts, fail without this mend.
+
+It costs this: any other double that was written with other digits than the reader's Java prints, such as C's
+0.10000000000000001, comes back as a `BigDecimal` of the value that was written.

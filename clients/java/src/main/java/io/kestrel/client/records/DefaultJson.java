@@ -3,6 +3,7 @@ package io.kestrel.client.records;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.Version;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -24,6 +25,7 @@ import java.lang.annotation.Annotation;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A record as a JSON object with a field for each component. Times are ISO 8601 text. */
@@ -45,6 +47,9 @@ final class DefaultJson {
             .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
             .build();
 
+    /** No {@code BigDecimal} is written so, since its exponent has a sign. */
+    private static final Pattern AS_JAVA_PRINTS_A_DOUBLE = Pattern.compile("-?\\d\\.\\d{1,17}E\\d+");
+
     private DefaultJson() {}
 
     static byte[] write(Object record) throws IOException {
@@ -52,7 +57,9 @@ final class DefaultJson {
     }
 
     static Object read(byte[] json, Class<?> record) throws IOException {
-        return MAPPER.readValue(json, record);
+        try (JsonParser parser = new AllDigitsInTrees(MAPPER.createParser(json))) {
+            return MAPPER.readValue(parser, record);
+        }
     }
 
     /** Jackson also asks this for a number in an {@code Object}. It stays a Double unless that would change a digit. */
@@ -61,17 +68,33 @@ final class DefaultJson {
         public Number deserialize(JsonParser json, DeserializationContext context) throws IOException {
             Number usual = (Number) NumberDeserializer.instance.deserialize(json, context);
             if (!json.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) return usual;
-            BigDecimal written = new BigDecimal(json.getText());
-            return isPrintOf(usual.doubleValue(), written) ? usual : written;
+            return isPrintOfADouble(json.getText()) ? usual : new BigDecimal(json.getText());
+        }
+    }
+
+    /** The same for a {@code JsonNode}, for which Jackson asks the parser. */
+    private static final class AllDigitsInTrees extends JsonParserDelegate {
+        AllDigitsInTrees(JsonParser json) {
+            super(json);
         }
 
-        /** Other languages, and Java before 19, may print a double with more digits than it needs. */
-        private static boolean isPrintOf(double value, BigDecimal written) {
-            if (!Double.isFinite(value)) return false;
-            BigDecimal rounded =
-                    new BigDecimal(value).round(new MathContext(written.precision(), RoundingMode.HALF_EVEN));
-            return written.compareTo(BigDecimal.valueOf(value)) == 0 || written.compareTo(rounded) == 0;
+        @Override
+        public NumberTypeFP getNumberTypeFP() throws IOException {
+            return hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !isPrintOfADouble(getText())
+                    ? NumberTypeFP.BIG_DECIMAL
+                    : super.getNumberTypeFP();
         }
+    }
+
+    private static boolean isPrintOfADouble(String number) {
+        double value = Double.parseDouble(number);
+        if (!Double.isFinite(value)) return false;
+        BigDecimal written = new BigDecimal(number);
+        if (written.compareTo(BigDecimal.valueOf(value)) == 0) return true;
+        if (Math.abs(value) < 1e16 || !AS_JAVA_PRINTS_A_DOUBLE.matcher(number).matches()) return false;
+        // Java 19 changed the digits with which such large doubles are printed.
+        var digits = new MathContext(written.precision(), RoundingMode.HALF_EVEN);
+        return written.compareTo(new BigDecimal(value).round(digits)) == 0;
     }
 
     /** A method such as {@code isFree()} is derived from the event, and is no part of it. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import java.math.BigDecimal;
@@ -104,6 +106,10 @@ class EventTypesTest {
         EventTypes<Noted> one = EventTypes.of(Noted.class);
         for (Number number : List.of(
                 new BigDecimal("12345678901234567.89"),
+                new BigDecimal("88216004197038.91"),
+                new BigDecimal("357755723283831.31"),
+                new BigDecimal("0.10000000000000001"),
+                new BigDecimal("1.9999999999999998E+23"),
                 new BigDecimal("1.000000000000000001"),
                 new BigDecimal("1E+400"),
                 new BigDecimal("1E-400"),
@@ -122,11 +128,26 @@ class EventTypesTest {
     }
 
     @Test
-    void aDoubleStaysOneHoweverItWasPrinted() {
+    void aDoubleStaysOneAlsoAsJava17PrintsIt() {
         record Noted(List<Object> all) {}
-        Event event = Event.of("Noted").withData("{\"all\":[80.10,1e-7,0.10000000000000001,1.9999999999999998E23]}");
+        Event event = Event.of("Noted").withData("{\"all\":[80.10,1e-7,2.82879384806159008E17,1.9999999999999998E23]}");
 
-        assertThat(EventTypes.of(Noted.class).decode(event).all()).containsExactly(80.1, 1e-7, 0.1, 2e23);
+        assertThat(EventTypes.of(Noted.class).decode(event).all())
+                .containsExactly(80.1, 1e-7, 2.82879384806159e17, 2e23);
+    }
+
+    @Test
+    void aJsonNodeKeepsItsDigitsToo() {
+        record Noted(JsonNode sums) {}
+        EventTypes<Noted> one = EventTypes.of(Noted.class);
+        Noted noted = new Noted(JsonNodeFactory.instance
+                .arrayNode()
+                .add(new BigDecimal("12345678901234567.89"))
+                .add(new BigDecimal("88216004197038.91"))
+                .add(0.1)
+                .add(7));
+
+        assertThat(one.decode(one.encode(noted))).isEqualTo(noted);
     }
 
     /** Expected to fail: other bytes for the same record would make a resend a reuse of its key. */
