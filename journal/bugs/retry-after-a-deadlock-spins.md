@@ -25,4 +25,5 @@ takes to park an event: plainly, in a wrapper, in a batch, and as a batch's next
 ## Cost
 
 None. On PostgreSQL the tester's handler goes on for ever too, since the driver gives the deadlock as the cause of each
-later failure. That is unchanged. Limit a handler's repeats, or leave them to the view.
+later failure. That is unchanged, and the handler's own fault: no statement can succeed in that transaction, with or
+without a view. [The guide](../../docs/views.md#when-an-event-keeps-failing) says to leave repeats to the view.
