@@ -43,3 +43,6 @@ Each now has its demand back, and its changed cases passed five runs of five. No
 | `ViewFailureBehaviour.aCommitOnTheDriversConnection…` (`78803c78`) | Less strict on PostgreSQL: its old form, which writes through the view, ran only on H2. That form is back as `norDoesOneOfWhatWasWrittenThroughTheView`, an expected failure on PostgreSQL and a demand on H2. Nobody else has checked that mend |
 | `H2SavesTest` (`2d74bd9f`) | Stricter |
 | `WatchedRows` and the views' `LayeringTest` (`2d74bd9f`) | As strict |
+| `SickDiskTest.ifTheLaggardHasRebootedTheOthersGoOn…` (`6a2879e8`) | Stricter in its assertion, though its wait grew from 4.5 s to the suite's usual 60 s. The wait for the vote has an expected failure again, `…TheOthersElectALeader` |
+| The node's tests, which claim their ports (`e3d80ced`) | As strict |
+| `EventTypesTest.aDoubleStaysOneHoweverItWasPrinted`, now `…AlsoAsJava17PrintsIt` | None yet. It demanded that 0.10000000000000001 be read as 0.1, which [changes amounts](bugs/records-lose-digits.md#review). The test beside it now demands every digit of that number |

@@ -24,6 +24,7 @@ holds no lock.
 ## Test
 
 `SickDiskTest.ifTheLaggardHasRebootedTheOthersGoOnOrSayWhomTheyAwait` fails without the fix. It also shows that all go on once the read returns.
+`ifTheLaggardHasRebootedTheOthersElectALeader` shows the wait, and is expected to fail.
 
 ## Cost
 

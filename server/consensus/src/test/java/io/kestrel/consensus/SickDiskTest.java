@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.SickDisk.State;
 import io.kestrel.disks.FaultyDisk;
@@ -233,6 +234,19 @@ class SickDiskTest {
                                 || others.stream()
                                         .allMatch(node -> node.waitingFor()
                                                 .matches(".*the vote of [^.]*" + hung + ".*unfitToLead.*")));
+            });
+        }
+    }
+
+    /** Expected to fail, for want of that vote. */
+    @Test
+    void ifTheLaggardHasRebootedTheOthersElectALeader() throws IOException {
+        try (var cluster = threeVoters(false)) {
+            restartALaggardBesideAHungProbe(cluster, others -> {
+                boolean elected = Eventually.within(
+                        TestCluster.A_WHILE.multipliedBy(3),
+                        () -> others.stream().anyMatch(TestNode::leads));
+                assumeTrue(elected, "expected failure: a leader whose read hangs keeps its vote back");
             });
         }
     }
