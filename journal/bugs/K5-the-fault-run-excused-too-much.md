@@ -62,4 +62,5 @@ unchanged: it has always run the latest edition, with one kind of fault for each
 to hook their methods, and calls none of them, which is what the rule of layering is about.
 
 `ELECTS_LATE` was missed once (seed 61059920), with a load average of about 300. The run saw the pause and excused it. By
-reading, that takes over ten of its twelve seconds spent behind other processes, which the suite alone does not cause.
+reading, that takes over ten of its twelve seconds spent behind other processes, which the suite alone does not cause. After a second
+miss, that case [runs alone](planted-pause-is-excused.md).

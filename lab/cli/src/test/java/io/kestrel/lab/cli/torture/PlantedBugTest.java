@@ -30,7 +30,9 @@ class PlantedBugTest {
     Path folder;
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = PlantedRaces.NAMES)
+    @EnumSource(
+            mode = EnumSource.Mode.MATCH_NONE,
+            names = {PlantedRaces.NAMES, PlantedPauseTest.NAME})
     void theRunCatches(Bug bug) throws IOException, ClassNotFoundException {
         assertIsCaught(bug, folder);
     }
