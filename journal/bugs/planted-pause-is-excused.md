@@ -17,7 +17,8 @@ That one case runs alone, as `PlantedPauseTest`. Its bug, fault, load, limits an
 
 ## Test
 
-`PlantedPauseTest` itself. No test forces the miss.
+`PlantedPauseTest` itself. Beside other work, at a load of 280, it missed too (seed 588089832). At the same load, but with a higher priority for the
+cores, it passed. No test forces the miss.
 
 ## Cost
 

@@ -134,15 +134,23 @@ final class DigestComparison {
         for (long different = Math.min(theirs.index(), log.lastIndex() + 1); different - same > 1; ) {
             long middle = (same + different) >>> 1;
             ChainReport report = voters.ask(List.of(voter), middle, _ -> false).get(voter);
+            // The entry that differs may be the very one that has changed. If so, the logs share the next.
+            boolean looksFurther = report != null && !holds(report) && middle + 1 < different;
+            if (looksFurther)
+                report = voters.ask(List.of(voter), middle + 1, _ -> false).get(voter);
             if (report == null) return new Search(common, false);
-            if (report.fingerprint() instanceof Fingerprint there && holds(there)) {
-                common = there;
-                same = middle;
+            if (holds(report)) {
+                common = report.fingerprint();
+                same = looksFurther ? middle + 1 : middle;
             } else {
                 different = middle;
             }
         }
         return new Search(common, true);
+    }
+
+    private boolean holds(ChainReport report) {
+        return report.fingerprint() instanceof Fingerprint entry && holds(entry);
     }
 
     private boolean holds(Fingerprint entry) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,37 @@ class DigestComparisonTest {
         turnUntilOver(new DigestComparison(folder, log, voters, new Incidents()));
 
         assertThat(requests).hasPositiveValue();
+    }
+
+    @Test
+    void aSearchThatMeetsTheChangedEntryGoesOnBeyondIt() throws IOException {
+        for (int index = 2; index <= 3; index++) {
+            ChainHead head = log.fingerprintAt(index - 1).chain();
+            Batch sale =
+                    Batch.seal(head, 1, index, List.of(EncodedAppend.of("key" + index, List.of(Event.of("Sold")))));
+            log.append(List.of(new LogEntry(index, index - 1, LogEntry.Kind.BATCH, sale.bytes())));
+        }
+        log.close();
+        Files.deleteIfExists(folder.resolve("log/digests"));
+        log = SegmentLog.open(folder.resolve("log"), LogOptions.tiny());
+        List<Fingerprint> theirs = List.of(
+                log.fingerprintAt(1),
+                new Fingerprint(2, 2, log.fingerprintAt(2).chain()),
+                log.fingerprintAt(3),
+                new Fingerprint(4, 3, ChainHead.EMPTY));
+        other.serve(PeerServices.CHAIN_REPORT, request -> {
+            Fingerprint entry = theirs.get((int) ByteBuffer.wrap(request).getLong() - 1);
+            return CompletableFuture.completedFuture(new ChainReport(true, true, 1, entry).encode());
+        });
+        var askedThrough = new AtomicLong();
+        other.serve(PeerServices.ENTRY_DIGESTS, request -> {
+            askedThrough.set(EntryRequest.decode(request).lastIndex());
+            return CompletableFuture.completedFuture(new byte[0]);
+        });
+
+        turnUntilOver(new DigestComparison(folder, log, voters, new Incidents()));
+
+        assertThat(askedThrough).hasValue(3);
     }
 
     private static void turnUntilOver(DigestComparison comparison) {
