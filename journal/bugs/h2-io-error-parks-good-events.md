@@ -26,3 +26,8 @@ The tester's script now passes with both faults.
 
 An event whose own query always fills that disk is retried for ever, and not parked. The fix needs the exception's causes,
 and was not tried with an H2 server over TCP.
+
+## Review
+
+A second reader saw that a temporary file which H2 cannot *create* gives another exception, and was still blamed on the event. An SQL failure that a
+`FileSystemException` caused is now an outage too. `FailuresTest.aTemporaryFileThatH2CannotCreateIsAnOutage` fails without that. Nobody has tried to break this mend.

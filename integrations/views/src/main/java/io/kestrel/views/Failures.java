@@ -2,6 +2,7 @@ package io.kestrel.views;
 
 import io.kestrel.model.UnavailableException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.sql.SQLRecoverableException;
@@ -49,6 +50,8 @@ final class Failures {
             if (!(cause instanceof SQLException sql)) continue;
             String state = sql.getSQLState() == null ? "" : sql.getSQLState();
             if (sql instanceof SQLTransientException
+                    // H2 could not create a file.
+                    || sql.getCause() instanceof FileSystemException
                     || sql instanceof SQLRecoverableException
                     || PASSING.stream().anyMatch(state::startsWith)
                     || PASSING_ON_H2.contains(state)) return Blame.OUTAGE;

@@ -134,6 +134,18 @@ class FailuresTest {
     }
 
     @Test
+    void aTemporaryFileThatH2CannotCreateIsAnOutage(@TempDir Path folder) throws IOException, SQLException {
+        Path noFolder = Files.createFile(folder.resolve("file")).resolve("temporary");
+        String usual = System.setProperty("java.io.tmpdir", noFolder.toString());
+        try {
+            assertThat(blameFor("SELECT x FROM SYSTEM_RANGE(1, 100) ORDER BY -x", ";MAX_MEMORY_ROWS=10"))
+                    .isEqualTo(Blame.OUTAGE);
+        } finally {
+            System.setProperty("java.io.tmpdir", usual);
+        }
+    }
+
+    @Test
     void aReadOnlyDatabaseIsAnOutage() throws SQLException {
         assertThat(blameFor("INSERT INTO seats VALUES 1", ";ACCESS_MODE_DATA=r"))
                 .isEqualTo(Blame.OUTAGE);
