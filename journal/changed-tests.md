@@ -45,7 +45,8 @@ Each now has its demand back, and its changed cases passed five runs of five. No
 | `WatchedRows` and the views' `LayeringTest` (`2d74bd9f`) | As strict |
 | `SickDiskTest.ifTheLaggardHasRebootedTheOthersGoOn…` (`6a2879e8`) | Stricter in its assertion, though its wait grew from 4.5 s to the suite's usual 60 s. The wait for the vote has an expected failure again, `…TheOthersElectALeader` |
 | The node's tests, which claim their ports (`e3d80ced`) | As strict |
-| `EventTypesTest.aDoubleStaysOneHoweverItWasPrinted`, now `…AlsoAsJava17PrintsIt` | None yet. It demanded that 0.10000000000000001 be read as 0.1, which [changes amounts](bugs/records-lose-digits.md#review). The test beside it now demands every digit of that number |
+| `EventTypesTest.aDoubleStaysOneHoweverItWasPrinted`, now `…AlsoAsJava17PrintsIt` | As strict, by reading. It demanded that 0.10000000000000001 be read as 0.1, which [changes amounts](bugs/records-lose-digits.md#review). The test beside it now demands every digit of that number |
 | `SickDiskTest.alsoIfTheLaggardStartsWhileItStillLeads` | It has the old steps, but keeps its seals and runs only on Linux. Accepted, since a rebooted laggard and one other [rightly wait](../docs/guarantees.md#where-the-cluster-waits) |
 | `UnfitLeaderTest` and `DigestComparisonTest` (`3626781b`) | As strict, by reading |
 | `norDoesOneOfWhatWasWrittenThroughTheView` (`707441ae`) | As strict as it once was on PostgreSQL, and stricter on H2, by reading |
+| `PlantedBugTest`, whose late election [now runs alone](bugs/planted-pause-is-excused.md) | As strict, by reading |

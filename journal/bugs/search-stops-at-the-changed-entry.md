@@ -13,13 +13,14 @@ itself passed for the point where the logs part.
 
 ## Fix
 
-Where a probe differs, the next entry is probed too. If the logs share that one, the search goes on above it. Two changed entries in a row can still
-end it, which is among [the cases that stay open](W8-changed-entry-without-a-digest.md#what-stays-open).
+Where a probe differs, the next entry is probed too, and so on for as long as only the terms differ. If the logs share one of those, the search
+goes on above it. The first form of this looked just one entry further, and a second reader saw that two changed terms in a row still ended it.
 
 ## Test
 
-`DigestComparisonTest.aSearchThatMeetsTheChangedEntryGoesOnBeyondIt` fails without the fix.
+`DigestComparisonTest.aSearchThatMeetsTheChangedEntryGoesOnBeyondIt` fails without the fix, with one changed entry and with two. In the tester's script the term no longer spreads. If the
+changed entry is a batch, it passes. If it is a membership, [nobody is elected](changed-membership-stops-elections.md).
 
 ## Cost
 
-Up to twice as many questions, at the start of a voter that has entries without digests.
+Twice as many questions, and one more for each changed entry, at the start of a voter that has entries without digests.

@@ -133,20 +133,31 @@ final class DigestComparison {
         long same = unsure.firstIndex() - 1;
         for (long different = Math.min(theirs.index(), log.lastIndex() + 1); different - same > 1; ) {
             long middle = (same + different) >>> 1;
-            ChainReport report = voters.ask(List.of(voter), middle, _ -> false).get(voter);
-            // The entry that differs may be the very one that has changed. If so, the logs share the next.
-            boolean looksFurther = report != null && !holds(report) && middle + 1 < different;
-            if (looksFurther)
-                report = voters.ask(List.of(voter), middle + 1, _ -> false).get(voter);
+            long probed = middle;
+            ChainReport report = voters.ask(List.of(voter), probed, _ -> false).get(voter);
+            // The entries that differ may be the very ones that have changed. If so, the logs share the next.
+            while (report != null
+                    && !holds(report)
+                    && probed + 1 < different
+                    && (probed == middle || hasChainOf(report)))
+                report = voters.ask(List.of(voter), ++probed, _ -> false).get(voter);
             if (report == null) return new Search(common, false);
             if (holds(report)) {
                 common = report.fingerprint();
-                same = looksFurther ? middle + 1 : middle;
+                same = probed;
             } else {
                 different = middle;
             }
         }
         return new Search(common, true);
+    }
+
+    private boolean hasChainOf(ChainReport report) {
+        return report.fingerprint() instanceof Fingerprint theirs
+                && log.repair()
+                        .readableFingerprint(theirs.index())
+                        .filter(own -> own.chain().equals(theirs.chain()))
+                        .isPresent();
     }
 
     private boolean holds(ChainReport report) {

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** This log's entry has no digest. The other voter says that it has that entry, but its digests do not come at once. */
 @SuppressWarnings("NullAway.Init")
@@ -127,22 +129,26 @@ class DigestComparisonTest {
         assertThat(requests).hasPositiveValue();
     }
 
-    @Test
-    void aSearchThatMeetsTheChangedEntryGoesOnBeyondIt() throws IOException {
-        for (int index = 2; index <= 3; index++) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aSearchThatMeetsTheChangedEntryGoesOnBeyondIt(int changedInARow) throws IOException {
+        for (int index = 2; index <= 5; index++) {
             ChainHead head = log.fingerprintAt(index - 1).chain();
             Batch sale =
                     Batch.seal(head, 1, index, List.of(EncodedAppend.of("key" + index, List.of(Event.of("Sold")))));
-            log.append(List.of(new LogEntry(index, index - 1, LogEntry.Kind.BATCH, sale.bytes())));
+            log.append(
+                    List.of(new LogEntry(index, index < 3 + changedInARow ? 1 : 2, LogEntry.Kind.BATCH, sale.bytes())));
         }
         log.close();
         Files.deleteIfExists(folder.resolve("log/digests"));
         log = SegmentLog.open(folder.resolve("log"), LogOptions.tiny());
         List<Fingerprint> theirs = List.of(
                 log.fingerprintAt(1),
-                new Fingerprint(2, 2, log.fingerprintAt(2).chain()),
-                log.fingerprintAt(3),
-                new Fingerprint(4, 3, ChainHead.EMPTY));
+                log.fingerprintAt(2),
+                new Fingerprint(3, 2, log.fingerprintAt(3).chain()),
+                new Fingerprint(4, 2, log.fingerprintAt(4).chain()),
+                log.fingerprintAt(5),
+                new Fingerprint(6, 3, ChainHead.EMPTY));
         other.serve(PeerServices.CHAIN_REPORT, request -> {
             Fingerprint entry = theirs.get((int) ByteBuffer.wrap(request).getLong() - 1);
             return CompletableFuture.completedFuture(new ChainReport(true, true, 1, entry).encode());
@@ -155,7 +161,7 @@ class DigestComparisonTest {
 
         turnUntilOver(new DigestComparison(folder, log, voters, new Incidents()));
 
-        assertThat(askedThrough).hasValue(3);
+        assertThat(askedThrough).hasValue(5);
     }
 
     private static void turnUntilOver(DigestComparison comparison) {
