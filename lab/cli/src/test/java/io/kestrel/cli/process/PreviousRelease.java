@@ -15,8 +15,8 @@ import java.util.Objects;
 
 /** The jars of the release that clusters are upgraded from. They are built once, from this repository's history. */
 record PreviousRelease(Path lib) {
-    static final String COMMIT = "a69ddc4f";
-    static final int NEWEST_PROTOCOL = 2;
+    static final String COMMIT = "2f8ca06c";
+    static final int NEWEST_PROTOCOL = 3;
     static final int NEWEST_FORMAT = 3;
 
     private static final Path ROOT = Path.of("../..");

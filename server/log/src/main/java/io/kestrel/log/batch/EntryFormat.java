@@ -12,9 +12,11 @@ public final class EntryFormat {
     public static final int CONTROL_RECORDS = 2;
     /** Entries are as before, but a node may keep segments compressed, and hand them to others so. */
     public static final int COMPRESSED_SEGMENTS = 3;
+    /** Every entry is in a hash chain, not only the batches. */
+    public static final int CHAINED_ENTRIES = 4;
 
     public static final int OLDEST = EVENTS_ONLY;
-    public static final int NEWEST = COMPRESSED_SEGMENTS;
+    public static final int NEWEST = CHAINED_ENTRIES;
 
     /** In every format a batch begins with a hash of all that follows, and then this number. */
     private static final int OFFSET = 16;
