@@ -95,6 +95,21 @@ class VersionsTest {
         }
     }
 
+    /** It compares no hash chains. */
+    @Test
+    void aNodeOfProtocolTwoIsRefused() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode old = cluster.nodes.getLast();
+            old.kill();
+            old.versions = new Versions("a69ddc4f", 2, 2, EntryFormat.NEWEST);
+            old.start();
+
+            cluster.await("its complaint", () -> old.waitingFor().contains("speaks protocol 2 at most"));
+            cluster.commit("one");
+            assertThat(old.consensus().confirmed()).isFalse();
+        }
+    }
+
     @Test
     void aClusterIsFoundedWithOneRelease() {
         try (var cluster = new TestCluster(directory, 3)) {

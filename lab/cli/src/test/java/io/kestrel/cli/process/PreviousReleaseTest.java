@@ -32,7 +32,6 @@ class PreviousReleaseTest extends ArchiveFixture {
         PreviousRelease previous = PreviousRelease.findOrBuild();
         String archive = archiveFolder().toString();
         String backup = dir.resolve("backup").toString();
-        // The previous release would remove the seals of other tests, while their folders are away.
         Path seals = SealDirectory.usual().path().resolve("test-" + dir.getFileName());
         ClusterOptions options = archivingTo(archive, options(3).replicas(1)).customise(spec -> {
             NodeSpec held = spec.plusArguments("--max-entry-format", String.valueOf(PreviousRelease.NEWEST_FORMAT))
@@ -92,13 +91,9 @@ class PreviousReleaseTest extends ArchiveFixture {
         buyers.awaitMoreSales();
     }
 
-    /** The previous release exits if busy cores hold up its warm-up (H10), so it alone is started again for that. */
     private static void launch(LocalNode node) {
-        boolean isPrevious = node.spec().jvmFlags().contains("-cp");
-        do {
-            node.start();
-            await(node + " to listen", () -> !node.isAlive() || node.status().isPresent());
-        } while (isPrevious && !node.isAlive() && node.output().contains("HttpWarmUp"));
+        node.start();
+        await(node + " to listen", () -> !node.isAlive() || node.status().isPresent());
     }
 
     private int protocolBetween(String id, String other) {

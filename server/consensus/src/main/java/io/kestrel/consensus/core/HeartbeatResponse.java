@@ -22,7 +22,7 @@ public record HeartbeatResponse(
         boolean stalledInHugeAppend) {
     /** What a follower knows of who can be called. */
     public enum Calls {
-        /** Its own calls do, as far as it knows. An earlier release never knows better. */
+        /** Its own calls do, as far as it knows. */
         REACH_LEADER,
         /** They do not, but it makes a majority with the voters that call it and exchange large packets with it. */
         REACH_ONLY_THIS_NODE,
@@ -38,7 +38,6 @@ public record HeartbeatResponse(
                 .flag(reachesFitMajority)
                 .flag(wellConnected)
                 .number(uptimeNanos)
-                // Last, where an earlier release does not look.
                 .choice(calls)
                 .flag(stalledInHugeAppend)
                 .toBytes();
@@ -54,7 +53,7 @@ public record HeartbeatResponse(
                 in.flag(),
                 in.flag(),
                 in.number(),
-                in.hasMore() ? in.choice(Calls.values()) : Calls.REACH_LEADER,
-                in.hasMore() && in.flag());
+                in.choice(Calls.values()),
+                in.flag());
     }
 }

@@ -17,7 +17,7 @@ import java.util.function.Function;
  * A batch could not show this by itself, since one that does not chain may be skipped by the leader too.
  */
 final class ChainProbe {
-    /** JRaft does not use it, and an older release skips it. */
+    /** JRaft does not use it. */
     private static final int FIELD = 1000;
 
     sealed interface Outcome {
@@ -63,7 +63,7 @@ final class ChainProbe {
     /** On a follower that has an entry of the probe's index and term. */
     Outcome compare(AppendEntriesRequest probe) {
         List<ByteString> leaders = probe.getUnknownFields().getField(FIELD).getLengthDelimitedList();
-        if (leaders.isEmpty()) return new Outcome.Proceed(probe);
+        if (probe.getPrevLogIndex() == 0) return new Outcome.Proceed(probe);
         return withOwnChain(
                 probe,
                 own -> leaders.contains(own)

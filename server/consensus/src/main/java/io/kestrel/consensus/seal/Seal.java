@@ -2,12 +2,13 @@ package io.kestrel.consensus.seal;
 
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.folder.Witness;
+import io.kestrel.consensus.previous.PreviousSeal;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.wire.Checksummed;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
-import java.util.Arrays;
-import java.util.zip.CRC32C;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,8 @@ record Seal(
         LogPoint committed,
         Witness witness,
         boolean outweighsMark) {
-    /** The previous release reads no other, and no byte more. So whatever is added goes into the {@link SealAnnex}. */
-    private static final long FORMAT_VERSION = 1;
+    /** A later release may add fields at the end without raising it, since those are skipped. */
+    private static final long FORMAT_VERSION = 2;
 
     /**
      * What an old disk is to remember of this. Only a committed entry becomes its floor: the last one may never have reached
@@ -44,53 +45,47 @@ record Seal(
         return last.withFloor(floor).withFloor(committed).havingForgotten(lastEntry);
     }
 
-    /** Without what is in the {@link SealAnnex}. Always as many for one folder, so that one write replaces the whole. */
+    /** Always as many for one folder, so that one write replaces the whole. */
     byte[] toBytes() {
-        Encoder out = new Encoder(256).number(FORMAT_VERSION).text(folder).text(whereabouts);
-        return withChecksum(sealedAt.writeTo(lastEntry.writeTo(floor.writeTo(out.number(votedTerm)))));
+        Encoder out = new Encoder(384)
+                .number(FORMAT_VERSION)
+                .text(folder)
+                .text(whereabouts)
+                .number(votedTerm);
+        for (LogPoint point : List.of(floor, lastEntry, sealedAt, committed)) point.writeTo(out);
+        return Checksummed.close(witness.writeTo(out).flag(outweighsMark));
     }
 
     /** Null if the bytes are damaged, or of another format. */
     static @Nullable Seal parse(byte[] bytes) {
         try {
-            Decoder in = new Decoder(bytes);
+            Decoder in = Checksummed.open(bytes);
             if (in.number() != FORMAT_VERSION) return null;
-            Seal seal = new Seal(
+            return new Seal(
                     in.text(),
                     in.text(),
                     in.number(),
                     LogPoint.readFrom(in),
                     LogPoint.readFrom(in),
                     LogPoint.readFrom(in),
-                    LogPoint.START,
-                    Witness.NONE,
-                    false);
-            return Arrays.equals(seal.toBytes(), bytes) ? seal : null;
+                    LogPoint.readFrom(in),
+                    Witness.readFrom(in),
+                    in.flag());
         } catch (MalformedException _) {
             return null;
         }
     }
 
-    Seal with(SealAnnex annex) {
+    static Seal of(PreviousSeal old) {
         return new Seal(
-                folder,
-                whereabouts,
-                votedTerm,
-                floor,
-                lastEntry,
-                sealedAt,
-                annex.committed(),
-                annex.witness(),
-                annex.outweighsMark());
-    }
-
-    static byte[] withChecksum(Encoder out) {
-        return out.number(checksum(out.toBytes())).toBytes();
-    }
-
-    private static long checksum(byte[] bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return checksum.getValue();
+                old.folder(),
+                old.whereabouts(),
+                old.votedTerm(),
+                old.floor(),
+                old.lastEntry(),
+                old.sealedAt(),
+                old.annex().committed(),
+                old.annex().witness(),
+                old.annex().outweighsMark());
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.consensus.seal;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.kestrel.consensus.previous.PreviousSeal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** Where a machine keeps its seals, one for each node of each history. */
 public record SealDirectory(Path path) {
     private static final String SUFFIX = ".seal";
-    private static final String ANNEX_SUFFIX = "-annex";
     private static final String CONSENT_SUFFIX = ".consent";
     private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
     /** A folder is missing while an old copy takes its place, which is just when its seal is needed. */
@@ -42,11 +42,6 @@ public record SealDirectory(Path path) {
     /** The seals of this data folder. Removing one is what a reboot does. */
     public List<Path> sealsOf(Path dataFolder) {
         return find(seal -> seal.folder().equals(nameOf(dataFolder)));
-    }
-
-    /** Beside each seal, unless an earlier release made that. */
-    public static Path annexOf(Path seal) {
-        return seal.resolveSibling(seal.getFileName() + ANNEX_SUFFIX);
     }
 
     /** False too if the seals cannot be listed, since none can then be used. */
@@ -156,33 +151,17 @@ public record SealDirectory(Path path) {
     /** Null if it is missing or damaged. */
     static @Nullable Seal read(Path file) {
         try {
-            Seal seal = Seal.parse(Files.readAllBytes(file));
-            return seal != null && readAnnexOf(file) instanceof SealAnnex annex ? seal.with(annex) : seal;
+            if (Seal.parse(Files.readAllBytes(file)) instanceof Seal seal) return seal;
+            return PreviousSeal.read(file) instanceof PreviousSeal previous ? Seal.of(previous) : null;
         } catch (IOException _) {
             return null;
         }
-    }
-
-    /** Null if it is missing, damaged or another file's. The seal then proves what one of the previous release does. */
-    private static @Nullable SealAnnex readAnnexOf(Path seal) {
-        try {
-            SealAnnex annex = SealAnnex.parse(Files.readAllBytes(annexOf(seal)));
-            return annex != null && annex.belongsTo(keyOf(seal)) ? annex : null;
-        } catch (IOException _) {
-            return null;
-        }
-    }
-
-    /** It outlasts a rename. A file system in memory counts its inodes upwards, so a later file has another. */
-    static String keyOf(Path file) throws IOException {
-        return String.valueOf(
-                Files.readAttributes(file, BasicFileAttributes.class).fileKey());
     }
 
     static void remove(Path file) {
         try {
             Files.deleteIfExists(file);
-            Files.deleteIfExists(annexOf(file));
+            Files.deleteIfExists(PreviousSeal.annexOf(file));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot remove the seal " + file, e);
         }

@@ -44,9 +44,6 @@ public final class Sealer implements AutoCloseable {
     private boolean closed;
     private boolean hasSealed;
     private @Nullable FileChannel channel;
-    private @Nullable FileChannel annexChannel;
-    private String fileKey = "";
-    private String predecessorKey = "";
     private @Nullable UUID leaving;
     private volatile @Nullable Path kept;
     private volatile String state = "none yet";
@@ -110,7 +107,7 @@ public final class Sealer implements AutoCloseable {
         inherited = found.sealedAt();
         committed = found.committed();
         witness = found.witness();
-        open(own, true);
+        open(own);
         return inherited;
     }
 
@@ -137,7 +134,7 @@ public final class Sealer implements AutoCloseable {
         if (!entry.isAfter(committed)) return;
         committed = entry;
         if (contents != null) witness = contents;
-        writeAnnex();
+        write();
     }
 
     /** Rule 9. That barrier has committed and is its floor on disk, so from here on the disk answers for all of its promises. */
@@ -154,9 +151,8 @@ public final class Sealer implements AutoCloseable {
 
     private void keep() {
         if (channel == null && file != null) {
-            open(file, false);
+            open(file);
         } else {
-            writeAnnex();
             write();
         }
     }
@@ -224,9 +220,7 @@ public final class Sealer implements AutoCloseable {
         file = null;
         kept = null;
         close(channel);
-        close(annexChannel);
         channel = null;
-        annexChannel = null;
     }
 
     private @Nullable String prepare() {
@@ -258,19 +252,12 @@ public final class Sealer implements AutoCloseable {
     }
 
     /** Always a new file, so that no process that came before can still write to it. */
-    private void open(Path own, boolean carriesOn) {
+    private void open(Path own) {
         Path draft = own.resolveSibling(own.getFileName() + ".new");
-        Path annexDraft = SealDirectory.annexOf(draft);
         try {
             Files.deleteIfExists(draft);
-            Files.deleteIfExists(annexDraft);
             channel = FileChannel.open(draft, CREATE_NEW, WRITE);
-            annexChannel = FileChannel.open(annexDraft, CREATE_NEW, WRITE);
-            fileKey = SealDirectory.keyOf(draft);
-            predecessorKey = carriesOn ? SealDirectory.keyOf(own) : "";
             writeTo(channel, seal().toBytes());
-            writeTo(annexChannel, annex().toBytes());
-            Files.move(annexDraft, SealDirectory.annexOf(own), StandardCopyOption.ATOMIC_MOVE);
             Files.move(draft, own, StandardCopyOption.ATOMIC_MOVE);
             kept = own;
             hasSealed = true;
@@ -288,23 +275,11 @@ public final class Sealer implements AutoCloseable {
         }
     }
 
-    private void writeAnnex() {
-        try {
-            if (annexChannel != null) writeTo(annexChannel, annex().toBytes());
-        } catch (IOException e) {
-            giveUp(e.toString());
-        }
-    }
-
     private Seal seal() {
         // Only a confirmed process knows that the node has not run elsewhere since.
         LogPoint sealedAt = confirmed ? lastEntry : inherited;
         return new Seal(
                 folderName, whereabouts, vote.term(), vote.floor(), lastEntry, sealedAt, committed, witness, marked);
-    }
-
-    private SealAnnex annex() {
-        return new SealAnnex(fileKey, predecessorKey, committed, witness, marked);
     }
 
     /** One small write to memory, which no signal can tear. */

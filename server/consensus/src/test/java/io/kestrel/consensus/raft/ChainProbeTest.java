@@ -1,7 +1,6 @@
 package io.kestrel.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.ByteString;
@@ -19,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A leader and a follower hold different batches as entry 1 of term 1. */
 class ChainProbeTest {
-    /** As JRaft makes it, and as {@code a69ddc4f} sends it. */
+    /** As JRaft makes it. */
     private static final AppendEntriesRequest BARE = AppendEntriesRequest.newBuilder()
             .setGroupId("k")
             .setServerId("n1:1")
@@ -44,13 +43,10 @@ class ChainProbeTest {
         }
     }
 
-    /** Expected to fail: that probe is the same as from a leader with this follower's log. */
     @Test
-    void alsoThatOfAnEarlierRelease() {
+    void aProbeWithNoChainIsRefused() {
         try (var follower = logWith("z")) {
-            assumeFalse(
-                    new ChainProbe(follower).compare(BARE) instanceof Outcome.Proceed,
-                    "expected failure: a forked follower passes the probe of a leader that runs a69ddc4f");
+            assertThat(new ChainProbe(follower).compare(BARE)).isInstanceOf(Outcome.Refuse.class);
         }
     }
 

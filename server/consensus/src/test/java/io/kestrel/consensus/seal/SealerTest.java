@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.Vote;
-import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
@@ -17,7 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -131,34 +130,19 @@ class SealerTest {
     }
 
     @Test
-    void aSealOfTheFirstFormatStillCounts() throws IOException {
+    void aSealOfThePreviousReleaseCountsWithItsLastCommit() throws IOException {
+        sealer.onCommitted(new LogPoint(2, 1), null);
         sealer.close();
-        Files.delete(SealDirectory.annexOf(SealDirectory.usual().sealsOf(folder).getFirst()));
+        EarlierSeals.rewrite(folder, true);
 
         assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
-    }
 
-    /** That release takes any other bytes for a reboot. */
-    @Test
-    void itsFileHasTheLayoutOfThePreviousRelease() throws IOException {
-        sealer.onVoteStored(new Vote(3, "n2"));
-        sealer.onCommitted(new LogPoint(1, 1), new Witness(1, 7));
-
-        Encoder expected = new Encoder()
-                .number(1)
-                .text(SealDirectory.nameOf(folder))
-                .text(SealDirectory.whereabouts(folder))
-                .number(3);
-        for (LogPoint point : List.of(LogPoint.START, new LogPoint(1, 1), new LogPoint(1, 1))) point.writeTo(expected);
-        var checksum = new CRC32C();
-        checksum.update(expected.toBytes());
-        assertThat(SealDirectory.usual().sealsOf(folder).getFirst())
-                .hasBinaryContent(expected.number(checksum.getValue()).toBytes());
+        assertThat(recalled).containsExactly(Vote.NONE.withFloor(new LogPoint(2, 1)));
     }
 
     /** The node may have been emptied meanwhile, which gives that commit up. */
     @Test
-    void anAnnexEndsOnceThePreviousReleaseHasRun() throws IOException {
+    void butNotWithTheAnnexOfAnotherFile() throws IOException {
         sealer.onCommitted(new LogPoint(2, 1), null);
         sealer.close();
         EarlierSeals.rewrite(folder);
@@ -169,17 +153,16 @@ class SealerTest {
     }
 
     @Test
-    void butNotIfAProcessDiedBeforeItsOwnSealWasInPlace() throws IOException {
-        sealer.onCommitted(new LogPoint(2, 1), null);
+    void fieldsThatALaterReleaseHasAddedAreSkipped() throws IOException {
+        sealer.close();
         Path file = SealDirectory.usual().sealsOf(folder).getFirst();
-        Path predecessor = Files.createLink(file.resolveSibling(file.getFileName() + ".kept"), file);
-        restart(Vote.NONE);
-        Files.move(predecessor, file, StandardCopyOption.ATOMIC_MOVE);
-        recalled.clear();
+        byte[] bytes = Files.readAllBytes(file);
+        // The old checksum serves as the new field.
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        Files.write(file, new Encoder().number(checksum.getValue()).toBytes(), StandardOpenOption.APPEND);
 
-        restart(Vote.NONE);
-
-        assertThat(recalled).containsExactly(Vote.NONE.withFloor(new LogPoint(2, 1)));
+        assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
     }
 
     @Test
@@ -256,7 +239,7 @@ class SealerTest {
         Path open = Files.createTempDirectory(SealDirectory.usual().path(), "open");
         Path seal = SealDirectory.usual().sealsOf(folder).getFirst();
         sealer.close();
-        for (Path file : List.of(seal, SealDirectory.annexOf(seal))) Files.move(file, open.resolve(file.getFileName()));
+        Files.move(seal, open.resolve(seal.getFileName()));
         Files.setPosixFilePermissions(open, PosixFilePermissions.fromString(permissions));
         sealer = new Sealer(new SealDirectory(open), folder);
 

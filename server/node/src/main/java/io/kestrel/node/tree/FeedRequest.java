@@ -15,25 +15,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param last the entry that the asker's log ends with, or the one to compare
  * @param subtree the asker and all below it; sent now and then
- * @param pieces null from an earlier release, which takes every entry whole. Such a release also ignores it.
+ * @param pieces sent only with a wish for entries
  */
 record FeedRequest(
-        Wish wish,
-        Member asker,
-        Fingerprint last,
-        @Nullable SubtreeSummary subtree,
-        @Nullable Pieces pieces) {
+        Wish wish, Member asker, Fingerprint last, @Nullable SubtreeSummary subtree, Pieces pieces) {
     /**
      * How the asker takes a large batch.
      *
      * @param mostWholeBytes a batch that is larger comes in pieces, one to an answer
      * @param receivedBytes how much it has of the entry after {@code last}
      */
-    record Pieces(int mostWholeBytes, int receivedBytes) {}
+    record Pieces(int mostWholeBytes, int receivedBytes) {
+        static final Pieces NONE = new Pieces(0, 0);
+    }
 
     /** For a wish that brings no entries. */
     FeedRequest(Wish wish, Member asker, Fingerprint last, @Nullable SubtreeSummary subtree) {
-        this(wish, asker, last, subtree, null);
+        this(wish, asker, last, subtree, Pieces.NONE);
     }
 
     enum Wish {
@@ -47,7 +45,7 @@ record FeedRequest(
 
     /** The largest batch that both the asker and this node take whole. */
     long mostWholeBytes() {
-        return pieces == null ? Long.MAX_VALUE : Math.clamp(pieces.mostWholeBytes, 1, FeedResponse.MOST_WHOLE_BYTES);
+        return Math.clamp(pieces.mostWholeBytes, 1, FeedResponse.MOST_WHOLE_BYTES);
     }
 
     CompletableFuture<FeedResponse> send(PeerNetwork network, String address, Duration timeout) {
@@ -55,18 +53,19 @@ record FeedRequest(
         out.member(asker);
         TreeCodec.fingerprint(last, out);
         TreeCodec.optional(out, subtree, SubtreeSummary::writeTo);
-        if (pieces != null) out.number(pieces.mostWholeBytes).number(pieces.receivedBytes);
+        if (wish == Wish.ENTRIES) out.number(pieces.mostWholeBytes).number(pieces.receivedBytes);
         return network.callInTurn(address, PeerServices.FEED, out.toBytes(), timeout)
                 .thenApply(FeedResponse::decode);
     }
 
     static FeedRequest decode(byte[] bytes) {
         Decoder in = new Decoder(bytes);
+        Wish wish = in.choice(Wish.values());
         return new FeedRequest(
-                in.choice(Wish.values()),
+                wish,
                 in.member(),
                 TreeCodec.readFingerprint(in),
                 in.flag() ? SubtreeSummary.readFrom(in) : null,
-                in.hasMore() ? new Pieces(TreeCodec.readSize(in), TreeCodec.readSize(in)) : null);
+                wish == Wish.ENTRIES ? new Pieces(TreeCodec.readSize(in), TreeCodec.readSize(in)) : Pieces.NONE);
     }
 }

@@ -7,10 +7,6 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.model.Member;
-import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     and no answer to a client rests on it.
  * @param clusterView sent when it has changed
  * @param referrals where else to try
- * @param piece of a large batch that follows {@code entries}. It is written last, and only for an asker that takes pieces.
+ * @param piece of a large batch that follows {@code entries}. It is written last.
  * @param through the fingerprint of the piece's entry, or else of the last of {@code entries}
  */
 record FeedResponse(
@@ -39,8 +35,6 @@ record FeedResponse(
     /** An entry's index, term, kind and length. */
     private static final int ENTRY_FIELDS_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES;
 
-    private static final int FINGERPRINT_BYTES = 6 * Long.BYTES;
-
     enum Verdict {
         /** The asker's entry is the sender's too. */
         SAME,
@@ -50,30 +44,6 @@ record FeedResponse(
         FULL,
         /** The sender is not ready, is out of date, or lies below the asker. */
         UNFIT
-    }
-
-    /**
-     * Like {@link #encode()}, but it takes the payload out of the last of {@code entries}. That waits outside the heap while the
-     * answer is allocated, so the heap never holds both.
-     */
-    byte[] encodeGivingUpLastEntry() {
-        try (Arena arena = Arena.ofConfined()) {
-            ByteBuffer payload = moveLastPayloadTo(arena);
-            byte[] rest = encode();
-            int lengthAt = rest.length - FINGERPRINT_BYTES - Integer.BYTES;
-            return ByteBuffer.allocate(rest.length + payload.remaining())
-                    .put(rest, 0, lengthAt)
-                    .putInt(payload.remaining())
-                    .put(payload)
-                    .put(rest, rest.length - FINGERPRINT_BYTES, FINGERPRINT_BYTES)
-                    .array();
-        }
-    }
-
-    private ByteBuffer moveLastPayloadTo(Arena arena) {
-        LogEntry last = entries.removeLast();
-        entries.add(new LogEntry(last.index(), last.term(), last.kind(), new byte[0]));
-        return arena.allocateFrom(ValueLayout.JAVA_BYTE, last.payload()).asByteBuffer();
     }
 
     /** The buffer is sized exactly, since a small node has no room for a second copy of a large entry. */
@@ -104,24 +74,13 @@ record FeedResponse(
         long stalenessMillis = in.number();
         ClusterView clusterView = in.flag() ? ClusterView.readFrom(in) : null;
         List<Vacancy> referrals = TreeCodec.list(in, Vacancy::readFrom);
-        List<LogEntry> entries = new ArrayList<>();
-        EntryPiece piece = readEntries(in, entries);
+        List<LogEntry> entries = TreeCodec.list(in, FeedResponse::readEntry);
         Fingerprint through = TreeCodec.readFingerprint(in);
-        if (in.hasMore()) piece = TreeCodec.readPiece(in);
+        EntryPiece piece = in.hasMore() ? TreeCodec.readPiece(in) : null;
         return new FeedResponse(verdict, sender, tip, stalenessMillis, clusterView, referrals, entries, piece, through);
     }
 
-    /** An earlier release ends an answer with a batch of any size. That is returned as one piece, which needs no copy. */
-    private static @Nullable EntryPiece readEntries(Decoder in, List<LogEntry> entries) {
-        for (long left = in.number(); left > 0; left--) {
-            long index = in.number();
-            long term = in.number();
-            LogEntry.Kind kind = in.choice(LogEntry.Kind.values());
-            ByteBuffer payload = in.slice();
-            var whole = new EntryPiece(index, term, payload.remaining(), 0, payload);
-            if (left == 1 && kind == LogEntry.Kind.BATCH && payload.remaining() > MOST_WHOLE_BYTES) return whole;
-            entries.add(new LogEntry(index, term, kind, whole.toArray()));
-        }
-        return null;
+    private static LogEntry readEntry(Decoder in) {
+        return new LogEntry(in.number(), in.number(), in.choice(LogEntry.Kind.values()), in.bytes());
     }
 }

@@ -4,7 +4,6 @@ import io.kestrel.consensus.Consensus;
 import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
-import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -183,13 +182,9 @@ final class Feeder implements AutoCloseable {
         Fingerprint last = call.request.last();
         boolean entriesAreDue = tip.index() > last.index() && children.underWayBytes() < mostBytesUnderWay;
         if (!entriesAreDue && child.told == clusterView) return;
-        boolean mayBeLarge = entriesAreDue && call.request.pieces() == null;
-        try (var turn = LargeEntryLock.forEntryOf(mayBeLarge ? Long.MAX_VALUE : 0)) {
-            byte[] answer = answerFor(child, call.request, entriesAreDue, tip, stalenessMillis);
-            child.underWayBytes = answer.length;
-            turn.leaveBehind(answer);
-            call.answer.complete(answer);
-        }
+        byte[] answer = answerFor(child, call.request, entriesAreDue, tip, stalenessMillis);
+        child.underWayBytes = answer.length;
+        call.answer.complete(answer);
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -200,16 +195,13 @@ final class Feeder implements AutoCloseable {
         boolean feeds = verdict == Verdict.SAME && entriesAreDue;
         int answerBytes = (int) Math.min(child.answerBytes, request.mostWholeBytes());
         List<LogEntry> entries = feeds ? wholeEntries(request, tip, answerBytes) : List.of();
-        EntryPiece piece = feeds && entries.isEmpty() && request.pieces() instanceof FeedRequest.Pieces pieces
-                ? source.piece(last.index() + 1, pieces.receivedBytes(), Math.ceilDiv(answerBytes, 2))
+        EntryPiece piece = feeds && entries.isEmpty()
+                ? source.piece(last.index() + 1, request.pieces().receivedBytes(), Math.ceilDiv(answerBytes, 2))
                 : null;
         Fingerprint through = feeds ? source.fingerprintAt(last.index() + Math.max(1, entries.size())) : last;
         ClusterView news = child.told == clusterView ? null : clusterView;
         child.told = clusterView;
-        var answer = new FeedResponse(verdict, self, tip, stalenessMillis, news, List.of(), entries, piece, through);
-        // An answer ends with the entry that fills it, so only the last can be large.
-        boolean isLarge = !entries.isEmpty() && entries.getLast().payload().length > LargeEntryLock.SMALL_ENTRY_BYTES;
-        return isLarge ? answer.encodeGivingUpLastEntry() : answer.encode();
+        return new FeedResponse(verdict, self, tip, stalenessMillis, news, List.of(), entries, piece, through).encode();
     }
 
     /** They end before a batch that must go in pieces. */

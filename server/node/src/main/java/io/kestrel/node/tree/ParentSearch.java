@@ -232,7 +232,7 @@ final class ParentSearch implements AutoCloseable {
         return true;
     }
 
-    /** Blocks. It uses the connection that is open. A voter of an earlier release refuses the call. */
+    /** Blocks. It uses the connection that is open. */
     private boolean isBehindItsArchive(String address) {
         return network.callInTurn(address, PeerServices.IS_BEHIND_ARCHIVE, new byte[0], ASK_LIMIT)
                 .thenApply(answer -> answer[0] == 1)

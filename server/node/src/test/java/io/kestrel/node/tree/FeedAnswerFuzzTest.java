@@ -9,48 +9,11 @@ import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class FeedAnswerFuzzTest {
-    @Test
-    void anAnswerThatGivesUpItsLastEntryHasTheSameBytes() {
-        var tip = new Fingerprint(2, 1, ChainHead.EMPTY);
-        var entries = new ArrayList<>(List.of(
-                new LogEntry(1, 1, LogEntry.Kind.BARRIER, new byte[] {1, 2, 3}),
-                new LogEntry(2, 1, LogEntry.Kind.BATCH, new byte[] {4, 5, 6, 7})));
-        var answer = new FeedResponse(
-                FeedResponse.Verdict.SAME,
-                new Member("n1", "a:1", "b:2", "c:3", true),
-                tip,
-                5,
-                null,
-                List.of(),
-                entries,
-                null,
-                tip);
-        byte[] expected = answer.encode();
-
-        assertThat(answer.encodeGivingUpLastEntry()).isEqualTo(expected);
-    }
-
-    @Test
-    void aLargeBatchThatAnEarlierReleaseSendsWholeIsReadAsOnePiece() {
-        var tip = new Fingerprint(2, 1, ChainHead.EMPTY);
-        var small = new LogEntry(1, 1, LogEntry.Kind.BARRIER, new byte[] {1, 2, 3});
-        var large = new LogEntry(2, 1, LogEntry.Kind.BATCH, new byte[FeedResponse.MOST_WHOLE_BYTES + 1]);
-        var sender = new Member("n1", "a:1", "b:2", "c:3", true);
-        var sent = new FeedResponse(
-                FeedResponse.Verdict.SAME, sender, tip, 5, null, List.of(), List.of(small, large), null, tip);
-
-        FeedResponse read = FeedResponse.decode(sent.encode());
-
-        assertThat(read.entries()).containsExactly(small);
-        assertThat(read.piece()).isEqualTo(EntryPiece.of(large, 0, Integer.MAX_VALUE));
-    }
-
     @Test
     void aMangledAnswerIsReadOrRefusedAndNothingElse() {
         var member = new Member("n1", "a:1", "b:2", "c:3", true);

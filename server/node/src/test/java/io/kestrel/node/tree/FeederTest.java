@@ -70,7 +70,8 @@ class FeederTest {
     }
 
     private static FeedRequest request(String child, long lastIndex) {
-        return new FeedRequest(FeedRequest.Wish.ENTRIES, replica(child), at(lastIndex), null);
+        return new FeedRequest(
+                FeedRequest.Wish.ENTRIES, replica(child), at(lastIndex), null, new FeedRequest.Pieces(ENTRY_BYTES, 0));
     }
 
     /** Its role is all that a feeder asks of it. */

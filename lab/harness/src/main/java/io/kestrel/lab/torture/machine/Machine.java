@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -184,10 +183,7 @@ public final class Machine {
     public void moveToAnEmptyMachine() {
         kill();
         for (Path seal : SealDirectory.usual().sealsOf(node.dataDir())) {
-            for (Path file : List.of(seal, SealDirectory.annexOf(seal))) {
-                if (Files.exists(file))
-                    sealsLeftBehind.put(file, move(file, file.resolveSibling(file.getFileName() + ".left")));
-            }
+            sealsLeftBehind.put(seal, move(seal, seal.resolveSibling(seal.getFileName() + ".left")));
         }
         move(node.dataDir(), folder.resolve("left-disk"));
         wipe();
