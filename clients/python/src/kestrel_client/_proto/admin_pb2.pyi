@@ -13,7 +13,7 @@ class StatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "role", "ready", "leader", "head", "term", "history", "waiting_for", "members", "details")
+    __slots__ = ("node", "role", "ready", "leader", "head", "term", "history", "waiting_for", "members", "details", "ancestors")
     class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         FOLLOWER: _ClassVar[NodeStatus.Role]
@@ -34,6 +34,7 @@ class NodeStatus(_message.Message):
     WAITING_FOR_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
     DETAILS_FIELD_NUMBER: _ClassVar[int]
+    ANCESTORS_FIELD_NUMBER: _ClassVar[int]
     node: str
     role: NodeStatus.Role
     ready: bool
@@ -44,7 +45,49 @@ class NodeStatus(_message.Message):
     waiting_for: str
     members: _containers.RepeatedCompositeFieldContainer[Member]
     details: _struct_pb2.Struct
-    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[NodeStatus.Role, str]] = ..., ready: bool = ..., leader: _Optional[str] = ..., head: _Optional[int] = ..., term: _Optional[int] = ..., history: _Optional[str] = ..., waiting_for: _Optional[str] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., details: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+    ancestors: _containers.RepeatedCompositeFieldContainer[Ancestor]
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[NodeStatus.Role, str]] = ..., ready: bool = ..., leader: _Optional[str] = ..., head: _Optional[int] = ..., term: _Optional[int] = ..., history: _Optional[str] = ..., waiting_for: _Optional[str] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., details: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., ancestors: _Optional[_Iterable[_Union[Ancestor, _Mapping]]] = ...) -> None: ...
+
+class Ancestor(_message.Message):
+    __slots__ = ("history", "cause", "fork", "shared_through", "followers", "same_cluster")
+    class Cause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        RESTORE: _ClassVar[Ancestor.Cause]
+        VOUCH: _ClassVar[Ancestor.Cause]
+        ACCEPTED_LOSS: _ClassVar[Ancestor.Cause]
+    RESTORE: Ancestor.Cause
+    VOUCH: Ancestor.Cause
+    ACCEPTED_LOSS: Ancestor.Cause
+    class Followers(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        NOBODY: _ClassVar[Ancestor.Followers]
+        READERS: _ClassVar[Ancestor.Followers]
+        EVERYONE: _ClassVar[Ancestor.Followers]
+    NOBODY: Ancestor.Followers
+    READERS: Ancestor.Followers
+    EVERYONE: Ancestor.Followers
+    class ForkPoint(_message.Message):
+        __slots__ = ("entry", "position", "hash")
+        ENTRY_FIELD_NUMBER: _ClassVar[int]
+        POSITION_FIELD_NUMBER: _ClassVar[int]
+        HASH_FIELD_NUMBER: _ClassVar[int]
+        entry: int
+        position: int
+        hash: str
+        def __init__(self, entry: _Optional[int] = ..., position: _Optional[int] = ..., hash: _Optional[str] = ...) -> None: ...
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
+    FORK_FIELD_NUMBER: _ClassVar[int]
+    SHARED_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWERS_FIELD_NUMBER: _ClassVar[int]
+    SAME_CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    history: str
+    cause: Ancestor.Cause
+    fork: Ancestor.ForkPoint
+    shared_through: int
+    followers: Ancestor.Followers
+    same_cluster: bool
+    def __init__(self, history: _Optional[str] = ..., cause: _Optional[_Union[Ancestor.Cause, str]] = ..., fork: _Optional[_Union[Ancestor.ForkPoint, _Mapping]] = ..., shared_through: _Optional[int] = ..., followers: _Optional[_Union[Ancestor.Followers, str]] = ..., same_cluster: bool = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("id", "peer_address", "grpc_address", "http_address", "voter")
@@ -61,8 +104,10 @@ class Member(_message.Message):
     def __init__(self, id: _Optional[str] = ..., peer_address: _Optional[str] = ..., grpc_address: _Optional[str] = ..., http_address: _Optional[str] = ..., voter: bool = ...) -> None: ...
 
 class InitRequest(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("parent_dead",)
+    PARENT_DEAD_FIELD_NUMBER: _ClassVar[int]
+    parent_dead: bool
+    def __init__(self, parent_dead: bool = ...) -> None: ...
 
 class Founded(_message.Message):
     __slots__ = ("history",)
@@ -91,10 +136,14 @@ class TransferLeaderRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ...) -> None: ...
 
 class VouchRequest(_message.Message):
-    __slots__ = ("accept_loss",)
+    __slots__ = ("accept_loss", "all", "parent_dead")
     ACCEPT_LOSS_FIELD_NUMBER: _ClassVar[int]
+    ALL_FIELD_NUMBER: _ClassVar[int]
+    PARENT_DEAD_FIELD_NUMBER: _ClassVar[int]
     accept_loss: bool
-    def __init__(self, accept_loss: bool = ...) -> None: ...
+    all: bool
+    parent_dead: bool
+    def __init__(self, accept_loss: bool = ..., all: bool = ..., parent_dead: bool = ...) -> None: ...
 
 class VerifyRequest(_message.Message):
     __slots__ = ()

@@ -4,6 +4,7 @@ import com.google.protobuf.ListValue;
 import com.google.protobuf.NullValue;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -12,6 +13,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Maps a node's status to its message and back. Whole numbers in its details come back as longs. */
@@ -37,7 +39,45 @@ public final class StatusWire {
                     .setHttpAddress(member.httpAddress())
                     .setVoter(member.voter());
         }
+        status.ancestors().forEach(ancestor -> wire.addAncestors(toWire(ancestor)));
         return wire.build();
+    }
+
+    private static AdminWire.Ancestor toWire(Ancestor ancestor) {
+        return AdminWire.Ancestor.newBuilder()
+                .setHistory(ancestor.history().toString())
+                .setCause(AdminWire.Ancestor.Cause.valueOf(ancestor.cause().name()))
+                .setFork(AdminWire.Ancestor.ForkPoint.newBuilder()
+                        .setEntry(ancestor.fork().entry())
+                        .setPosition(ancestor.fork().position().value())
+                        .setHash(ancestor.fork().hash()))
+                .setSharedThrough(ancestor.sharedThrough().value())
+                .setFollowers(AdminWire.Ancestor.Followers.valueOf(
+                        ancestor.followers().name()))
+                .setSameCluster(ancestor.sameCluster())
+                .build();
+    }
+
+    /** What only a later release knows counts as a restore that nobody may follow. */
+    private static Ancestor fromWire(AdminWire.Ancestor wire) {
+        return new Ancestor(
+                UUID.fromString(wire.getHistory()),
+                switch (wire.getCause()) {
+                    case VOUCH -> Ancestor.Cause.VOUCH;
+                    case ACCEPTED_LOSS -> Ancestor.Cause.ACCEPTED_LOSS;
+                    case RESTORE, UNRECOGNIZED -> Ancestor.Cause.RESTORE;
+                },
+                new Ancestor.ForkPoint(
+                        wire.getFork().getEntry(),
+                        Position.of(wire.getFork().getPosition()),
+                        wire.getFork().getHash()),
+                Position.of(wire.getSharedThrough()),
+                switch (wire.getFollowers()) {
+                    case EVERYONE -> Ancestor.Followers.EVERYONE;
+                    case READERS -> Ancestor.Followers.READERS;
+                    case NOBODY, UNRECOGNIZED -> Ancestor.Followers.NOBODY;
+                },
+                wire.getSameCluster());
     }
 
     public static NodeStatus fromWire(AdminWire.NodeStatus wire) {
@@ -54,7 +94,8 @@ public final class StatusWire {
                         .map(m -> new Member(
                                 m.getId(), m.getPeerAddress(), m.getGrpcAddress(), m.getHttpAddress(), m.getVoter()))
                         .toList(),
-                map(wire.getDetails()));
+                map(wire.getDetails()),
+                wire.getAncestorsList().stream().map(StatusWire::fromWire).toList());
     }
 
     public static AdminWire.Verification toWire(Verification found) {

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.call.AdminRejectedException;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -66,10 +67,24 @@ final class AdminRoutes {
                 .field("head", status.head())
                 .field("term", status.term())
                 .field("history", status.history())
+                .name("ancestors")
+                .array(() -> status.ancestors().forEach(ancestor -> ancestor(ancestor, out)))
                 .field("waitingFor", status.waitingFor())
                 .name("members")
                 .array(() -> status.members().forEach(member -> member(member, out)))
                 .field("details", status.details()));
+    }
+
+    private static void ancestor(Ancestor ancestor, JsonOut out) {
+        out.object(() -> out.field("history", ancestor.history())
+                .field("cause", ancestor.cause().name().toLowerCase(Locale.ROOT))
+                .name("fork")
+                .object(() -> out.field("entry", ancestor.fork().entry())
+                        .field("position", ancestor.fork().position())
+                        .field("hash", ancestor.fork().hash()))
+                .field("sharedThrough", ancestor.sharedThrough())
+                .field("followers", ancestor.followers().name().toLowerCase(Locale.ROOT))
+                .field("sameCluster", ancestor.sameCluster()));
     }
 
     private static void member(Member member, JsonOut out) {

@@ -585,6 +585,21 @@ components:
         head: {$ref: "#/components/schemas/Position"}
         term: {type: integer, format: int64}
         history: {type: [string, "null"], format: uuid}
+        ancestors:
+          type: array
+          description: The histories that this one has come from, its parent first.
+          items:
+            type: object
+            properties:
+              history: {type: string, format: uuid}
+              cause: {enum: [vouch, accepted_loss, restore], description: Why the next history began.}
+              fork:
+                type: object
+                description: The last entry that the next history took over.
+                properties: {entry: {type: integer, format: int64}, position: {$ref: "#/components/schemas/Position"}, hash: {type: string}}
+              sharedThrough: {$ref: "#/components/schemas/Position"}
+              followers: {enum: [nobody, readers, everyone], description: Who may carry on with no position beyond `sharedThrough`.}
+              sameCluster: {type: boolean, description: False across a restore whose parent was not declared dead.}
         waitingFor: {type: [string, "null"]}
         members:
           type: array
