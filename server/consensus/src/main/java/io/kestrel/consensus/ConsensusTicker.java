@@ -47,6 +47,7 @@ final class ConsensusTicker implements RaftHost {
     private final HistorySearch historySearch;
     private final Checkpointer checkpointer;
     private final FormatUpgrade formatUpgrade;
+    private final ArchiveUpkeep archiveUpkeep;
     private final StallTimer committing = new StallTimer();
     private final Thread thread;
     private final AtomicBoolean failed = new AtomicBoolean();
@@ -75,6 +76,7 @@ final class ConsensusTicker implements RaftHost {
         historySearch = new HistorySearch(context, driver);
         checkpointer = new Checkpointer(context, folder, log, files);
         formatUpgrade = new FormatUpgrade(context);
+        archiveUpkeep = new ArchiveUpkeep(context, files);
         thread = Thread.ofPlatform().daemon().name(context.id() + "-consensus").unstarted(this::run);
         if (folder.history() != null) onHistory();
     }
@@ -195,6 +197,7 @@ final class ConsensusTicker implements RaftHost {
                 ? new LogPoint(committed + 1, running.term())
                 : null;
         if (term != 0) formatUpgrade.tick(running, term);
+        archiveUpkeep.tick(Objects.requireNonNull(listener).archiveGate(), running, term);
         if (context.clock().nanos() >= nextConnectNanos) {
             nextConnectNanos = context.clock().nanos() + CONNECT_INTERVAL_NANOS;
             driver.transport().keepConnected(running.recentVoters().all());

@@ -91,6 +91,11 @@ record RunningNode(
     }
 
     @Override
+    public boolean awaitsItsArchive() {
+        return !listener.archiveGate().isOpen();
+    }
+
+    @Override
     public PeerStatus.Profile profile() {
         return profiles.get();
     }

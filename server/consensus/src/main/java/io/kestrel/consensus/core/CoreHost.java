@@ -54,6 +54,11 @@ public interface CoreHost {
     /** Whether another voter's log contradicts this one's, and no majority has said which is right. */
     boolean isLogDisputed();
 
+    /** Whether it neither stands nor votes, because its disk has yet to be compared with the archive. */
+    default boolean awaitsItsArchive() {
+        return false;
+    }
+
     /** The part of this node's status that consensus does not decide. */
     PeerStatus.Profile profile();
 

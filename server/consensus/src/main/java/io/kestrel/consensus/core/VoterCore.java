@@ -153,7 +153,7 @@ public final class VoterCore {
                 raft.voters(),
                 Objects.requireNonNullElse(timer.leader(), ""),
                 // A vote would queue behind that write, and an election that counted on it would fail.
-                wantsLeader() && !fitness.isWritingSlowly(),
+                wantsLeader() && !fitness.isWritingSlowly() && !env.node().awaitsItsArchive(),
                 fitness.health());
         return status.with(laterVoters.review(status));
     }

@@ -43,6 +43,16 @@ public interface CommitListener {
         return false;
     }
 
+    default ArchiveGate archiveGate() {
+        return ArchiveGate.OPEN;
+    }
+
+    /**
+     * Raft is about to drop the entries after this index, from the log of a process that is not yet confirmed. It comes on the
+     * thread that writes the log, and may block.
+     */
+    default void beforeCutAfter(long index) {}
+
     /**
      * Whether this node would take appends if it led, or, while it is not confirmed, as soon as it is. One that would not
      * leaves the lead to others. Like the two below, it is asked often, from any thread, and must not block.

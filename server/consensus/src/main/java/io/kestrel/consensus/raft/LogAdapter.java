@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Our log as JRaft's. It is kept for good, so a request to drop its beginning is a bug. */
@@ -26,6 +27,7 @@ final class LogAdapter implements LogStorage {
     private final SegmentLog log;
     private final Sealer sealer;
     private final BiConsumer<Barrier, LogPoint> onBarrier;
+    private final LongConsumer beforeCutAfter;
     private final DurableIndexTracker durability;
     private final DamagePolicy damage;
     private final Consumer<LogPoint> onFlushed;
@@ -36,6 +38,7 @@ final class LogAdapter implements LogStorage {
             SegmentLog log,
             Sealer sealer,
             BiConsumer<Barrier, LogPoint> onBarrier,
+            LongConsumer beforeCutAfter,
             DurableIndexTracker durability,
             DamagePolicy damage,
             Consumer<LogPoint> onFlushed,
@@ -43,6 +46,7 @@ final class LogAdapter implements LogStorage {
         this.log = log;
         this.sealer = sealer;
         this.onBarrier = onBarrier;
+        this.beforeCutAfter = beforeCutAfter;
         this.durability = durability;
         this.damage = damage;
         this.onFlushed = onFlushed;
@@ -143,6 +147,7 @@ final class LogAdapter implements LogStorage {
     public boolean truncateSuffix(long lastIndexKept) {
         try {
             damage.awaitRepairFor(() -> {
+                beforeCutAfter.accept(lastIndexKept);
                 LogPoint last = new LogPoint(lastIndexKept, log.termAt(lastIndexKept));
                 durability.onDiskEndsAt(last);
                 sealer.onLogEndsAt(last);

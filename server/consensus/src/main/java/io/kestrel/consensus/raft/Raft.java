@@ -109,7 +109,14 @@ public final class Raft {
         durability = new DurableIndexTracker(log, new LogPoint(checkpoint.index(), checkpoint.term()));
         damage = new DamagePolicy(this::isApplying, () -> stopping);
         LogAdapter storage = new LogAdapter(
-                log, raftHost.sealer(), this::onBarrierStored, durability, damage, this::onFlushed, this::onFatal);
+                log,
+                raftHost.sealer(),
+                this::onBarrierStored,
+                this::beforeCutAfter,
+                durability,
+                damage,
+                this::onFlushed,
+                this::onFatal);
         checkpoint.unsealedStarts().forEach(rejoin::onUnsealedStart);
         storage.readAfter(checkpoint);
         LogPoint sealedAt = raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall);
@@ -119,6 +126,8 @@ public final class Raft {
         rejoin.onFloorRead(folder.bootVote().floor(), raftHost.sealer().forgotten() != null);
         if (sealedAt != null && identity.lostData()) rejoin.onLaggardsSealMatched(sealedAt);
         else if (sealedAt != null) rejoin.onSealMatched(sealedAt);
+        if (sealedAt != null)
+            listener.archiveGate().onSealMatched(raftHost.sealer().isCompared());
         rejoin.recall(folder.bootVote().forgotten());
         if (raftHost.sealer().forgotten() != null) rejoin.onDiskProvedOld();
         votes = new VoteAdapter(
@@ -449,12 +458,22 @@ public final class Raft {
         if (rejoin.hasForfeited()) raftHost.sealer().discard();
     }
 
+    private void beforeCutAfter(long index) {
+        // A confirmed log holds every entry that was committed, so what it loses to a leader never was.
+        if (rejoin.standing() != Standing.CONFIRMED) listener.beforeCutAfter(index);
+    }
+
+    boolean awaitsItsArchive() {
+        return !listener.archiveGate().isOpen();
+    }
+
     private boolean leads(long term) {
         return leadingTerm() == term;
     }
 
     private boolean beginCampaign(long term) {
-        if (listener.isLogDisputed() || !rejoin.beginCampaign(term, lastEntry(), voters())) return false;
+        if (awaitsItsArchive() || listener.isLogDisputed() || !rejoin.beginCampaign(term, lastEntry(), voters()))
+            return false;
         raftHost.onElection();
         return true;
     }

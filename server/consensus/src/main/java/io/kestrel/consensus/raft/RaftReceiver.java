@@ -207,6 +207,7 @@ final class RaftReceiver {
     private void onVote(RequestVoteRequest request, Answer answer) {
         requireAddressee(request.getPeerId());
         if (!raftHost.canVote()) throw Raft.unavailable("this voter's disk is stalled");
+        if (raft.awaitsItsArchive()) throw Raft.unavailable("this voter waits for its archive");
         if (request.getTerm() > raft.term()) raftHost.onElection();
         RequestVoteResponse response = (RequestVoteResponse) node.handleRequestVoteRequest(request);
         LogPoint theirs = new LogPoint(request.getLastLogIndex(), request.getLastLogTerm());

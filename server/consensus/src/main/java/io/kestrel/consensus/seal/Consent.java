@@ -65,7 +65,8 @@ public record Consent(SealDirectory directory, Path dataFolder, String node) {
                     next.base(),
                     LogPoint.START,
                     Witness.NONE,
-                    false);
+                    false,
+                    true);
             Path file = directory.fileOf(next.history(), node);
             Files.move(draft(file, seal.toBytes()), file, StandardCopyOption.ATOMIC_MOVE);
             return true;

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param committed the last entry that was applied here, which the disk need not hold yet
  * @param witness the last of those that can be known by its contents
  * @param outweighsMark its folder was marked as having lost data, and its floor stands in for all that was lost
+ * @param compared the log was found not to be behind its archive, so the next process need not wait for that
  */
 record Seal(
         String folder,
@@ -30,7 +31,8 @@ record Seal(
         LogPoint sealedAt,
         LogPoint committed,
         Witness witness,
-        boolean outweighsMark) {
+        boolean outweighsMark,
+        boolean compared) {
     /** A later release may add fields at the end without raising it, since those are skipped. */
     private static final long FORMAT_VERSION = 2;
 
@@ -53,7 +55,7 @@ record Seal(
                 .text(whereabouts)
                 .number(votedTerm);
         for (LogPoint point : List.of(floor, lastEntry, sealedAt, committed)) point.writeTo(out);
-        return Checksummed.close(witness.writeTo(out).flag(outweighsMark));
+        return Checksummed.close(witness.writeTo(out).flag(outweighsMark).flag(compared));
     }
 
     /** Null if the bytes are damaged, or of another format. */
@@ -70,6 +72,7 @@ record Seal(
                     LogPoint.readFrom(in),
                     LogPoint.readFrom(in),
                     Witness.readFrom(in),
+                    in.flag(),
                     in.flag());
         } catch (MalformedException _) {
             return null;
@@ -86,6 +89,7 @@ record Seal(
                 old.sealedAt(),
                 old.annex().committed(),
                 old.annex().witness(),
-                old.annex().outweighsMark());
+                old.annex().outweighsMark(),
+                false);
     }
 }

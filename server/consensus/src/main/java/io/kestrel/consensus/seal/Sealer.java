@@ -41,6 +41,7 @@ public final class Sealer implements AutoCloseable {
     private Witness witness = Witness.NONE;
     private boolean marked;
     private boolean confirmed;
+    private volatile boolean compared;
     private boolean closed;
     private boolean hasSealed;
     private @Nullable FileChannel channel;
@@ -107,6 +108,7 @@ public final class Sealer implements AutoCloseable {
         inherited = found.sealedAt();
         committed = found.committed();
         witness = found.witness();
+        compared = found.compared();
         open(own);
         return inherited;
     }
@@ -147,6 +149,16 @@ public final class Sealer implements AutoCloseable {
         confirmed = true;
         marked = false;
         keep();
+    }
+
+    /** This log is not behind its archive. A seal that is kept now, or later, says so. */
+    public synchronized void onCompared() {
+        compared = true;
+        write();
+    }
+
+    public boolean isCompared() {
+        return compared;
     }
 
     private void keep() {
@@ -279,7 +291,16 @@ public final class Sealer implements AutoCloseable {
         // Only a confirmed process knows that the node has not run elsewhere since.
         LogPoint sealedAt = confirmed ? lastEntry : inherited;
         return new Seal(
-                folderName, whereabouts, vote.term(), vote.floor(), lastEntry, sealedAt, committed, witness, marked);
+                folderName,
+                whereabouts,
+                vote.term(),
+                vote.floor(),
+                lastEntry,
+                sealedAt,
+                committed,
+                witness,
+                marked,
+                compared);
     }
 
     /** One small write to memory, which no signal can tear. */
