@@ -10,7 +10,14 @@ import java.nio.ByteBuffer;
  * @param markedIndex its mark of the end, or 0
  */
 public record ArchiveEnd(Fingerprint lastListed, long markedIndex) {
-    public static final int BYTES = Fingerprint.BYTES + Long.BYTES;
+    public int bytes() {
+        return lastListed.bytes() + Long.BYTES;
+    }
+
+    /** Whether the bytes from {@code from} up to {@code to} are exactly one. */
+    public static boolean fills(byte[] bytes, int from, int to) {
+        return Fingerprint.parse(bytes, from, to - Long.BYTES) != null;
+    }
 
     public long index() {
         return Math.max(lastListed.index(), markedIndex);

@@ -14,11 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param isFull false for a <i>partial</i> segment, which is deleted once another holds its entries too
  */
 public record ArchivedSegment(Fingerprint before, Fingerprint last, long bytes, boolean isFull) {
-    private static final int ENCODED_BYTES = 2 * Fingerprint.BYTES + Long.BYTES;
 
     /** The first two fields are for people: the last entry, and the last position. */
     public String name() {
-        byte[] encoded = last.writeTo(before.writeTo(ByteBuffer.allocate(ENCODED_BYTES)))
+        byte[] encoded = last.writeTo(before.writeTo(ByteBuffer.allocate(before.bytes() + last.bytes() + Long.BYTES)))
                 .putLong(bytes)
                 .array();
         return CheckedName.of(String.join(

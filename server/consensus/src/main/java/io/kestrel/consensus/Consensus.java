@@ -7,6 +7,7 @@ import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
+import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.seal.Consent;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.EntryFormat;
@@ -93,6 +94,11 @@ public interface Consensus extends AutoCloseable {
 
     /** On the leader: completes with its index once applied, when every earlier proposal has been applied or lost. */
     CompletableFuture<Long> barrier(long term);
+
+    /** Like {@link #barrier}, for one that has this among its notes. Only once the {@link #writableFormat} is 4 or later. */
+    default CompletableFuture<Long> note(long term, String name, String value) {
+        return CompletableFuture.failedFuture(Raft.unavailable("this node is no voter"));
+    }
 
     /**
      * On the leader: proves that it still led at some moment after this call. Completes with an index that covers all

@@ -26,6 +26,7 @@ import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.seal.Consent;
 import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
@@ -143,6 +144,14 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     public CompletableFuture<Long> barrier(long term) {
         Raft raft = ticker.raft();
         return raft == null ? notLeading() : raft.propose(term, Barrier.PLAIN);
+    }
+
+    @Override
+    public CompletableFuture<Long> note(long term, String name, String value) {
+        if (writableFormat() < EntryFormat.CHAINED_ENTRIES)
+            return CompletableFuture.failedFuture(Raft.unavailable("the cluster's upgrade is not finished"));
+        Raft raft = ticker.raft();
+        return raft == null ? notLeading() : raft.propose(term, Barrier.noting(name, value));
     }
 
     @Override

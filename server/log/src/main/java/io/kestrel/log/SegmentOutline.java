@@ -1,6 +1,5 @@
 package io.kestrel.log;
 
-import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.RecordHeader;
@@ -71,7 +70,7 @@ public record SegmentOutline(List<Long> indexes, byte[] digest) {
 
     private static void update(MessageDigest digest, RecordHeader header, byte[] payload) {
         ByteBuffer fields = header.fingerprint()
-                .writeTo(ByteBuffer.allocate(Fingerprint.BYTES + 2 + Integer.BYTES))
+                .writeTo(ByteBuffer.allocate(header.fingerprint().bytes() + 2 + Integer.BYTES))
                 .put((byte) header.kind().ordinal())
                 .put((byte) (header.chained() ? 1 : 0))
                 .putInt(header.payloadBytes());

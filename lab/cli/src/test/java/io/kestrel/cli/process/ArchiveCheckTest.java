@@ -85,9 +85,8 @@ class ArchiveCheckTest extends RealProcessTest {
         cluster.killAll();
         Path real = objects(".full.").getFirst();
         var segment = Objects.requireNonNull(ArchivedSegment.parse(String.valueOf(real.getFileName())));
-        byte[] end =
-                segment.last().writeTo(ByteBuffer.allocate(Fingerprint.BYTES)).array();
-        end[end.length - 1] ^= 1;
+        byte[] end = segment.last().toBytes();
+        end[Fingerprint.UNLINKED_BYTES - 1] ^= 1;
         var other = new ArchivedSegment(segment.before(), Fingerprint.readFrom(ByteBuffer.wrap(end)), 1, false);
         String key = folder.relativize(real.resolveSibling(other.name())).toString();
         try (ObjectStore store = ArchiveLocation.parse(bucket.location()).open()) {

@@ -59,8 +59,7 @@ class PeerFuzzTest extends RealProcessTest {
 
         byte[] report = attacker.call(address, PeerServices.CHAIN_REPORT, number(Long.MAX_VALUE), PATIENCE)
                 .join();
-        Fingerprint tip =
-                Fingerprint.readFrom(ByteBuffer.wrap(report, report.length - Fingerprint.BYTES, Fingerprint.BYTES));
+        Fingerprint tip = Fingerprint.readFrom(ByteBuffer.wrap(report).position(2 + Long.BYTES));
         for (Sample sample : samples(tip)) {
             assertThat(attacker.call(address, sample.service, sample.request, PATIENCE)
                             .join())
@@ -89,9 +88,8 @@ class PeerFuzzTest extends RealProcessTest {
     }
 
     private static List<Sample> samples(Fingerprint tip) {
-        var entries = ByteBuffer.allocate(2 * Long.BYTES + Fingerprint.BYTES)
-                .putLong(1)
-                .putLong(tip.index());
+        var entries =
+                ByteBuffer.allocate(2 * Long.BYTES + tip.bytes()).putLong(1).putLong(tip.index());
         Append limited = Append.of(Event.of("Taken", "pool"))
                 .within(Limit.atMost(1, Query.typeAndTags("Taken", "pool")).less(Query.typeAndTags("Back", "pool")));
         var start = new Fingerprint(0, 0, ChainHead.EMPTY);

@@ -5,15 +5,13 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.kestrel.log.SegmentLog;
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
 
 /**
  * Raft takes logs that share an index and a term to be the same up to there. But disks that were rolled back can use a term twice.
- * So the probe with which a leader finds a follower's place also carries its hash chain, and a follower with another takes nothing.
+ * So the probe with which a leader finds a follower's place also carries its hash chains, and a follower with another takes nothing.
  * A batch could not show this by itself, since one that does not chain may be skipped by the leader too.
  */
 final class ChainProbe {
@@ -68,7 +66,7 @@ final class ChainProbe {
                 probe,
                 own -> leaders.contains(own)
                         ? new Outcome.Proceed(probe)
-                        : new Outcome.Refuse("this follower holds other batches by entry " + probe.getPrevLogIndex()));
+                        : new Outcome.Refuse("this follower holds other entries by entry " + probe.getPrevLogIndex()));
     }
 
     private Outcome withOwnChain(AppendEntriesRequest probe, Function<ByteString, Outcome> use) {
@@ -78,7 +76,7 @@ final class ChainProbe {
         if (!(log.repair().readableFingerprint(probe.getPrevLogIndex()).orElse(null) instanceof Fingerprint own))
             return new Outcome.Refuse("the log is damaged here");
         if (own.term() != probe.getPrevLogTerm()) return stepBack;
-        return use.apply(ByteString.copyFrom(
-                own.chain().writeTo(ByteBuffer.allocate(ChainHead.BYTES)).flip()));
+        // The probe itself has the index and the term.
+        return use.apply(ByteString.copyFrom(own.toBytes()).substring(2 * Long.BYTES));
     }
 }

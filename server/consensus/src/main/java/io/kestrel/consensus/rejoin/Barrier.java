@@ -2,6 +2,7 @@ package io.kestrel.consensus.rejoin;
 
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.batch.EntryFormat;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -17,12 +18,22 @@ import java.util.Set;
  * @param unsealed the nodes on which those processes started with no seal, or an expired one
  * @param addresses where voters that are about to be added can be reached
  * @param format an entry format that may be written once this is committed, or 0
+ * @param notes facts that a node has had committed, by name. Only a cluster of format 4 or later writes any.
  */
-public record Barrier(Set<Long> boots, List<String> unsealed, Map<String, String> addresses, int format) {
+public record Barrier(
+        Set<Long> boots, List<String> unsealed, Map<String, String> addresses, int format, Map<String, String> notes) {
     public static final Barrier PLAIN = new Barrier(Set.of(), Map.of());
 
     /** JRaft has one type for all our entries. A batch begins with 16 bytes of its hash, and so never with these. */
     private static final byte[] MARK = "kestrel barrier1".getBytes(StandardCharsets.US_ASCII);
+
+    public Barrier(Set<Long> boots, List<String> unsealed, Map<String, String> addresses, int format) {
+        this(boots, unsealed, addresses, format, Map.of());
+    }
+
+    public static Barrier noting(String name, String value) {
+        return new Barrier(Set.of(), List.of(), Map.of(), EntryFormat.CHAINED_ENTRIES, Map.of(name, value));
+    }
 
     public Barrier(Set<Long> boots, Map<String, String> addresses) {
         this(boots, List.of(), addresses, 0);
@@ -30,7 +41,7 @@ public record Barrier(Set<Long> boots, List<String> unsealed, Map<String, String
 
     /** The same, agreeing on at least this format. */
     public Barrier withFormat(int least) {
-        return new Barrier(boots, unsealed, addresses, Math.max(format, least));
+        return new Barrier(boots, unsealed, addresses, Math.max(format, least), notes);
     }
 
     public static boolean isOne(byte[] payload) {
@@ -40,7 +51,9 @@ public record Barrier(Set<Long> boots, List<String> unsealed, Map<String, String
     public byte[] toBytes() {
         Encoder out = new Encoder().textMap(addresses).number(boots.size());
         boots.forEach(out::number);
-        byte[] body = out.number(format).texts(unsealed).toBytes();
+        out.number(format).texts(unsealed);
+        if (format >= EntryFormat.CHAINED_ENTRIES) out.textMap(notes);
+        byte[] body = out.toBytes();
         return ByteBuffer.allocate(MARK.length + body.length)
                 .put(MARK)
                 .put(body)
@@ -53,6 +66,8 @@ public record Barrier(Set<Long> boots, List<String> unsealed, Map<String, String
         Set<Long> boots = new HashSet<>();
         for (long left = in.number(); left > 0; left--) boots.add(in.number());
         int format = in.hasMore() ? (int) in.number() : 0;
-        return new Barrier(boots, in.hasMore() ? in.texts() : List.of(), addresses, format);
+        List<String> unsealed = in.hasMore() ? in.texts() : List.of();
+        return new Barrier(
+                boots, unsealed, addresses, format, format >= EntryFormat.CHAINED_ENTRIES ? in.textMap() : Map.of());
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.wire;
 
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Member;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -68,6 +69,11 @@ public final class Decoder {
 
     public UUID uuid() {
         return new UUID(number(), number());
+    }
+
+    public Fingerprint fingerprint() {
+        long first = need(Long.BYTES).getLong(buffer.position());
+        return Fingerprint.readFrom(need(Fingerprint.bytesBeginningWith(first)));
     }
 
     public Member member() {

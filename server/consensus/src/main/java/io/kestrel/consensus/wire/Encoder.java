@@ -1,5 +1,6 @@
 package io.kestrel.consensus.wire;
 
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Member;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -51,6 +52,11 @@ public final class Encoder {
 
     public Encoder uuid(UUID value) {
         return number(value.getMostSignificantBits()).number(value.getLeastSignificantBits());
+    }
+
+    public Encoder fingerprint(Fingerprint entry) {
+        for (var in = ByteBuffer.wrap(entry.toBytes()); in.hasRemaining(); ) number(in.getLong());
+        return this;
     }
 
     public Encoder member(Member member) {

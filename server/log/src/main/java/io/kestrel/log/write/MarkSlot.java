@@ -11,7 +11,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One slot of the {@link SyncMark}: {@code checksum:4 index:8 checksum:4 fingerprint:48 exactIn:8}. Earlier releases read and
+ * One slot of the {@link SyncMark}: {@code checksum:4 index:8 checksum:4 fingerprint exactIn:8}. Earlier releases read and
  * write only the first two fields, so the rest counts only if it names the same index.
  *
  * @param exactIn the machine's boot in which a reader may be sure that no later entry was acknowledged. A write that was never
@@ -22,7 +22,8 @@ record MarkSlot(long index, @Nullable Fingerprint entry, long exactIn) {
     static final long EVERY_BOOT = -1;
 
     static final int REST_AT = Integer.BYTES + Long.BYTES;
-    static final int BYTES = REST_AT + Integer.BYTES + Fingerprint.BYTES + Long.BYTES;
+    private static final int ENTRY_AT = REST_AT + Integer.BYTES;
+    static final int BYTES = ENTRY_AT + Fingerprint.MOST_BYTES + Long.BYTES;
 
     /** Of the machine that has this folder, if it says. */
     static long bootOf(Path directory) {
@@ -37,19 +38,23 @@ record MarkSlot(long index, @Nullable Fingerprint entry, long exactIn) {
     static @Nullable MarkSlot decode(byte[] bytes) {
         if (!isIntact(bytes, 0, REST_AT)) return null;
         long index = Bytes.getLong(bytes, Integer.BYTES);
-        var rest = ByteBuffer.wrap(bytes).position(REST_AT + Integer.BYTES);
-        Fingerprint entry = isIntact(bytes, REST_AT, BYTES) ? Fingerprint.readFrom(rest) : null;
+        var rest = ByteBuffer.wrap(bytes).position(ENTRY_AT);
+        int end = ENTRY_AT + Fingerprint.bytesBeginningWith(Bytes.getLong(bytes, ENTRY_AT)) + Long.BYTES;
+        Fingerprint entry = isIntact(bytes, REST_AT, end) ? Fingerprint.readFrom(rest) : null;
         return entry != null && entry.index() == index
                 ? new MarkSlot(index, entry, rest.getLong())
                 : new MarkSlot(index, null, NO_BOOT);
     }
 
     byte[] encode() {
-        var out = ByteBuffer.allocate(BYTES).putInt(0).putLong(index).putInt(0);
-        byte[] bytes =
-                Objects.requireNonNull(entry).writeTo(out).putLong(exactIn).array();
+        Fingerprint last = Objects.requireNonNull(entry);
+        var out = ByteBuffer.allocate(ENTRY_AT + last.bytes() + Long.BYTES)
+                .putInt(0)
+                .putLong(index)
+                .putInt(0);
+        byte[] bytes = last.writeTo(out).putLong(exactIn).array();
         Bytes.putInt(bytes, 0, Bytes.checksum(bytes, Integer.BYTES, REST_AT));
-        Bytes.putInt(bytes, REST_AT, Bytes.checksum(bytes, REST_AT + Integer.BYTES, BYTES));
+        Bytes.putInt(bytes, REST_AT, Bytes.checksum(bytes, ENTRY_AT, bytes.length));
         return bytes;
     }
 

@@ -149,7 +149,8 @@ public final class LossGuard implements AutoCloseable {
 
     private CompletableFuture<byte[]> onTold(byte[] request) {
         var in = ByteBuffer.wrap(request);
-        if (request.length == LossNote.BYTES + 1 && new UUID(in.getLong(), in.getLong()).equals(consensus.history())) {
+        if (LossNote.fills(request, request.length - 1)
+                && new UUID(in.getLong(), in.getLong()).equals(consensus.history())) {
             ArchiveEnd end = ArchiveEnd.readFrom(in);
             candidacy.onEnd(end.lastListed());
             told.set(end);
@@ -233,8 +234,9 @@ public final class LossGuard implements AutoCloseable {
     }
 
     private void showToTheOthers(UUID history, ArchiveEnd end, boolean isAVerdict) {
-        byte[] proof = ByteBuffer.allocate(LossNote.BYTES + 1)
-                .put(LossNote.encode(history, end))
+        byte[] note = LossNote.encode(history, end);
+        byte[] proof = ByteBuffer.allocate(note.length + 1)
+                .put(note)
                 .put(isAVerdict ? IS_A_VERDICT : 0)
                 .array();
         for (Member voter : consensus.members()) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * reach at the next start, or the setting changed.
  */
 final class LossNote {
-    static final int BYTES = 2 * Long.BYTES + ArchiveEnd.BYTES;
+    private static final int HISTORY_BYTES = 2 * Long.BYTES;
 
     /** Stands for a note that was damaged. No log ever comes so far, so it binds this voter, and is no proof for any other. */
     static final ArchiveEnd UNREADABLE = new ArchiveEnd(ArchiveReader.START, Long.MAX_VALUE);
@@ -37,7 +37,7 @@ final class LossNote {
     @Nullable
     ArchiveEnd read(UUID history) {
         try {
-            if (!(file.readIfShaped(found -> found.length == BYTES).orElse(null) instanceof byte[] content))
+            if (!(file.readIfShaped(found -> fills(found, found.length)).orElse(null) instanceof byte[] content))
                 return null;
             var in = ByteBuffer.wrap(content);
             if (new UUID(in.getLong(), in.getLong()).equals(history)) return ArchiveEnd.readFrom(in);
@@ -59,10 +59,15 @@ final class LossNote {
 
     /** As it is stored, and as it is shown to the other voters. */
     static byte[] encode(UUID history, ArchiveEnd proof) {
-        var out = ByteBuffer.allocate(BYTES)
+        var out = ByteBuffer.allocate(HISTORY_BYTES + proof.bytes())
                 .putLong(history.getMostSignificantBits())
                 .putLong(history.getLeastSignificantBits());
         return proof.writeTo(out).array();
+    }
+
+    /** Whether the first so many bytes are exactly one note. */
+    static boolean fills(byte[] bytes, int length) {
+        return ArchiveEnd.fills(bytes, HISTORY_BYTES, length);
     }
 
     void remove() {

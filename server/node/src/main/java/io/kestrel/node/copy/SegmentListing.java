@@ -5,7 +5,6 @@ import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.FinishedSegment;
 import io.kestrel.log.batch.Fingerprint;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,11 +71,11 @@ record SegmentListing(List<Item> items) {
     }
 
     static byte[] encode(Fingerprint entry) {
-        return entry.writeTo(ByteBuffer.allocate(Fingerprint.BYTES)).array();
+        return entry.toBytes();
     }
 
     static Fingerprint decodeFingerprint(byte[] bytes) {
-        if (bytes.length != Fingerprint.BYTES) throw new MalformedException("that is no fingerprint");
-        return Fingerprint.readFrom(ByteBuffer.wrap(bytes));
+        if (Fingerprint.parse(bytes) instanceof Fingerprint entry) return entry;
+        throw new MalformedException("that is no fingerprint");
     }
 }

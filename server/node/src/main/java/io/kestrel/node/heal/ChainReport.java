@@ -20,7 +20,7 @@ record ChainReport(
     private static final int FIXED_BYTES = 2 + Long.BYTES;
 
     byte[] encode() {
-        var out = ByteBuffer.allocate(FIXED_BYTES + (fingerprint == null ? 0 : Fingerprint.BYTES))
+        var out = ByteBuffer.allocate(FIXED_BYTES + (fingerprint == null ? 0 : fingerprint.bytes()))
                 .put((byte) (agreed ? 1 : 0))
                 .put((byte) (holdsEveryCommit ? 1 : 0))
                 .putLong(committedIndex);
@@ -28,11 +28,11 @@ record ChainReport(
     }
 
     static ChainReport decode(byte[] bytes) {
-        if (bytes.length != FIXED_BYTES && bytes.length != FIXED_BYTES + Fingerprint.BYTES)
+        Fingerprint entry = Fingerprint.parse(bytes, FIXED_BYTES, bytes.length);
+        if (bytes.length != FIXED_BYTES && entry == null)
             throw new IllegalArgumentException("a chain report of " + bytes.length + " bytes");
         var in = ByteBuffer.wrap(bytes);
-        return new ChainReport(
-                in.get() == 1, in.get() == 1, in.getLong(), in.hasRemaining() ? Fingerprint.readFrom(in) : null);
+        return new ChainReport(in.get() == 1, in.get() == 1, in.getLong(), entry);
     }
 
     boolean confirms(Fingerprint own) {

@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * scrubber gives them digests, and their segment may be finished by then. For one thread.
  */
 final class Disputes {
-    private static final int ROW_BYTES = Long.BYTES + Fingerprint.BYTES;
+    private static final int ROW_BYTES = Long.BYTES + Fingerprint.UNLINKED_BYTES;
 
     private final Path path;
     private final CheckedFile file;

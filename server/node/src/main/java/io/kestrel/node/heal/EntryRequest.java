@@ -8,17 +8,19 @@ import java.util.List;
 
 /** Asks for entries from a replica whose log holds {@code anchor}. The answer is a list of them, perhaps empty. */
 record EntryRequest(long firstIndex, long lastIndex, Fingerprint anchor) {
-    private static final int BYTES = 2 * Long.BYTES + Fingerprint.BYTES;
+    private static final int ANCHOR_AT = 2 * Long.BYTES;
     private static final int ENTRY_HEADER_BYTES = Long.BYTES + 1 + Integer.BYTES;
     private static final List<LogEntry.Kind> KINDS = List.of(LogEntry.Kind.values());
 
     byte[] encode() {
-        return anchor.writeTo(ByteBuffer.allocate(BYTES).putLong(firstIndex).putLong(lastIndex))
+        return anchor.writeTo(ByteBuffer.allocate(ANCHOR_AT + anchor.bytes())
+                        .putLong(firstIndex)
+                        .putLong(lastIndex))
                 .array();
     }
 
     static EntryRequest decode(byte[] bytes) {
-        require(bytes.length == BYTES);
+        require(Fingerprint.parse(bytes, ANCHOR_AT, bytes.length) != null);
         var in = ByteBuffer.wrap(bytes);
         return new EntryRequest(in.getLong(), in.getLong(), Fingerprint.readFrom(in));
     }

@@ -210,7 +210,7 @@ final class Feeder implements AutoCloseable {
         for (long index = request.last().index() + 1, bytes = 0; index <= tip.index() && bytes < answerBytes; index++) {
             if (!(source.entry(index, request.mostWholeBytes()) instanceof LogEntry entry)) break;
             entries.add(entry);
-            bytes += Fingerprint.BYTES + entry.payload().length;
+            bytes += Fingerprint.MOST_BYTES + entry.payload().length;
         }
         return entries;
     }

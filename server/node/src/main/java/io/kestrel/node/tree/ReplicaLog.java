@@ -125,7 +125,7 @@ final class ReplicaLog implements AutoCloseable {
 
     private static long bytesOf(List<Received> entries) {
         long bytes = 0;
-        for (Received received : entries) bytes += Fingerprint.BYTES + received.entry.payload().length;
+        for (Received received : entries) bytes += Fingerprint.MOST_BYTES + received.entry.payload().length;
         return bytes;
     }
 

@@ -4,8 +4,6 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
-import io.kestrel.log.batch.ChainHash;
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
@@ -25,16 +23,11 @@ final class TreeCodec {
     }
 
     static void fingerprint(Fingerprint fingerprint, Encoder out) {
-        ChainHead chain = fingerprint.chain();
-        out.number(fingerprint.index()).number(fingerprint.term()).number(chain.position());
-        out.number(chain.hash().high()).number(chain.hash().low()).number(chain.timestampMillis());
+        out.fingerprint(fingerprint);
     }
 
     static Fingerprint readFingerprint(Decoder in) {
-        return new Fingerprint(
-                in.number(),
-                in.number(),
-                new ChainHead(in.number(), new ChainHash(in.number(), in.number()), in.number()));
+        return in.fingerprint();
     }
 
     static void entry(LogEntry entry, Encoder out) {
