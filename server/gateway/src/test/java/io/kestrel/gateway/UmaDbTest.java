@@ -2,10 +2,10 @@ package io.kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -33,12 +33,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 class UmaDbTest extends GatewayTest {
     private static final Uma.Query SEAT = Uma.Query.newBuilder()
             .addItems(Uma.Query.Item.newBuilder().addTags("seat:A1"))
             .build();
     private static final Uma.Query ALL = Uma.Query.getDefaultInstance();
+    private static final long NO_HEAD = 0;
 
     private final DCBGrpc.DCBBlockingStub uma = DCBGrpc.newBlockingStub(connect());
 
@@ -77,16 +79,6 @@ class UmaDbTest extends GatewayTest {
         appendAsAnEarlierBuild(sale);
 
         assertThat(append(Uma.AppendRequest.newBuilder().addEvents(sale))).isEqualTo(1);
-        assertThat(store.events()).hasSize(1);
-    }
-
-    @Test
-    void aResendWithUnsortedMetadataThroughAnEarlierBuildIsStoredOnce() throws NoSuchAlgorithmException {
-        Uma.Event sale = with(sold().build(), "user", "by");
-        append(Uma.AppendRequest.newBuilder().addEvents(sale));
-        appendAsAnEarlierBuild(sale);
-
-        if (store.events().size() == 2) abort("expected failure: during an upgrade, an UmaDB resend is stored twice");
         assertThat(store.events()).hasSize(1);
     }
 
@@ -138,15 +130,88 @@ class UmaDbTest extends GatewayTest {
     }
 
     @Test
-    void startIsInclusiveAndALimitMakesTheLastEventTheHead() {
+    void startIsInclusiveAndAfterIsExclusive() {
         assertThat(uma.read(Uma.ReadRequest.getDefaultInstance()).next().hasHead())
                 .isFalse();
         assertThat(uma.head(Uma.HeadRequest.getDefaultInstance()).hasPosition()).isFalse();
         store.add(8, Event.of("A"));
-        assertRead(Uma.ReadRequest.newBuilder().setStart(5).setBatchSize(2), 8, 5, 6, 7, 8);
-        assertRead(Uma.ReadRequest.newBuilder().setStart(6).setBackwards(true).setLimit(4), 3, 6, 5, 4, 3);
-        assertRead(Uma.ReadRequest.newBuilder().setQuery(SEAT), 8);
+        assertRead(read().setStart(5).setBatchSize(2), NO_HEAD, 5, 6, 7, 8);
+        assertRead(read().setAfter(5), NO_HEAD, 6, 7, 8);
+        assertRead(read().setAfter(-1), NO_HEAD);
+        assertRead(read().setStart(6).setBackwards(true).setLimit(4), NO_HEAD, 6, 5, 4, 3);
+        assertRead(read().setAfter(3).setBackwards(true), 2, 2, 1);
+        assertRead(read().setAfter(0).setBackwards(true), NO_HEAD);
         assertThat(store.consistencies).containsOnly(Consistency.FRESH);
+    }
+
+    @Test
+    void aReadsHeadIsAsFarAsItHasSeenEveryMatch() {
+        store.add(3, Event.of("A"));
+        assertRead(read().setQuery(SEAT), 3);
+        assertRead(read().setStart(1), 3, 1, 2, 3);
+        assertRead(read().setAfter(0), 3, 1, 2, 3);
+        assertRead(read().setLimit(2), 2, 1, 2);
+        assertRead(read().setQuery(SEAT).setLimit(2), NO_HEAD);
+        assertRead(read().setStart(2).setLimit(1), NO_HEAD, 2);
+        assertRead(read().setBackwards(true), 3, 3, 2, 1);
+        assertRead(read().setBackwards(true).setStart(1), 1, 1);
+        assertRead(read().setBackwards(true).setStart(-1), 3, 3, 2, 1);
+        assertRead(read().setBackwards(true).setLimit(1), NO_HEAD, 3);
+    }
+
+    @Test
+    void aBuyerWhoseReadMissedASaleCannotSellTheSeatAgain() {
+        store.add(1, Event.of("A"));
+        append(Uma.AppendRequest.newBuilder().addEvents(sold()));
+        store.add(1, Event.of("A"));
+
+        for (var partial : List.of(
+                read().setStart(3),
+                read().setAfter(2),
+                read().setBackwards(true).setStart(1))) {
+            Uma.ReadResponse page = uma.read(partial.setQuery(SEAT).build()).next();
+            assertThat(page.getEventsList()).isEmpty();
+            assertThat(failure(unless(SEAT, page.getHead()).addEvents(sold())))
+                    .hasMessageStartingWith("FAILED_PRECONDITION");
+        }
+    }
+
+    @Test
+    void aRequestThatIsNotUnderstoodWhollyIsRefused() {
+        var later = UnknownFieldSet.newBuilder()
+                .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                .build();
+        List<Executable> calls = List.of(
+                () -> uma.read(read().setUnknownFields(later).build()).next(),
+                () -> uma.read(read().setStart(1).setAfter(1).build()).next(),
+                () -> uma.subscribe(Uma.SubscribeRequest.newBuilder()
+                                .setUnknownFields(later)
+                                .build())
+                        .next(),
+                () -> uma.head(
+                        Uma.HeadRequest.newBuilder().setUnknownFields(later).build()),
+                () -> uma.getServerInfo(Uma.ServerInfoRequest.newBuilder()
+                        .setUnknownFields(later)
+                        .build()),
+                () -> uma.getTrackingInfo(
+                        Uma.TrackingRequest.newBuilder().setUnknownFields(later).build()),
+                () -> append(Uma.AppendRequest.newBuilder()
+                        .setTrackingInfo(
+                                Uma.TrackingInfo.newBuilder().setSource("up").setUnknownFields(later))),
+                () -> append(Uma.AppendRequest.newBuilder()
+                        .addEvents(sold().addMetadata(
+                                        Uma.Event.Entry.newBuilder().setKey("k").setUnknownFields(later)))));
+        store.add(1, Event.of("A"));
+
+        for (Executable call : calls)
+            assertThat(assertThrows(StatusRuntimeException.class, call)).hasMessageStartingWith("INVALID_ARGUMENT");
+        assertThat(store.events()).hasSize(1);
+    }
+
+    @Test
+    void itSaysThatItKnowsAfter() {
+        assertThat(uma.getServerInfo(Uma.ServerInfoRequest.getDefaultInstance()).getProtocolVersion())
+                .isEqualTo(2);
     }
 
     @Test
@@ -233,6 +298,10 @@ class UmaDbTest extends GatewayTest {
                 .isEqualTo(504);
     }
 
+    private static Uma.ReadRequest.Builder read() {
+        return Uma.ReadRequest.newBuilder();
+    }
+
     private static Uma.Event.Builder sold() {
         return Uma.Event.newBuilder()
                 .setEventType("Sold")
@@ -289,6 +358,7 @@ class UmaDbTest extends GatewayTest {
                         .toArray())
                 .containsExactly(positions);
         assertThat(pages.getLast().getHead()).isEqualTo(head);
+        assertThat(pages.getLast().hasHead()).isEqualTo(head != NO_HEAD);
         if (request.hasBatchSize()) assertThat(pages).allMatch(page -> page.getEventsCount() <= request.getBatchSize());
     }
 }

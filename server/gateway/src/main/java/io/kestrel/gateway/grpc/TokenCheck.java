@@ -30,6 +30,7 @@ final class TokenCheck {
             Map.entry("umadb.v1.DCB/Read", Grant.READ),
             Map.entry("umadb.v1.DCB/Subscribe", Grant.READ),
             Map.entry("umadb.v1.DCB/Head", Grant.READ),
+            Map.entry("umadb.v1.DCB/GetServerInfo", Grant.READ),
             Map.entry("umadb.v1.DCB/GetTrackingInfo", Grant.READ),
             Map.entry("grpc.health.v1.Health/Check", Grant.METRICS),
             Map.entry("grpc.health.v1.Health/Watch", Grant.METRICS),

@@ -5,7 +5,6 @@ import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.grpc.PageSplitter;
 import io.kestrel.gateway.grpc.Service;
 import io.kestrel.model.Consistency;
-import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
@@ -20,6 +19,11 @@ public final class UmaService {
     /** In one message. Each is an object until the message is encoded, which its page has not paid for. */
     private static final int MOST_NAMES = 16_000;
 
+    private static final Uma.ServerInfo FOLLOWED = Uma.ServerInfo.newBuilder()
+            .setVersion("0.8.7")
+            .setProtocolVersion(2)
+            .build();
+
     private UmaService() {}
 
     public static Service bind(AdmissionControl admission) {
@@ -29,14 +33,19 @@ public final class UmaService {
                         (request, call) -> Uma.AppendResponse.newBuilder()
                                 .setPosition(new UmaAppend(request, call).commit())
                                 .build())
-                .unary(DCBGrpc.getHeadMethod(), (_, call) -> head(call))
+                .unary(DCBGrpc.getHeadMethod(), UmaService::head)
+                .unary(DCBGrpc.getGetServerInfoMethod(), (request, _) -> {
+                    FromWire.requireKnownFields(request);
+                    return FOLLOWED;
+                })
                 .unary(DCBGrpc.getGetTrackingInfoMethod(), UmaService::tracked)
                 .streaming(DCBGrpc.getReadMethod(), UmaService::read)
                 .streaming(DCBGrpc.getSubscribeMethod(), UmaService::subscribe);
     }
 
     /** The last event that a client can see, so that one who waits for a subscription to reach it is not left waiting. */
-    private static Uma.OptionalPosition head(Call call) {
+    private static Uma.OptionalPosition head(Uma.HeadRequest request, Call call) {
+        FromWire.requireKnownFields(request);
         StoredEvent last = new UmaView(call).first(Selection.latest(Query.ALL));
         var answer = Uma.OptionalPosition.newBuilder();
         if (last != null) answer.setPosition(last.position().value());
@@ -44,6 +53,7 @@ public final class UmaService {
     }
 
     private static Uma.OptionalPosition tracked(Uma.TrackingRequest request, Call call) {
+        FromWire.requireKnownFields(request);
         Tracking latest = new UmaView(call).tracked(request.getSource());
         var answer = Uma.OptionalPosition.newBuilder();
         if (latest != null) answer.setPosition(latest.position());
@@ -51,32 +61,17 @@ public final class UmaService {
     }
 
     private static void read(Uma.ReadRequest request, Call call, Consumer<Uma.ReadResponse> out) {
-        if (request.getSubscribe())
-            throw InvalidRequestException.malformed("subscribe", "is not supported; call Subscribe");
-        Selection selection = selection(request);
+        var read = UmaRead.of(request);
         var view = new UmaView(call);
-        var page = Uma.ReadResponse.newBuilder();
-        if (!request.hasLimit() && view.head().isAfter(Position.START))
-            page.setHead(view.head().value());
         long sent = view.scan(
-                selection,
-                events -> inBatches(events, request.getBatchSize(), batch -> {
-                    if (request.hasLimit()) page.setHead(batch.getLast().getPosition());
-                    // The builder outlives the batch, and must not keep it.
-                    out.accept(page.clone().addAllEvents(batch).build());
-                }));
-        if (sent == 0) out.accept(page.build());
-    }
-
-    private static Selection selection(Uma.ReadRequest request) {
-        Selection selection = Selection.events(UmaWire.query(request.getQuery()));
-        if (request.getBackwards()) selection = selection.backwards();
-        if (request.hasStart())
-            selection = selection.startingAt(request.getStart() < 0 ? Position.END : Position.of(request.getStart()));
-        return request.hasLimit() ? selection.limit(Integer.toUnsignedLong(request.getLimit())) : selection;
+                read.selection(),
+                events ->
+                        inBatches(events, request.getBatchSize(), batch -> out.accept(read.page(view.head(), batch))));
+        if (sent == 0) out.accept(read.page(view.head(), List.of()));
     }
 
     private static void subscribe(Uma.SubscribeRequest request, Call call, Service.Out<Uma.SubscribeResponse> out) {
+        FromWire.requireKnownFields(request);
         Query query = UmaWire.query(request.getQuery());
         Position after = FromWire.position("after", request.getAfter());
         // These clients may wait for a position that does not exist yet, for longer than our deadline.

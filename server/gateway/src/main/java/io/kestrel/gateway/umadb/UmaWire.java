@@ -48,6 +48,7 @@ final class UmaWire {
         Limits.validateMetadataCount(wire.getMetadataCount());
         Map<String, String> metadata = new HashMap<>();
         for (Uma.Event.Entry entry : wire.getMetadataList()) {
+            FromWire.requireKnownFields(entry);
             if (metadata.put(entry.getKey(), entry.getValue()) != null) {
                 throw InvalidRequestException.malformed("metadata", "repeats a name; give each entry its own");
             }
