@@ -7,6 +7,7 @@ import io.kestrel.cli.cluster.DownCommand;
 import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Misreading;
 import io.kestrel.cli.importing.ImportCommand;
 import io.kestrel.cli.node.NodeCommand;
 import io.kestrel.cli.remote.AbandonCommand;
@@ -152,7 +153,7 @@ public final class Main {
     /** Any other exception would be printed with the text, which may hold a secret by mistake. */
     private static ArchiveLocation archiveLocation(String text) {
         try {
-            return ArchiveLocation.parse(text);
+            return ArchiveLocation.parse(meantAsTyped(text));
         } catch (IllegalArgumentException e) {
             throw new CommandLine.TypeConversionException(e.getMessage());
         }
@@ -165,7 +166,14 @@ public final class Main {
                     "'" + text
                             + "' is a URL, and only paths on this machine are supported. Use a local folder, and copy it with that store's own tool");
         }
-        return Path.of(text);
+        return Path.of(meantAsTyped(text));
+    }
+
+    /** Each of these would quietly become a new folder, where the user meant one that exists. */
+    private static String meantAsTyped(String path) {
+        if (Misreading.ofPath(path) instanceof String problem)
+            throw new CommandLine.TypeConversionException("the path " + problem);
+        return path;
     }
 
     /** Describing a command to picocli takes reflection, so only the one that was named pays for it. */

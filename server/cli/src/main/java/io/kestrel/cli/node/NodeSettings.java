@@ -1,13 +1,16 @@
 package io.kestrel.cli.node;
 
+import io.kestrel.cli.common.Misreading;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
@@ -18,6 +21,9 @@ import picocli.CommandLine.ParameterException;
 /** Supplies the options that the command line leaves out: from the environment, and failing that from a file. */
 final class NodeSettings implements IDefaultValueProvider {
     static final String CONFIG = "--config";
+
+    /** At the end of a line, a backslash only continues it. */
+    private static final Pattern ESCAPE = Pattern.compile("(?m)^(?!\\h*[#!]).*\\\\(?!$)");
 
     private final Map<String, String> environment;
 
@@ -32,32 +38,59 @@ final class NodeSettings implements IDefaultValueProvider {
     @Override
     public @Nullable String defaultValue(ArgSpec argument) {
         if (!(argument instanceof OptionSpec option) || option.usageHelp()) return null;
-        String fromFile = file(option.command()).getProperty(key(option));
-        return environment.getOrDefault(variable(option), fromFile == null ? null : fromFile.strip());
+        String file = fileName(option.command());
+        String fromFile = file == null ? null : read(file, option.command()).getProperty(key(option));
+        if (environment.get(variable(option)) instanceof String value)
+            return checked(value, variable(option), option.command());
+        return fromFile == null
+                ? null
+                : checked(fromFile.strip(), "'" + key(option) + "' in " + file, option.command());
     }
 
-    private Properties file(CommandSpec command) {
+    private @Nullable String fileName(CommandSpec command) {
         OptionSpec config = command.findOption(CONFIG);
-        Path given = config.getValue();
-        String name = given != null ? given.toString() : environment.get(variable(config));
-        var settings = new Properties();
-        if (name == null) return settings;
-        try (Reader reader = Files.newBufferedReader(Path.of(name))) {
-            settings.load(reader);
-        } catch (IOException | IllegalArgumentException e) {
-            throw new ParameterException(command.commandLine(), "Cannot read the settings in " + name + ": " + e);
-        }
+        if (config.getValue() instanceof Path given) return given.toString();
+        return environment.get(variable(config)) instanceof String name
+                ? checked(name, variable(config), command)
+                : null;
+    }
+
+    private static String checked(String value, String source, CommandSpec command) {
+        if (Misreading.ofSetting(value) instanceof String problem) throw refusal(command, source + " " + problem + ".");
+        return value;
+    }
+
+    private static Properties read(String file, CommandSpec command) {
         List<String> known = command.options().stream()
-                .filter(option -> !option.usageHelp() && !option.equals(config))
+                .filter(option -> !option.usageHelp() && !option.longestName().equals(CONFIG))
                 .map(NodeSettings::key)
                 .toList();
-        for (String key : settings.stringPropertyNames()) {
-            if (!known.contains(key)) {
-                throw new ParameterException(
-                        command.commandLine(), name + " sets '" + key + "', which is none of " + known + ".");
+        var settings = new Properties() {
+            @Override
+            public synchronized @Nullable Object put(Object key, Object value) {
+                if (!known.contains(key))
+                    throw refusal(command, file + " sets '" + key + "', which is none of " + known + ".");
+                if (containsKey(key)) throw refusal(command, file + " sets '" + key + "' twice. Remove one of them.");
+                return super.put(key, value);
             }
+        };
+        try {
+            String text = Files.readString(Path.of(file)).replaceFirst("\\A\uFEFF", "");
+            if (ESCAPE.matcher(text).find())
+                throw refusal(
+                        command,
+                        file + " has a backslash within a setting, which would be dropped. Write paths with /.");
+            settings.load(new StringReader(text));
+        } catch (CharacterCodingException _) {
+            throw refusal(command, file + " is not UTF-8. Save it in that encoding.");
+        } catch (IOException e) {
+            throw refusal(command, "Cannot read the settings in " + file + ": " + e);
         }
         return settings;
+    }
+
+    private static ParameterException refusal(CommandSpec command, String message) {
+        return new ParameterException(command.commandLine(), message);
     }
 
     private static String key(OptionSpec option) {

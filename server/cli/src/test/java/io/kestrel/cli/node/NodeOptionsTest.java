@@ -1,12 +1,17 @@
 package io.kestrel.cli.node;
 
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.cli.Main;
 import io.kestrel.cli.common.Address;
+import io.kestrel.cli.common.ExitCode;
 import io.kestrel.model.Member;
 import io.kestrel.node.config.NodeConfig;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -45,6 +50,58 @@ class NodeOptionsTest {
     }
 
     @Test
+    void aSettingThatWouldBeTakenForAnotherFolderIsRefusedWithItsCause(@TempDir Path dir) {
+        Map.ofEntries(
+                        entry("data = /big  # the big disk", "comment"),
+                        entry("data = /big ; the big disk", "comment"),
+                        entry("data = \"/big\"", "quotes"),
+                        entry("data = \u201c/big\u201d", "quotes"),
+                        entry("data = /big;", "separator"),
+                        entry("data = ~/big", "~"),
+                        entry("data = $HOME/big", "variable"),
+                        entry("data = ${DISK}/big", "variable"),
+                        entry("data =", "empty"),
+                        entry("data == /big", "second '='"),
+                        entry("data = /big\u00a0", "invisible"),
+                        entry("data = /big\\disk", "backslash"),
+                        entry("data = /big\\\nid = n1", "second '='"),
+                        entry("data = /big\ndata = /small", "twice"))
+                .forEach((lines, cause) -> assertThatThrownBy(() -> parseFile(dir, Map.of(), lines), lines)
+                        .hasMessageContaining(cause)
+                        .hasMessageContaining("node.conf"));
+    }
+
+    @Test
+    void soIsAVariableEvenBesideARightFile(@TempDir Path dir) {
+        Map.of("", "empty", "/big\r", "carriage return", "'/big'", "quotes", "/big ", "space")
+                .forEach((value, cause) -> assertThatThrownBy(
+                                () -> parseFile(dir, Map.of("KESTREL_DATA", value), "data = /big"))
+                        .hasMessageContaining(cause)
+                        .hasMessageContaining("KESTREL_DATA"));
+    }
+
+    @Test
+    void andAFlagThatNoShellHasExpanded() {
+        var err = new StringWriter();
+
+        int exitCode = Main.run(new PrintWriter(new StringWriter()), new PrintWriter(err), "down", "--dir=~/data");
+
+        assertThat(exitCode).isEqualTo(ExitCode.INVALID);
+        assertThat(err.toString()).contains("begins with ~");
+    }
+
+    @Test
+    void aFileFromWindowsIsReadLikeAnyOther(@TempDir Path dir) throws IOException {
+        NodeConfig config = parseFile(
+                dir,
+                Map.of(),
+                "\ufeffdata = /big disk#2\r\n  # not C:\\data\r\nvoters = a=127.0.0.1:1,\\\r\n  b=127.0.0.1:2\r\n");
+
+        assertThat(config.folder()).isEqualTo(Path.of("/big disk#2"));
+        assertThat(config.consensus().voters()).containsOnlyKeys("a", "b");
+    }
+
+    @Test
     void aNodeThatListensEverywhereAdvertisesItsAddressAmongTheVoters() {
         NodeConfig config = parse(Map.of(), NAMES + "--peer 0.0.0.0:3 --grpc 0.0.0.0:1 --voters n1=10.0.0.1:3");
 
@@ -63,6 +120,10 @@ class NodeOptionsTest {
                         "--rollback-tolerance -1", "0 or more")
                 .forEach((options, complaint) -> assertThatThrownBy(() -> parse(Map.of(), NAMES + options))
                         .hasMessageContaining(complaint));
+    }
+
+    private static NodeConfig parseFile(Path dir, Map<String, String> environment, String lines) throws IOException {
+        return parse(environment, "--id n1 --cluster c --config " + Files.writeString(dir.resolve("node.conf"), lines));
     }
 
     private static NodeConfig parse(Map<String, String> environment, String arguments) {
