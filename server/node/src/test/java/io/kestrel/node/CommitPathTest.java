@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -311,6 +312,25 @@ class CommitPathTest {
                         .join())
                 .isInstanceOfSatisfying(
                         Invalid.class, invalid -> assertThat(invalid.kind()).isEqualTo(Invalid.Kind.KEY_REUSED));
+    }
+
+    @Test
+    void aRetryUnderAnotherTraceIsAResend() {
+        Event sale = Event.of("Sold", "seat:A1").withMetadata(Map.of("by", "ada", "traceparent", "00-1-1-01"));
+        node.committingAtOnce().commit(Append.of(sale).withKey("order-1"));
+
+        for (var metadata :
+                List.of(Map.of("by", "ada"), Map.of("by", "ada", "traceparent", "00-2-2-01", "TraceState", "a=b")))
+            assertThat(node.commit(Append.of(sale.withMetadata(metadata)).withKey("order-1")))
+                    .isEqualTo(new Committed(Position.of(1), Position.of(1), true));
+        for (var metadata : List.of(Map.of("traceparent", "00-1-1-01"), Map.of("by", "ada", "for", "bo")))
+            assertThat(node.send(Append.of(sale.withMetadata(metadata)).withKey("order-1"))
+                            .join())
+                    .isInstanceOfSatisfying(
+                            Invalid.class,
+                            invalid -> assertThat(invalid.message())
+                                    .startsWith("has already committed the events at positions 1 to 1"));
+        assertThat(node.events()).containsExactly(sale);
     }
 
     @Test

@@ -91,7 +91,8 @@ final class Answers {
                     && !group.members().get(member).isAbandon()
                     && !holds(earlier, group.members().get(member).events())) {
                 String message =
-                        "was committed at positions %s to %s with different events. Use a new key for a new append.";
+                        "has already committed the events at positions %s to %s, and they stand. This request has other events,"
+                                + " and appended nothing. If it is a retry, read those positions: sending it with another key would append twice.";
                 compared.set(
                         member,
                         new Invalid(
