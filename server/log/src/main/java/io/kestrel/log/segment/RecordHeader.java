@@ -51,7 +51,7 @@ public record RecordHeader(
         int payloadBytes = in.getInt();
         int payloadChecksum = in.getInt();
         long syncedThrough = in.getLong();
-        if (payloadBytes < 0) return null;
+        if (payloadBytes < 0 || in.getLong(in.position()) < 0) return null;
         return new RecordHeader(
                 Fingerprint.readFrom(in), KINDS.get(kind), chained, payloadBytes, payloadChecksum, syncedThrough);
     }

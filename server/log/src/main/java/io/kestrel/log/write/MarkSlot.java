@@ -48,13 +48,10 @@ record MarkSlot(long index, @Nullable Fingerprint entry, long exactIn) {
 
     byte[] encode() {
         Fingerprint last = Objects.requireNonNull(entry);
-        var out = ByteBuffer.allocate(ENTRY_AT + last.bytes() + Long.BYTES)
-                .putInt(0)
-                .putLong(index)
-                .putInt(0);
+        var out = ByteBuffer.allocate(BYTES).putInt(0).putLong(index).putInt(0);
         byte[] bytes = last.writeTo(out).putLong(exactIn).array();
         Bytes.putInt(bytes, 0, Bytes.checksum(bytes, Integer.BYTES, REST_AT));
-        Bytes.putInt(bytes, REST_AT, Bytes.checksum(bytes, ENTRY_AT, bytes.length));
+        Bytes.putInt(bytes, REST_AT, Bytes.checksum(bytes, ENTRY_AT, out.position()));
         return bytes;
     }
 
