@@ -1,5 +1,9 @@
 package io.kestrel.consensus.raft;
 
+import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.log.batch.EntryFormat;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * nor votes until its gate is open, and it then stays open. No method may block.
  */
 public interface ArchiveGate {
+    /** The name of a barrier's note that says where the archive is. */
+    String NOTE = "archive";
+
     /** For a voter that has no archive. */
     ArchiveGate OPEN = () -> true;
 
@@ -30,8 +37,21 @@ public interface ArchiveGate {
     /** A barrier in the log says where the archive is. They come in the log's order. */
     default void onNoted(String identity) {}
 
+    /** Whether the last barrier that did so says the same as {@link #identity}, or there is nothing to say. */
+    default boolean isNoted() {
+        return true;
+    }
+
     /** What this voter's barriers are to say of the archive, or null. */
     default @Nullable String identity() {
         return null;
+    }
+
+    /** Every barrier repeats the note, so that a voter hears of the archive before it is confirmed, even on an empty disk. */
+    default Barrier notedIn(Barrier barrier) {
+        if (barrier.format() < EntryFormat.CHAINED_ENTRIES || !(identity() instanceof String identity)) return barrier;
+        Map<String, String> notes = new TreeMap<>(barrier.notes());
+        notes.put(NOTE, identity);
+        return new Barrier(barrier.boots(), barrier.unsealed(), barrier.addresses(), barrier.format(), notes);
     }
 }
