@@ -136,7 +136,7 @@ async def revocation(r):
         (await wire.head(reader))[0] == 200 or r.broken("P82 a new token is refused", node.id)
         with contextlib.suppress(OSError, asyncio.IncompleteReadError):
             while part := await wire.chunk(reader):
-                last[node] = max([last.get(node, 0), *(int(line[4:]) for line in part.split(b"\n")[:-1] if line.startswith(b"id: "))])
+                last[node] = max([last.get(node, 0), *(int(line.rpartition(b":")[2]) for line in part.split(b"\n")[:-1] if line.startswith(b"id: "))])
     last, secrets = {}, [(await shell(r.kestrel, "token", "add", name, "read", "--tokens", tokens))[1] for name in names]
     secrets = [next(line for line in text.splitlines() if line and " " not in line) for text in secrets]
     await sleep(2)

@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -114,13 +115,13 @@ class HttpReadTest extends GatewayTest {
     void aSubscriberResumesAfterItsLastEventAndSeesProgressOnlyAsComments() {
         store.add(4, SOLD);
         String query = URLEncoder.encode(SEAT.replace('\'', '"'), StandardCharsets.UTF_8);
-        Iterator<String> lines =
-                subscribe(request("/v1/subscribe?after=0&query=" + query).header("Last-Event-ID", "3"));
+        Iterator<String> lines = subscribe(
+                request("/v1/subscribe?after=0&query=" + query).header("Last-Event-ID", store.history + ":3"));
         store.add(1, SOLD);
         store.add(2, Event.of("Other"));
 
         List<String> seen = linesUntil(lines, ": progress 7");
-        assertThat(seen).filteredOn(line -> line.startsWith("id:")).containsExactly("id: 4", "id: 5");
+        assertThat(seen).filteredOn(line -> line.startsWith("id:")).containsExactly(id(3), id(4), id(5));
         assertThat(seen)
                 .filteredOn(line -> line.startsWith("data: "))
                 .extracting(line -> parse(line.substring(6)).get("position").asInt())
@@ -131,7 +132,37 @@ class HttpReadTest extends GatewayTest {
     void progressCanBeHadAsEventsThatMoveTheResumePoint() {
         store.add(2, SOLD);
         assertThat(linesUntil(subscribe(request("/v1/subscribe?after=2&progress=events")), ""))
-                .containsExactly("event: progress", "id: 2", "data: {\"through\":2}");
+                .containsExactly("event: progress", id(2), "data: {\"through\":2}");
+    }
+
+    @Test
+    void aResumePointOfAnotherHistoryIsRefusedAndABarePositionIsTakenAsItIs() {
+        store.add(4, SOLD);
+        UUID other = UUID.randomUUID();
+
+        assertThat(statusOf(request("/v1/subscribe").header("Last-Event-ID", other + ":3")))
+                .isEqualTo(422);
+        assertThat(statusOf(request("/v1/subscribe?after=3&history=" + other))).isEqualTo(422);
+        for (String malformed : List.of(":3", "x:3", other + ":", other + ":-1", other + ":3:3"))
+            assertThat(statusOf(request("/v1/subscribe").header("Last-Event-ID", malformed)))
+                    .as(malformed)
+                    .isEqualTo(400);
+        assertThat(subscribe(request("/v1/subscribe").header("Last-Event-ID", "3"))
+                        .next())
+                .isEqualTo(id(3));
+        assertThat(subscribe(request("/v1/subscribe?history=" + other).header("Last-Event-ID", store.history + ":3"))
+                        .next())
+                .isEqualTo(id(3));
+    }
+
+    private int statusOf(HttpRequest.Builder request) {
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofLines())
+                .join()
+                .statusCode();
+    }
+
+    private String id(long position) {
+        return "id: " + store.history + ":" + position;
     }
 
     private Iterator<String> subscribe(HttpRequest.Builder request) {

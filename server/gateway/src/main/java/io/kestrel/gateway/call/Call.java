@@ -11,6 +11,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -158,6 +159,10 @@ public final class Call {
 
     public void requireHistory(@Nullable UUID pinned) {
         admission.requireHistory(pinned);
+    }
+
+    public NodeStatus status() {
+        return admission.store().status();
     }
 
     public @Nullable UUID history() {

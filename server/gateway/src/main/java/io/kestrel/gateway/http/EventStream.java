@@ -8,41 +8,45 @@ import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 
 /**
  * A subscription as server-sent events. Progress is a comment unless the client asks for events, so that a reader of
  * {@code data:} lines sees events and nothing else.
  */
 final class EventStream {
-    private static final String LAST_EVENT_ID = "Last-Event-ID";
-
     private final Response response;
+    private final String idPrefix;
     private final boolean progressAsEvents;
 
-    private EventStream(Response response, boolean progressAsEvents) {
+    private EventStream(Response response, UUID history, boolean progressAsEvents) {
         this.response = response;
+        this.idPrefix = "id: " + ResumePoint.idPrefix(history);
         this.progressAsEvents = progressAsEvents;
         response.stream("text/event-stream; charset=utf-8");
     }
 
     static void serve(Request request, Call call, Response response) {
         Query query = request.jsonParameter("query", FromJson::query, Query.ALL);
-        Position after = resumePoint(request);
-        var stream = new EventStream(
-                response,
-                switch (Objects.requireNonNullElse(request.parameter("progress"), "comments")) {
-                    case "comments" -> false;
-                    case "events" -> true;
-                    default -> throw InvalidRequestException.malformed("progress", "must be comments or events");
-                });
-        call.subscribe(query, after, () -> stream.send(new Delivery(List.of(), after)), stream::send);
+        ResumePoint point = ResumePoint.of(request);
+        boolean progressAsEvents = switch (Objects.requireNonNullElse(request.parameter("progress"), "comments")) {
+            case "comments" -> false;
+            case "events" -> true;
+            default -> throw InvalidRequestException.malformed("progress", "must be comments or events");
+        };
+        UUID history = point.requireValidAt(call);
+        var stream = new EventStream(response, history, progressAsEvents);
+        Runnable onOpen = () -> {
+            ResumePoint.requireStill(history, call);
+            stream.open(point.after());
+        };
+        call.subscribe(query, point.after(), onOpen, stream::send);
     }
 
-    /** A client that reconnects repeats its first URL, so the header wins. */
-    private static Position resumePoint(Request request) {
-        Position after = Objects.requireNonNullElse(request.position("after"), Position.START);
-        String lastSeen = request.header(LAST_EVENT_ID);
-        return lastSeen.isEmpty() ? after : Position.of(Request.wholeNumber(LAST_EVENT_ID, lastSeen));
+    /** An id with no data is no event, but a reader that has had no event yet then names its history when it comes back. */
+    private void open(Position after) {
+        response.piece(out ->
+                write(new Delivery(List.of(), after), progressAsEvents ? out : out.raw(idPrefix + after + "\n")));
     }
 
     private void send(Delivery delivery) {
@@ -52,12 +56,12 @@ final class EventStream {
     private void write(Delivery delivery, JsonOut out) {
         List<StoredEvent> events = delivery.events();
         for (StoredEvent event : events)
-            out.raw("id: " + event.position() + "\ndata: ").event(event).raw("\n\n");
+            out.raw(idPrefix + event.position() + "\ndata: ").event(event).raw("\n\n");
         Position through = delivery.through();
         if (events.isEmpty() || through.isAfter(events.getLast().position())) {
             out.raw(
                     progressAsEvents
-                            ? "event: progress\nid: " + through + "\ndata: {\"through\":" + through + "}\n\n"
+                            ? "event: progress\n" + idPrefix + through + "\ndata: {\"through\":" + through + "}\n\n"
                             : ": progress " + through + "\n\n");
         }
     }

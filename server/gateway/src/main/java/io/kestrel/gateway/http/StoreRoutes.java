@@ -43,7 +43,7 @@ final class StoreRoutes {
                         .nonBlocking(),
                 Route.post("/v1/explain", StoreRoutes::explain).needing(Grant.READ),
                 Route.get("/v1/lookup", StoreRoutes::lookUp, "key", "consistency", "atLeast"),
-                Route.get("/v1/subscribe", EventStream::serve, "after", "query", "progress"));
+                Route.get("/v1/subscribe", EventStream::serve, "after", "history", "query", "progress"));
     }
 
     private static void append(Request request, Call call, Response response) {

@@ -1,0 +1,66 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.call.Call;
+import io.kestrel.model.Ancestor;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.protocol.FromWire;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a reader of server-sent events has come to. An {@code EventSource} sends back nothing but an event's id, so that is
+ * {@code HISTORY:POSITION}.
+ *
+ * @param history null if the reader gave only a position, and so takes it as one of this cluster's
+ */
+record ResumePoint(@Nullable UUID history, Position after) {
+    private static final String LAST_EVENT_ID = "Last-Event-ID";
+    private static final char SEPARATOR = ':';
+    private static final Duration RETRY_AFTER = Duration.ofMillis(200);
+
+    /** A client that reconnects repeats its first URL, so the header wins. */
+    static ResumePoint of(Request request) {
+        var inUrl = new ResumePoint(
+                FromWire.uuid("history", Objects.requireNonNullElse(request.parameter("history"), "")),
+                Objects.requireNonNullElse(request.position("after"), Position.START));
+        String id = request.header(LAST_EVENT_ID);
+        if (id.isEmpty()) return inUrl;
+        int separator = id.indexOf(SEPARATOR);
+        if (separator == 0)
+            throw InvalidRequestException.malformed(LAST_EVENT_ID, "must be an event's id, or a position");
+        return new ResumePoint(
+                separator < 0 ? inUrl.history : FromWire.uuid(LAST_EVENT_ID, id.substring(0, separator)),
+                Position.of(Request.wholeNumber(LAST_EVENT_ID, id.substring(separator + 1))));
+    }
+
+    /** The start of the id of each event in that history. */
+    static String idPrefix(UUID history) {
+        return history.toString() + SEPARATOR;
+    }
+
+    /** Returns the node's history, if this reader may carry on in it. */
+    UUID requireValidAt(Call call) {
+        if (!(call.history() instanceof UUID current))
+            throw new UnavailableException("this node has not joined a cluster yet", RETRY_AFTER);
+        if (history == null || history.equals(current)) return current;
+        NodeStatus status = call.status();
+        boolean follows = status.ready()
+                && current.equals(status.history())
+                && Ancestor.named(history, status.ancestors())
+                        .filter(ancestor -> ancestor.allowsReader(after))
+                        .isPresent();
+        if (!follows) call.requireHistory(history);
+        return current;
+    }
+
+    /** A node may enter another history between the check and the subscription. */
+    static void requireStill(UUID checked, Call call) {
+        if (!checked.equals(call.history()))
+            throw new UnavailableException("this node has just entered another history", RETRY_AFTER);
+    }
+}
