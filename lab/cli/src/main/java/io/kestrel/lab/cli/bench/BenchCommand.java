@@ -1,6 +1,7 @@
 package io.kestrel.lab.cli.bench;
 
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.lab.bench.aged.AgedScenario;
 import io.kestrel.lab.bench.fleet.FleetScenario;
 import io.kestrel.lab.bench.fleet.Host;
 import io.kestrel.lab.bench.floor.FloorScenario;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -183,14 +185,15 @@ public final class BenchCommand {
                             names = "--events",
                             split = ",",
                             paramLabel = "N",
-                            description = "The lengths of the logs. Default: those three, scaled.")
+                            description =
+                                    "The lengths of the logs. Default: those three, scaled; with --aged, 500 million, scaled.")
                     @Nullable
                     List<Long> sizes,
             @Option(
                             names = "--memory-mib",
                             paramLabel = "MIB",
                             defaultValue = "4096",
-                            description = "Each node's memory, of which half is heap. Default: 4096.")
+                            description = "Each node's memory, of which half is heap. Default: 4096. Not for --aged.")
                     int memoryMib,
             // Caps the page cache and native memory too, and so catches a native leak; that gain has no figure. Off
             // because it needs a control group that you may write to. Turn it on wherever you have one. See
@@ -203,15 +206,28 @@ public final class BenchCommand {
                     Path cgroup,
             // Shows how a log of 30 billion events would behave, without its disks; that gain has no figure. Off
             // because it is a model, which carries only a part of the full rate. Turn it on after a change to the index
-            // or to how files are opened. See journal/thirty-billion.md.
+            // or to how files are opened. See journal/aged-model.md.
             @Option(
                             names = "--aged",
                             description =
-                                    "Give the longest log random keys, and the file counts and cache shares of 30 billion events.")
-                    boolean aged) {
+                                    "Start cold on a model of 30 billion events with random keys, which is as large as --events.")
+                    boolean aged,
+            @Option(
+                            names = "--history",
+                            paramLabel = "DIR",
+                            description =
+                                    "Where --aged keeps its model between runs, on the disk of --dir. Default: aged-history in --dir.")
+                    @Nullable
+                    Path history) {
         if (sizes != null && Collections.min(sizes) < 1) throw CommandFailure.invalid("--events must be 1 or more.");
         if (memoryMib < 256) throw CommandFailure.invalid("--memory-mib must be 256 or more.");
-        return runner.run(new HistoryScenario(sizes == null ? List.of() : sizes, cgroup, memoryMib, aged));
+        if (aged && cgroup != null)
+            throw CommandFailure.invalid("--aged keeps the model out of the page cache by itself. Leave out --cgroup.");
+        if (!aged && history != null) throw CommandFailure.invalid("--history goes with --aged.");
+        if (!aged) return runner.run(new HistoryScenario(sizes == null ? List.of() : sizes, cgroup, memoryMib));
+        return runner.run(new AgedScenario(
+                sizes == null ? OptionalLong.empty() : OptionalLong.of(Collections.max(sizes)),
+                history == null ? runner.dir.resolve("aged-history") : history));
     }
 
     @Command(description = "The on-sale while a voter returns 20 million events behind.")

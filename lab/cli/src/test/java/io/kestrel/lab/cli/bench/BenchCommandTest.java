@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -114,6 +116,22 @@ class BenchCommandTest {
         assertThat(List.of("slowdown", "restartSeconds", "indexBytesPerEvent"))
                 .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
         assertThat(result.get("notes").toString()).contains("--cgroup");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theAgedModelIsReadFromTheDiskAndSurvivesAKill() throws IOException {
+        JsonNode result =
+                bench("history --aged --scale 0.002 --warm-up 1 --seconds 7 --history " + folder.resolve("history"));
+
+        assertThat(result.get("events").asLong()).isEqualTo(1_000_000);
+        assertThat(result.get("hotSold").asInt()).isEqualTo(20);
+        assertThat(List.of("coldP99Ms", "worstP99Ms", "votesSeconds", "restartSeconds", "scanEventsPerSecond"))
+                .allSatisfy(field ->
+                        assertThat(result.get(field).asDouble()).as(field).isPositive());
+        assertThat(result.get("firstSecond").get("p99Ms").asDouble()).isPositive();
+        assertThat(result.get("diskReadBytesPerAppend")).hasSize(4);
+        assertThat(result.has("diskReadsPerAppend") && result.has("slowdown")).isTrue();
     }
 
     @Test

@@ -5,6 +5,8 @@ import io.kestrel.lab.bench.plan.OnSalePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** The shows and the fans of one on-sale. Thread-safe. */
@@ -15,6 +17,7 @@ final class Catalogue {
     private static final int FANS_PER_BOT = 4_000;
 
     private final String prefix;
+    private final IntFunction<String> fanIds;
     private final int fans;
     private final List<Show> byDemand = new ArrayList<>();
     private final Zipf demand;
@@ -22,17 +25,27 @@ final class Catalogue {
 
     /** @param prefix starts every id, to keep this run apart from earlier ones on the same log */
     Catalogue(OnSalePlan plan, String prefix) {
-        this.prefix = prefix;
+        this(plan, Ids.startingWith(prefix));
+    }
+
+    Catalogue(OnSalePlan plan, Ids ids) {
+        prefix = ids.prefix();
+        fanIds = ids.fans();
         fans = plan.fans();
         demand = new Zipf(plan.shows());
         botActivity = new Zipf(Math.max(1, fans / FANS_PER_BOT));
         var random = new SplittableRandom(plan.seed());
+        for (int rank = 0; rank < plan.shows(); rank++) {
+            int seats = seats(plan, rank, random::nextInt);
+            byDemand.add(new Show(ids.show(rank), seats));
+        }
+    }
+
+    /** @param draw gives a number below its argument */
+    static int seats(OnSalePlan plan, int rank, IntUnaryOperator draw) {
         int stadiumSeats = (int) (plan.seats() * STADIUM_SHARE);
         int hallSeats = (plan.seats() - STADIUMS * stadiumSeats) / (plan.shows() - STADIUMS);
-        for (int rank = 0; rank < plan.shows(); rank++) {
-            int seats = rank < STADIUMS ? stadiumSeats : hallSeats / 2 + random.nextInt(hallSeats + 1);
-            byDemand.add(new Show(prefix + rank, Math.max(SMALLEST_HALL, seats)));
-        }
+        return Math.max(SMALLEST_HALL, rank < STADIUMS ? stadiumSeats : hallSeats / 2 + draw.applyAsInt(hallSeats + 1));
     }
 
     String id(String name) {
@@ -57,7 +70,7 @@ final class Catalogue {
     }
 
     String fan(RandomGenerator random) {
-        return prefix + random.nextInt(fans);
+        return fanIds.apply(random.nextInt(fans));
     }
 
     /** One of a few fans who come back all the time. */

@@ -73,8 +73,8 @@ public final class LoneServer implements AutoCloseable {
         var random = new SplittableRandom(seed);
         var payloads = new Payloads(seed, plan.dataBytes(), PAYLOAD_POOL_BYTES);
         Phase phase;
-        try (var shoppers =
-                new Shoppers(Pacer.sparseOn(server.loops().getFirst(), random.split()), catalogue, payloads, server)) {
+        try (var shoppers = new Shoppers(
+                Pacer.sparseOn(server.loops().getFirst(), random.split()), () -> catalogue, payloads, server)) {
             long measuredFrom = System.nanoTime() + plan.warmUp().toNanos();
             double rate = plan.rate() / plan.servers();
             long startNanos = System.nanoTime();

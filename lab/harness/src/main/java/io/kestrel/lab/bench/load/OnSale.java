@@ -42,30 +42,34 @@ public final class OnSale implements AutoCloseable {
     private final OnSalePlan plan;
     private final Rules rules;
     private final SplittableRandom random;
-    private final Catalogue catalogue;
+    /** The last is the measured one. If there are two, the first serves the warm-up. */
+    private final List<Catalogue> catalogues;
+
     private final Meter meter;
     private final ApplicationServers servers;
     private final Subscribers subscribers;
     private final List<Shoppers> shoppers = new ArrayList<>();
     private final List<Phase> phases = new ArrayList<>();
     private final long startNanos;
+    private volatile Catalogue catalogue;
     private int hotShows;
 
-    private OnSale(TestBed bed, OnSalePlan plan, Checks checks, @Nullable Supplier<String> keys) {
+    private OnSale(TestBed bed, OnSalePlan plan, Checks checks, @Nullable Supplier<String> keys, List<Ids> ids) {
         this.bed = bed;
         this.plan = plan;
         rules = plan.rules();
         if (checks == Checks.RULES) bed.setRules(rules);
         random = new SplittableRandom(plan.seed());
-        catalogue = new Catalogue(plan, bed.idPrefix());
+        catalogues = ids.stream().map(each -> new Catalogue(plan, each)).toList();
+        catalogue = catalogues.getFirst();
         int mostInFlight = (int) (plan.rate() * LONGEST_BACKLOG_SECONDS) + plan.crowd() + 10_000;
         meter = new Meter(bed.timeline(), bed.processes(), mostInFlight);
         servers = new ApplicationServers(
                 bed, plan.servers(), rules, client -> new BoxOffice(client, rules, checks, keys), meter);
-        subscribers = new Subscribers(plan, catalogue, servers.clients(), meter, bed);
+        subscribers = new Subscribers(plan, catalogues, servers.clients(), meter, bed);
         var payloads = new Payloads(plan.seed(), plan.dataBytes());
         for (ScheduledExecutorService loop : servers.loops()) {
-            shoppers.add(new Shoppers(Pacer.on(loop, random.split()), catalogue, payloads, servers));
+            shoppers.add(new Shoppers(Pacer.on(loop, random.split()), () -> catalogue, payloads, servers));
         }
         startNanos = System.nanoTime();
     }
@@ -76,12 +80,15 @@ public final class OnSale implements AutoCloseable {
     }
 
     public static OnSale start(TestBed bed, OnSalePlan plan, Checks checks) {
-        return start(new OnSale(bed, plan, checks, null));
+        return start(new OnSale(bed, plan, checks, null, List.of(Ids.startingWith(bed.idPrefix()))));
     }
 
-    /** Every append has one of the {@link RandomKeys}. */
-    public static OnSale startWithRandomKeys(TestBed bed, OnSalePlan plan) {
-        return start(new OnSale(bed, plan, Checks.CONDITIONS, RandomKeys::next));
+    /**
+     * Every append has one of the {@link RandomKeys}. The warm-up has fans and shows of its own, so that the store has seen
+     * none of the measured ones when {@link #measureWithHotShow} turns to them.
+     */
+    public static OnSale startCold(TestBed bed, OnSalePlan plan, Ids ofWarmUp, Ids measured) {
+        return start(new OnSale(bed, plan, Checks.CONDITIONS, RandomKeys::next, List.of(ofWarmUp, measured)));
     }
 
     private static OnSale start(OnSale sale) {
@@ -111,6 +118,7 @@ public final class OnSale implements AutoCloseable {
     public Phase measureWithHotShow(Duration time) {
         Phase phase = meter.measureCosts(() -> {
             long end = System.nanoTime() + time.toNanos();
+            catalogue = catalogues.getLast();
             Pacer.sleep(time.dividedBy(2));
             openHotShow(Duration.ofSeconds(1));
             Pacer.sleepUntil(end);

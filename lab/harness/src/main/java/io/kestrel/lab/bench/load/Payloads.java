@@ -42,7 +42,7 @@ public final class Payloads {
     }
 
     /** Depends on its arguments alone, whatever other threads do. */
-    Data numbered(long number, RandomGenerator random) {
+    public Data numbered(long number, RandomGenerator random) {
         int size = Math.max(SERIAL_BYTES, meanBytes / 2 + random.nextInt(meanBytes + 1));
         int from = random.nextInt(pool.length - size);
         byte[] bytes = Arrays.copyOfRange(pool, from, from + size);

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.function.LongToDoubleFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,14 +44,14 @@ final class Shoppers implements AutoCloseable {
 
     private final Pacer pacer;
     private final SplittableRandom random;
-    private final Catalogue catalogue;
+    private final Supplier<Catalogue> catalogue;
     private final Payloads payloads;
     private final ApplicationServers servers;
 
     /** Holds that were refused, less those won on top. Arrivals make up for it, so that the rate counts commits. */
     private final AtomicInteger holdsOwed = new AtomicInteger();
 
-    Shoppers(Pacer pacer, Catalogue catalogue, Payloads payloads, ApplicationServers servers) {
+    Shoppers(Pacer pacer, Supplier<Catalogue> catalogue, Payloads payloads, ApplicationServers servers) {
         this.pacer = pacer;
         this.random = pacer.random();
         this.catalogue = catalogue;
@@ -66,8 +67,9 @@ final class Shoppers implements AutoCloseable {
 
     /** Buyers who arrive at these times, each want one seat with the crowd's code, and pay if it works. */
     void joinCrowd(long[] arrivalNanos, Show stadium, Cohort crowd) {
-        LongConsumer buyer = intended -> new Basket(catalogue.fan(random), stadium, pick(stadium, 1), crowd, Fate.PAID)
-                .hold(intended, Origin.CROWD);
+        LongConsumer buyer =
+                intended -> new Basket(catalogue.get().fan(random), stadium, pick(stadium, 1), crowd, Fate.PAID)
+                        .hold(intended, Origin.CROWD);
         pacer.execute(() -> {
             for (long arrival : arrivalNanos) pacer.at(arrival, buyer);
         });
@@ -86,10 +88,10 @@ final class Shoppers implements AutoCloseable {
 
     private void shop(long intended) {
         int wanted = Mix.seatsInOrder(random);
-        Show show = catalogue.showWithRoom(wanted, random);
+        Show show = catalogue.get().showWithRoom(wanted, random);
         int[] seats = pick(show, wanted);
         Basket basket = random.nextDouble() < BOTS
-                ? new Basket(catalogue.bot(random), show, seats, Cohort.ORDINARY, Fate.RELEASED)
+                ? new Basket(catalogue.get().bot(random), show, seats, Cohort.ORDINARY, Fate.RELEASED)
                 : fansBasket(show, seats);
         basket.hold(intended, Origin.PLANNED);
         if (random.nextDouble() < RIVALS) {
@@ -99,13 +101,13 @@ final class Shoppers implements AutoCloseable {
     }
 
     private void hope(long intended) {
-        Show show = catalogue.wantedShow(random);
+        Show show = catalogue.get().wantedShow(random);
         fansBasket(show, show.claimBlindly(Mix.seatsInOrder(random), random)).hold(intended, Origin.ON_TOP);
     }
 
     private void browse(long intended) {
-        String show = catalogue.wantedShow(random).id();
-        servers.any(random).activity(catalogue.fan(random), show, payloads.next(random), intended);
+        String show = catalogue.get().wantedShow(random).id();
+        servers.any(random).activity(catalogue.get().fan(random), show, payloads.next(random), intended);
     }
 
     private int[] pick(Show show, int wanted) {
@@ -121,7 +123,7 @@ final class Shoppers implements AutoCloseable {
         else if (draw < Mix.RELEASES + Mix.REFUNDS) fate = Fate.REFUNDED;
         else if (draw < Mix.RELEASES + Mix.PAYMENTS) fate = Fate.PAID;
         else fate = Fate.ABANDONED;
-        return new Basket(catalogue.fan(random), show, seats, Cohort.ORDINARY, fate);
+        return new Basket(catalogue.get().fan(random), show, seats, Cohort.ORDINARY, fate);
     }
 
     /** One order, from its hold to its end. It has one step under way at a time, and starts each on the pacer's thread. */

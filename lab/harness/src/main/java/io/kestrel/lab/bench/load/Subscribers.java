@@ -27,7 +27,7 @@ final class Subscribers implements AutoCloseable {
     /** Whoever reads everything is a service of its own, and does not hold up a server's buyers. */
     private final ClientRuntime readersThreads;
 
-    Subscribers(OnSalePlan plan, Catalogue catalogue, List<KestrelClient> clients, Meter meter, TestBed bed) {
+    Subscribers(OnSalePlan plan, List<Catalogue> catalogues, List<KestrelClient> clients, Meter meter, TestBed bed) {
         this.meter = meter;
         ledger = bed.ledger();
         readersThreads = ClientRuntime.start(Math.max(1, plan.readers()));
@@ -38,9 +38,10 @@ final class Subscribers implements AutoCloseable {
                     .build());
         }
         for (int i = 0; i < plan.followers(); i++) {
-            subscribe(
-                    clients.get(i % clients.size()),
-                    TicketEvents.showTag(catalogue.show(i).id()));
+            for (Catalogue catalogue : catalogues)
+                subscribe(
+                        clients.get(i % clients.size()),
+                        TicketEvents.showTag(catalogue.show(i).id()));
         }
     }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Meter {
     private static final int REASONS_KEPT = 10;
+    private static final long SECOND_NANOS = 1_000_000_000;
 
     private final ProcessUse processes;
     private final int mostInFlight;
@@ -174,6 +175,8 @@ public final class Meter {
             acknowledgedIn.gaps.committed(now);
             Objects.requireNonNull(acknowledgedIn.commitsByKind.get(step)).increment();
             acknowledgedIn.events.add(eventCount);
+            // With no branch, for the reason that Audience gives.
+            acknowledgedIn.committedInFirstSecond.add((now - acknowledgedIn.startNanos - SECOND_NANOS) >>> 63);
             acknowledgedIn.attempts.add(conflicts + 1L);
             commits.increment();
             events.add(eventCount);

@@ -1,7 +1,9 @@
 package io.kestrel.lab.bench.measure;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -27,6 +29,7 @@ public final class Phase {
     final LongAdder attempts = new LongAdder();
     final LongAdder declined = new LongAdder();
     final LongAdder events = new LongAdder();
+    final LongAdder committedInFirstSecond = new LongAdder();
     final Map<Step, LongAdder> commitsByKind = new EnumMap<>(Step.class);
     final Gaps gaps;
 
@@ -66,6 +69,30 @@ public final class Phase {
     /** Other fans' holds that began during a {@link Meter#rush}. */
     public Waits bystandersInRush() {
         return bystandersInRush;
+    }
+
+    /** Of the bystanders who began between these times after the phase did, to about 3%. NaN if none did. */
+    public double bystanderP99Ms(Duration from, Duration until) {
+        return bystandersOverTime.p99Ms(from, until);
+    }
+
+    /** The four groups of an on-sale, by the names that reports give them. */
+    public Map<String, Waits> groups() {
+        Map<String, Waits> groups = new LinkedHashMap<>();
+        groups.put("hotSale", hotSales);
+        groups.put("hotRefusal", hotRefusals);
+        groups.put("bystander", bystanders());
+        groups.put("bystanderInRush", bystandersInRush);
+        return groups;
+    }
+
+    public double committedPerSecondAtFirst() {
+        return committedInFirstSecond.sum() / Math.min(1, seconds());
+    }
+
+    /** NaN if the phase was no longer than a second. */
+    public double committedPerSecondAfterTheFirst() {
+        return seconds() > 1 ? (committed() - committedInFirstSecond.sum()) / (seconds() - 1) : Double.NaN;
     }
 
     /** The median second's p99 of bystanders in the last fifth of the phase, over that in the first. */

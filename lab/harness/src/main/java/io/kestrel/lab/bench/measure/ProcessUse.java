@@ -1,19 +1,13 @@
 package io.kestrel.lab.bench.measure;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The processor time and memory of named processes. A process that is restarted keeps its name and its total. */
 public final class ProcessUse {
@@ -43,15 +37,21 @@ public final class ProcessUse {
         return bytes;
     }
 
+    /** Of those that are running on this machine, the driver included. */
+    public Map<String, Long> pids() {
+        Map<String, Long> all = new TreeMap<>(pids.get());
+        all.put(DRIVER, ProcessHandle.current().pid());
+        return all;
+    }
+
     /** The processor seconds that each has used so far. */
     public synchronized Map<String, Double> cpuSeconds() {
-        update(DRIVER, ProcessHandle.current().pid());
-        pids.get().forEach(this::update);
+        pids().forEach(this::update);
         return new TreeMap<>(secondsByName);
     }
 
     public synchronized double cpuSeconds(String name) {
-        Long pid = pid(name);
+        Long pid = pids().get(name);
         if (pid != null) update(name, pid);
         return secondsByName.getOrDefault(name, 0.0);
     }
@@ -73,17 +73,11 @@ public final class ProcessUse {
 
     /** NaN where it cannot be known: for a process on another machine, or off Linux. */
     public double residentMiB(String name) {
-        return statusMiB(name, "VmRSS:");
+        return statusMiB(name, "VmRSS");
     }
 
     public double peakResidentMiB(String name) {
-        return statusMiB(name, "VmHWM:");
-    }
-
-    private @Nullable Long pid(String name) {
-        return name.equals(DRIVER)
-                ? Long.valueOf(ProcessHandle.current().pid())
-                : pids.get().get(name);
+        return statusMiB(name, "VmHWM");
     }
 
     private void update(String name, long pid) {
@@ -97,15 +91,7 @@ public final class ProcessUse {
     }
 
     private double statusMiB(String name, String field) {
-        Long pid = pid(name);
-        if (pid == null) return Double.NaN;
-        try (Stream<String> lines = Files.lines(Path.of("/proc", pid.toString(), "status"))) {
-            return lines.filter(line -> line.startsWith(field))
-                    .mapToDouble(line -> Long.parseLong(line.replaceAll("\\D", "")) / 1024.0)
-                    .findFirst()
-                    .orElse(Double.NaN);
-        } catch (IOException | UncheckedIOException e) {
-            return Double.NaN;
-        }
+        Long pid = pids().get(name);
+        return pid == null ? Double.NaN : Proc.number(Proc.of(pid).resolve("status"), field) / 1024;
     }
 }

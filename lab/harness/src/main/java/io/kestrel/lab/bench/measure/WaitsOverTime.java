@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench.measure;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -37,6 +38,11 @@ final class WaitsOverTime {
                 .mapToDouble(slice -> p99Ms(slice, Math.min(end, slice + SLICES_PER_SECOND)))
                 .filter(p99 -> !Double.isNaN(p99))
                 .toArray();
+    }
+
+    /** Of the calls that were meant to start between these times after the start. NaN if there were none. */
+    double p99Ms(Duration from, Duration until) {
+        return p99Ms((int) (from.toNanos() / SLICE_NANOS), (int) Math.ceilDiv(until.toNanos(), SLICE_NANOS));
     }
 
     private void count(long intendedNanos, int bucket) {

@@ -19,7 +19,6 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.tickets.Checks;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -70,7 +69,7 @@ public final class OnSaleScenario implements Scenario {
             String leader = Objects.requireNonNullElse(status.leader(), "unknown");
             double leaderMiB = bed.processes().peakResidentMiB(leader);
             run.report().audited(sale.stopAndAudit());
-            Map<String, Waits> groups = groupsOf(phase);
+            Map<String, Waits> groups = phase.groups();
             report(run.report(), phase, groups, floorMs);
             setTargets(run, plan, phase, groups, floorMs);
             if (length.compareTo(LONG_RUN) >= 0) run.report().target(Target.atMost("drift", phase.drift(), 1.5));
@@ -90,15 +89,6 @@ public final class OnSaleScenario implements Scenario {
         Duration warmUp = Collections.min(List.of(plan.warmUp(), FloorScenario.WARM_UP));
         return Floor.measure(run, plan.rate(), warmUp, Collections.min(List.of(length, FloorScenario.LENGTH)))
                 .p99Ms();
-    }
-
-    private static Map<String, Waits> groupsOf(Phase phase) {
-        Map<String, Waits> groups = new LinkedHashMap<>();
-        groups.put("hotSale", phase.hotSales());
-        groups.put("hotRefusal", phase.hotRefusals());
-        groups.put("bystander", phase.bystanders());
-        groups.put("bystanderInRush", phase.bystandersInRush());
-        return groups;
     }
 
     private static void report(Report report, Phase phase, Map<String, Waits> groups, double floorMs) {

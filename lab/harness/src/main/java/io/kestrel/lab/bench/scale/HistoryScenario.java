@@ -3,17 +3,13 @@ package io.kestrel.lab.bench.scale;
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
-import io.kestrel.cli.local.LocalNode;
-import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
 import io.kestrel.lab.bench.TestBed;
-import io.kestrel.lab.bench.load.ApplicationServers;
 import io.kestrel.lab.bench.load.Mix;
 import io.kestrel.lab.bench.load.OnSale;
-import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.report.Report;
@@ -27,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +33,10 @@ public final class HistoryScenario implements Scenario {
     /** An event of the past takes 140 bytes in all, which is less than is allowed for another's overhead. */
     private static final double PAST_SHARE_OF_OVERHEAD = 0.8;
 
-    private static final Duration LENGTH = Duration.ofSeconds(30);
-    /** The longest that a new view is read for, and how long a new leader counts as new. */
-    private static final Duration EPISODE = Duration.ofSeconds(10);
+    public static final Duration LENGTH = Duration.ofSeconds(30);
 
-    private static final double MOST_SLOWDOWN = 1.5;
-    private static final double MOST_RESTART_SECONDS = 5;
+    public static final double MOST_SLOWDOWN = 1.5;
+    public static final double MOST_RESTART_SECONDS = 5;
     private static final double MOST_INDEX_BYTES = 60;
 
     private record Outcome(
@@ -53,26 +46,18 @@ public final class HistoryScenario implements Scenario {
             long indexFiles,
             long segments,
             Phase sale,
-            Phase duringScan,
-            double scanEventsPerSecond,
-            double restartSeconds,
-            Phase newLeader) {
+            Episodes after) {
         long unanswered() {
-            return sale.unanswered() + duringScan.unanswered() + newLeader.unanswered();
+            return sale.unanswered() + after.unanswered();
         }
     }
 
     private final List<Long> sizes;
     private final @Nullable Path cgroup;
     private final long memoryMib;
-    private final boolean aged;
 
-    /**
-     * @param sizes in events; if empty, the usual ones, scaled
-     * @param aged whether the longest log is an {@link AgedModel}
-     */
-    public HistoryScenario(List<Long> sizes, @Nullable Path cgroup, long memoryMib, boolean aged) {
-        this.aged = aged;
+    /** @param sizes in events; if empty, the usual ones, scaled */
+    public HistoryScenario(List<Long> sizes, @Nullable Path cgroup, long memoryMib) {
         this.sizes = sizes.stream().sorted().toList();
         this.cgroup = cgroup;
         this.memoryMib = memoryMib;
@@ -89,7 +74,7 @@ public final class HistoryScenario implements Scenario {
         if (!options.connect().isEmpty())
             throw new ClusterException("History needs a cluster of its own. Leave out --connect.");
         Duration length = options.length().orElse(LENGTH);
-        Duration episode = Collections.min(List.of(length, EPISODE));
+        Duration episode = Collections.min(List.of(length, Episodes.LONGEST));
         Duration whole = length.plus(episode.multipliedBy(3));
         OnSalePlan plan = options.plan().lasting(whole);
         List<Long> wanted = sizes.isEmpty()
@@ -104,24 +89,23 @@ public final class HistoryScenario implements Scenario {
         // The driver's first crowd meets code that is not compiled yet. In the yardstick, that would flatter the long
         // log.
         if (wanted.size() > 1) {
-            measure(run, plan, 1, false, episode, episode);
+            measure(run, plan, 1, episode, episode);
             if (!run.report().auditPassed()) return;
         }
 
         List<Outcome> outcomes = new ArrayList<>();
         for (long size : wanted) {
-            outcomes.add(measure(run, plan, size, aged && size == wanted.getLast(), length, episode));
+            outcomes.add(measure(run, plan, size, length, episode));
             if (!run.report().auditPassed()) return;
         }
         report(run.report(), plan, outcomes);
     }
 
-    private Outcome measure(Run run, OnSalePlan plan, long size, boolean isAged, Duration length, Duration episode) {
-        UnaryOperator<NodeSpec> age = isAged ? new AgedModel(size)::applyTo : UnaryOperator.identity();
+    private Outcome measure(Run run, OnSalePlan plan, long size, Duration length, Duration episode) {
         try (var cap = new MemoryCap(cgroup, memoryMib);
-                LocalCluster cluster = LocalCluster.prepare(
-                        TestBed.clusterOptions(run).customise(cap::applyTo).customise(age))) {
-            long events = Past.of(cluster, plan, PAST_DATA_BYTES, isAged).give(cluster.nodes(), size, run::say);
+                LocalCluster cluster =
+                        LocalCluster.prepare(TestBed.clusterOptions(run).customise(cap::applyTo))) {
+            long events = Past.of(cluster, plan, PAST_DATA_BYTES).give(cluster.nodes(), size, run::say);
             Path folder = cluster.nodes().getFirst().dataDir();
             double indexBytesPerEvent = (double) Folders.bytes(folder.resolve("index")) / events;
             double dataMiB = Folders.bytes(folder) / (double) (1 << 20);
@@ -133,48 +117,20 @@ public final class HistoryScenario implements Scenario {
             cluster.awaitReady();
 
             try (TestBed bed = TestBed.withPast(run, cluster, "%,d events".formatted(events));
-                    OnSale sale = isAged ? OnSale.startWithRandomKeys(bed, plan) : OnSale.start(bed, plan)) {
+                    OnSale sale = OnSale.start(bed, plan)) {
                 sale.warmUp();
                 evict(cluster);
                 Phase main = sale.measureWithHotShow(length);
 
-                LocalNode leader = cluster.leader();
-                double[] scanRate = {0};
-                bed.timeline().mark("whole-log read");
-                Phase duringScan = sale.measure(() -> scanRate[0] = WholeLogRead.eventsPerSecond(leader, episode, bed));
-
-                // Or the calls that the kill holds up would count against the read.
-                sale.meter().awaitAnswers(duringScan, ApplicationServers.DEADLINE);
-                bed.timeline().mark("kill " + leader.id());
-                leader.kill();
-                PageCache.evict(leader.dataDir());
-                if (cluster.nodes().size() > 1) cluster.leader();
-                long start = System.nanoTime();
-                double[] restartSeconds = {0};
-                Phase newLeader = sale.measure(() -> {
-                    leader.start();
-                    leader.awaitReady();
-                    restartSeconds[0] = (System.nanoTime() - start) / 1e9;
-                    Pacer.sleepUntil(start + episode.toNanos());
-                });
+                Episodes after = Episodes.play(bed, sale, episode);
                 run.report().audited(sale.stopAndAudit());
                 Figures.noteFailures(run.report(), sale.meter());
-                return new Outcome(
-                        events,
-                        indexBytesPerEvent,
-                        dataMiB,
-                        indexFiles,
-                        segments,
-                        main,
-                        duringScan,
-                        scanRate[0],
-                        restartSeconds[0],
-                        newLeader);
+                return new Outcome(events, indexBytesPerEvent, dataMiB, indexFiles, segments, main, after);
             }
         }
     }
 
-    private static long count(Path folder, String suffix) {
+    public static long count(Path folder, String suffix) {
         try (Stream<Path> files = Files.list(folder)) {
             return files.filter(file -> file.toString().endsWith(suffix)).count();
         } catch (IOException e) {
@@ -190,15 +146,17 @@ public final class HistoryScenario implements Scenario {
         Outcome largest = outcomes.getLast();
         double slowdown = largest.sale.bystanders().p99Ms()
                 / outcomes.getFirst().sale.bystanders().p99Ms();
-        double restartSeconds =
-                outcomes.stream().mapToDouble(Outcome::restartSeconds).max().orElseThrow();
+        double restartSeconds = outcomes.stream()
+                .mapToDouble(one -> one.after.restartSeconds())
+                .max()
+                .orElseThrow();
         long unanswered = outcomes.stream().mapToLong(Outcome::unanswered).sum();
         Figures.addLoad(report, largest.sale);
         report.figure("unanswered", unanswered)
                 .figure(
                         "unansweredAfterKill",
                         outcomes.stream()
-                                .mapToLong(one -> one.newLeader.unanswered())
+                                .mapToLong(one -> one.after.newLeader().unanswered())
                                 .sum())
                 .figure("events", largest.events)
                 .figure("slowdown", slowdown)
@@ -218,23 +176,22 @@ public final class HistoryScenario implements Scenario {
                 .figure(
                         "hotSaleP99MsBySize",
                         each(outcomes, one -> one.sale.hotSales().p99Ms()))
-                .figure("scanEventsPerSecondBySize", each(outcomes, Outcome::scanEventsPerSecond))
+                .figure("scanEventsPerSecondBySize", each(outcomes, one -> one.after.scanEventsPerSecond()))
                 .figure(
                         "duringScanP99MsBySize",
-                        each(outcomes, one -> one.duringScan.bystanders().p99Ms()))
+                        each(
+                                outcomes,
+                                one -> one.after.duringScan().bystanders().p99Ms()))
                 .figure(
                         "newLeaderP99MsBySize",
-                        each(outcomes, one -> one.newLeader.bystanders().p99Ms()))
-                .figure("restartSecondsBySize", each(outcomes, Outcome::restartSeconds))
+                        each(outcomes, one -> one.after.newLeader().bystanders().p99Ms()))
+                .figure("restartSecondsBySize", each(outcomes, one -> one.after.restartSeconds()))
                 .figure("indexBytesPerEventBySize", each(outcomes, Outcome::indexBytesPerEvent))
                 .target(Target.atLeast("committed appends a second", largest.sale.committedPerSecond(), plan.rate()))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0))
                 .target(Target.atMost("slowdown on the longest log", slowdown, MOST_SLOWDOWN))
                 .target(Target.atMost("seconds until a killed node is ready", restartSeconds, MOST_RESTART_SECONDS))
                 .target(Target.atMost("index bytes an event", largest.indexBytesPerEvent, MOST_INDEX_BYTES));
-        if (aged)
-            report.note("The longest log was a model of 30 billion events, with random keys and %d MiB of index cache."
-                    .formatted(new AgedModel(largest.events).cacheMib()));
         if (cgroup == null)
             report.note("Only the heap was capped, so files stayed in the page cache once read. Use --cgroup.");
     }

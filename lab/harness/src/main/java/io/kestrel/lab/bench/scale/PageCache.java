@@ -18,14 +18,14 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Makes the operating system forget a folder's files, of which there may be 200,000. That needs Linux, but no privileges. */
-final class PageCache {
+public final class PageCache {
     private static final int READ_ONLY = 0;
     private static final int DONT_NEED = 4;
 
     private PageCache() {}
 
     /** Returns false if this machine cannot. */
-    static boolean evict(Path folder) {
+    public static boolean evict(Path folder) {
         if (!System.getProperty("os.name").equals("Linux")) return false;
         MethodHandle open = function("open", ADDRESS, JAVA_INT);
         MethodHandle advise = function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
@@ -45,7 +45,7 @@ final class PageCache {
     }
 
     /** Pages that are not yet written can neither be evicted, nor be allowed to slow a measured sync. */
-    static void writeBack(Path folder) {
+    public static void writeBack(Path folder) {
         try (Stream<Path> paths = Files.walk(folder)) {
             paths.toList().parallelStream().forEach(PageCache::sync);
         } catch (IOException e) {

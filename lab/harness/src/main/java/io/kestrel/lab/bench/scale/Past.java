@@ -13,7 +13,6 @@ import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.lab.bench.load.PastOrders;
-import io.kestrel.lab.bench.load.RandomKeys;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
@@ -37,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -44,22 +44,17 @@ import java.util.random.RandomGenerator;
  * is several times faster than appending. The same past always gives the same log.
  *
  * @param founders peer addresses by node id
- * @param aged whether it has random keys, and as many files as 30 billion events
  */
-public record Past(String cluster, Map<String, String> founders, OnSalePlan plan, int dataBytes, boolean aged) {
+public record Past(String cluster, Map<String, String> founders, OnSalePlan plan, int dataBytes) {
     private static final long TERM = 1;
     private static final long START_MILLIS =
             Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
     /** As the leader makes them at the full rate. A log of a few large entries would be much easier to replicate. */
-    private static final int APPENDS_PER_BATCH = 32;
+    public static final int APPENDS_PER_BATCH = 32;
 
     private static final int BATCHES_PER_WRITE = 256;
     private static final int WRITES_AHEAD = 8;
     private static final long UNLIMITED_BYTES_PER_SECOND = 4L << 30;
-
-    public Past(String cluster, Map<String, String> founders, OnSalePlan plan, int dataBytes) {
-        this(cluster, founders, plan, dataBytes, false);
-    }
 
     /** Gives each of {@code nodes}, which have never run, at least this many events. Returns the head. */
     public static long give(
@@ -69,14 +64,14 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
             int dataBytes,
             long events,
             Consumer<String> progress) {
-        return of(cluster, plan, dataBytes, false).give(nodes, events, progress);
+        return of(cluster, plan, dataBytes).give(nodes, events, progress);
     }
 
-    static Past of(LocalCluster cluster, OnSalePlan plan, int dataBytes, boolean aged) {
+    public static Past of(LocalCluster cluster, OnSalePlan plan, int dataBytes) {
         Map<String, String> founders = new TreeMap<>();
         for (LocalNode voter : cluster.voters())
             founders.put(voter.id(), voter.spec().advertisedPeer());
-        return new Past(cluster.name(), founders, plan, dataBytes, aged);
+        return new Past(cluster.name(), founders, plan, dataBytes);
     }
 
     long give(List<LocalNode> nodes, long events, Consumer<String> progress) {
@@ -90,12 +85,28 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
     /** Writes the log and the index into an empty folder, and returns the head. */
     public long writeEvents(Path folder, long events, Consumer<String> progress) {
         var orders = new PastOrders(plan, dataBytes);
-        IndexOptions options = IndexOptions.DEFAULT.withCompactionBytesPerSecond(UNLIMITED_BYTES_PER_SECOND);
-        LogOptions logOptions = LogOptions.defaults();
-        if (aged) {
-            options = new AgedModel(events).shrink(options);
-            logOptions = new AgedModel(events).shrink(logOptions);
-        }
+        return writeEvents(
+                folder,
+                LogOptions.defaults(),
+                IndexOptions.DEFAULT,
+                number -> makeUp(orders, number),
+                events,
+                progress);
+    }
+
+    /**
+     * The same with other events and other sizes of files.
+     *
+     * @param writes gives the batches of the first write, the second and so on. Several threads ask it ahead of time.
+     */
+    public long writeEvents(
+            Path folder,
+            LogOptions logOptions,
+            IndexOptions indexOptions,
+            LongFunction<List<List<EncodedAppend>>> writes,
+            long events,
+            Consumer<String> progress) {
+        IndexOptions options = indexOptions.withCompactionBytesPerSecond(UNLIMITED_BYTES_PER_SECOND);
         try (SegmentLog log = SegmentLog.open(folder.resolve("log"), logOptions);
                 EventIndex index = EventIndex.open(
                         folder.resolve("index"), options, () -> log.head().position());
@@ -109,7 +120,7 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
             for (long next = 0; log.head().position() < events; ) {
                 while (coming.size() < WRITES_AHEAD) {
                     long number = next++;
-                    coming.add(CompletableFuture.supplyAsync(() -> makeUp(orders, number)));
+                    coming.add(CompletableFuture.supplyAsync(() -> writes.apply(number)));
                 }
                 List<Batch> batches = write(log, coming.remove().join(), events);
                 indexed.join();
@@ -149,8 +160,7 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
             List<EncodedAppend> appends = new ArrayList<>();
             while (appends.size() < APPENDS_PER_BATCH) {
                 for (List<Event> events : orders.next(batchNumber * APPENDS_PER_BATCH, random)) {
-                    String key = aged ? RandomKeys.next(random) : key(START_MILLIS + batchNumber, random);
-                    appends.add(EncodedAppend.of(key, events));
+                    appends.add(EncodedAppend.of(key(START_MILLIS + batchNumber, random), events));
                 }
             }
             batches.add(appends);

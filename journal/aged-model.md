@@ -1,0 +1,1 @@
+# A model of 30 billion events that starts cold

@@ -1,0 +1,244 @@
+package io.kestrel.lab.bench.aged;
+
+import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.bench.BenchOptions;
+import io.kestrel.lab.bench.Figures;
+import io.kestrel.lab.bench.Run;
+import io.kestrel.lab.bench.Scenario;
+import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.load.ApplicationServers;
+import io.kestrel.lab.bench.load.Mix;
+import io.kestrel.lab.bench.load.OnSale;
+import io.kestrel.lab.bench.measure.DiskReads;
+import io.kestrel.lab.bench.measure.Phase;
+import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.lab.bench.report.Numbers;
+import io.kestrel.lab.bench.report.Report;
+import io.kestrel.lab.bench.report.Target;
+import io.kestrel.lab.bench.scale.Episodes;
+import io.kestrel.lab.bench.scale.HistoryScenario;
+import io.kestrel.lab.bench.scale.PageCache;
+import io.kestrel.lab.bench.scale.Past;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** {@code bench history --aged}: the on-sale turns, at its full rate, to fans and seats that the store has only on its disk. */
+public final class AgedScenario implements Scenario {
+    private static final Duration FIRST_SECOND = Duration.ofSeconds(1);
+    private static final Duration COLD = Duration.ofSeconds(5);
+    /** Two runs whose rates are within this share of each other count as having the same. */
+    private static final double SAME_RATE = 0.05;
+
+    private static final int QUESTIONS_ABOUT_THE_PAST = 100;
+
+    private static final double MOST_COLD_MS = 250;
+    private static final double MOST_WORST_MS = 50;
+    private static final double MOST_READS_PER_APPEND = 1;
+
+    private final OptionalLong events;
+    private final Path history;
+
+    /**
+     * @param events the size of the model; if empty, a sixtieth, scaled
+     * @param history where the model is kept between runs
+     */
+    public AgedScenario(OptionalLong events, Path history) {
+        this.events = events;
+        this.history = history;
+    }
+
+    @Override
+    public String name() {
+        return "history";
+    }
+
+    @Override
+    public void run(Run run) {
+        BenchOptions options = run.options();
+        if (!options.connect().isEmpty())
+            throw new ClusterException("History needs a cluster of its own. Leave out --connect.");
+        if (!System.getProperty("os.name").equals("Linux"))
+            throw new ClusterException("--aged needs Linux, to keep the model out of the page cache.");
+        Duration length = options.length().orElse(HistoryScenario.LENGTH);
+        Duration episode = Collections.min(List.of(length, Episodes.LONGEST));
+        Duration whole = length.plus(episode.multipliedBy(3));
+        Duration warmUp = options.plan().warmUp();
+        // The warm-up has a stock of its own.
+        OnSalePlan plan = options.plan()
+                .withWarmUp(Duration.ZERO)
+                .lasting(Collections.max(List.of(whole, warmUp)))
+                .withWarmUp(warmUp);
+        var model = new AgedModel(events.orElse((long) Math.ceil(AgedModel.USUAL_EVENTS * options.scale())));
+
+        // The model goes first, so that its crowd is the driver's first too.
+        Phase aged = onTheModel(run, model, plan, length, episode);
+        if (!run.report().auditPassed()) return;
+        double shortLogMs = Double.NaN;
+        if (aged.committedPerSecondAfterTheFirst() >= (1 - SAME_RATE) * plan.rate()) {
+            Phase fresh = onAnEmptyLog(run, Fans.of(model, plan), plan, length);
+            if (fresh.committedPerSecondAfterTheFirst() >= (1 - SAME_RATE) * plan.rate())
+                shortLogMs = settledP99Ms(fresh);
+        }
+        double slowdown = settledP99Ms(aged) / shortLogMs;
+        run.report()
+                .figure("shortLogP99Ms", shortLogMs)
+                .figure("slowdown", slowdown)
+                .target(Target.atMost("slowdown against an empty log", slowdown, HistoryScenario.MOST_SLOWDOWN));
+    }
+
+    private Phase onTheModel(Run run, AgedModel model, OnSalePlan plan, Duration length, Duration episode) {
+        try (LocalCluster cluster =
+                LocalCluster.prepare(TestBed.clusterOptions(run).customise(spec -> AgedNode.of(model, spec)))) {
+            var files = new AgedHistory(history, model, Past.of(cluster, plan, plan.dataBytes()));
+            int sortedRuns = files.provide(run::say);
+            run.requireDiskFor(
+                    Mix.events(plan.rate(), plan.warmUp(), length.plus(episode.multipliedBy(3))), plan.dataBytes());
+            for (LocalNode node : cluster.nodes()) files.giveTo(node.dataDir(), node.id());
+            PageCache.writeBack(cluster.dir());
+            describe(run.report(), model, sortedRuns);
+
+            Fans fans = Fans.of(model, plan);
+            try (var sweeper = new PageCacheSweeper(files.sharedFiles())) {
+                cluster.startAll();
+                cluster.awaitReady();
+                try (TestBed bed = TestBed.withPast(run, cluster, "the aged log");
+                        OnSale sale = OnSale.startCold(bed, plan, fans.ofWarmUp(), fans.ofOnSale())) {
+                    sale.warmUp();
+                    DiskReads before = DiskReads.now(history, bed.processes().pids());
+                    Phase phase = sale.measureWithHotShow(length);
+                    DiskReads reads =
+                            DiskReads.now(history, bed.processes().pids()).perAppendSince(before, phase.committed());
+                    requireTheModel(bed);
+                    Episodes after = Episodes.play(bed, sale, episode);
+                    sale.stop();
+                    requireTheModel(bed);
+                    askAboutThePast(bed, model, fans);
+                    run.report().audited(sale.stopAndAudit());
+                    reportWaits(run.report(), plan, phase, after);
+                    reportReads(run.report(), reads, sweeper);
+                    Figures.noteFailures(run.report(), sale.meter());
+                    return phase;
+                }
+            }
+        }
+    }
+
+    /** A store that had overlooked the made-up entries would sell just as well, and far more easily. */
+    private static void askAboutThePast(TestBed bed, AgedModel model, Fans fans) {
+        var random = new SplittableRandom();
+        Position pastEnd = bed.ledger().start();
+        try (KestrelClient client = bed.newClient(ApplicationServers.DEADLINE)) {
+            for (int i = 0; i < QUESTIONS_ABOUT_THE_PAST; i++) {
+                String fan = "fan:" + fans.ofOnSale().fans().apply(random.nextInt(fans.active()));
+                Selection past = Selection.count(Query.tagged(fan)).before(Position.of(pastEnd.value() + 1));
+                long found = client.read(Read.of(past)).first().count();
+                if (found < 2 * PastEntries.LEAST_HOLDS)
+                    bed.ledger().wrongAnswer(fan + " has only " + found + " old events");
+                UUID key = PastEntries.key(random.nextLong(model.keys()), model.keys());
+                if (client.lookUp(key.toString()).committed() == null)
+                    bed.ledger().wrongAnswer("the old key " + key + " was not found");
+            }
+        }
+    }
+
+    /** An index that is rebuilt from the log has lost the model, and its node would have an easy time. */
+    private static void requireTheModel(TestBed bed) {
+        for (LocalNode node : bed.cluster().nodes()) {
+            NodeStatus status = node.await("answering", _ -> true);
+            if (!(status.details().get("indexRebuilds") instanceof Number rebuilds) || rebuilds.longValue() > 0)
+                bed.ledger().wrongAnswer(node + " has rebuilt its index, and so lost the model. " + node.describe());
+        }
+    }
+
+    private static Phase onAnEmptyLog(Run run, Fans fans, OnSalePlan plan, Duration length) {
+        try (TestBed bed = TestBed.open(run, "an empty log");
+                OnSale sale = OnSale.startCold(bed, plan, fans.ofWarmUp(), fans.ofOnSale())) {
+            sale.warmUp();
+            Phase phase = sale.measureWithHotShow(length);
+            run.report().audited(sale.stopAndAudit());
+            return phase;
+        }
+    }
+
+    /** Of bystanders, once the cold start is over. NaN if the phase was no longer than that. */
+    private static double settledP99Ms(Phase phase) {
+        return phase.bystanderP99Ms(COLD, Duration.ofSeconds((long) phase.seconds()));
+    }
+
+    private void describe(Report report, AgedModel model, int sortedRuns) {
+        report.figure("events", model.events())
+                .figure("sortedRuns", sortedRuns)
+                .figure("indexFiles", HistoryScenario.count(history.resolve("index"), ".sst"))
+                .figure("segments", HistoryScenario.count(history.resolve("log"), ".log"))
+                .figure("indexBytesPerEvent", (double) Folders.bytes(history.resolve("index")) / model.events())
+                .figure("indexCacheMiB", model.cacheBytes() >> 20)
+                .note("The model is 1/%s of 30 billion events, and stays in %s."
+                        .formatted(Numbers.format((double) AgedModel.REAL_EVENTS / model.events()), history));
+    }
+
+    private static void reportWaits(Report report, OnSalePlan plan, Phase phase, Episodes after) {
+        Map<String, Double> p99Ms = Figures.percentile(phase.groups(), 99);
+        p99Ms.put("bystander", settledP99Ms(phase));
+        double worstMs =
+                p99Ms.values().stream().mapToDouble(Double::doubleValue).max().orElseThrow();
+        double coldMs = phase.bystanderP99Ms(Duration.ZERO, COLD);
+        double rate = phase.committedPerSecondAfterTheFirst();
+        long unanswered = phase.unanswered() + after.unanswered();
+        Figures.addLoad(report, phase);
+        report.figure("unanswered", unanswered)
+                .figure("unansweredAfterKill", after.newLeader().unanswered())
+                .figure("committedPerSecond", rate)
+                .figure(
+                        "firstSecond",
+                        new TreeMap<>(Map.of(
+                                "committed",
+                                phase.committedPerSecondAtFirst(),
+                                "p99Ms",
+                                phase.bystanderP99Ms(Duration.ZERO, FIRST_SECOND))))
+                .figure("coldP99Ms", coldMs)
+                .figure("p99Ms", p99Ms)
+                .figure("worstP99Ms", worstMs)
+                .figure("hotSold", phase.hotSales().count() - phase.hotSales().unanswered())
+                .figure("subscriberLagP99Ms", phase.subscriberLag().p99Ms())
+                .figure("scanEventsPerSecond", after.scanEventsPerSecond())
+                .figure("duringScanP99Ms", after.duringScan().bystanders().p99Ms())
+                .figure("newLeaderP99Ms", after.newLeader().bystanders().p99Ms())
+                .figure("restartSeconds", after.restartSeconds())
+                .figure("votesSeconds", after.votesSeconds())
+                .target(Target.atLeast("committed appends a second, after the first", rate, plan.rate()))
+                .target(Target.atMost("calls with no answer", (double) unanswered, 0))
+                .target(Target.atMost("p99 in the first 5 s", coldMs, MOST_COLD_MS))
+                .target(Target.atMost("the worst group's p99 after that", worstMs, MOST_WORST_MS))
+                .target(Target.atMost(
+                        "seconds until a killed voter votes",
+                        after.votesSeconds(),
+                        HistoryScenario.MOST_RESTART_SECONDS))
+                .summary("%s committed a second; p99 %s ms while cold, and %s for the worst group after that"
+                        .formatted(Numbers.format(rate), Numbers.format(coldMs), Numbers.format(worstMs)));
+    }
+
+    private static void reportReads(Report report, DiskReads reads, PageCacheSweeper sweeper) {
+        report.figure("diskReadsPerAppend", reads.ownRequests())
+                .figure("diskReadBytesPerAppend", reads.bytesByProcess())
+                .figure("pageCacheSweepMs", sweeper.periodMs())
+                .target(Target.atMost("disk reads an append", reads.ownRequests(), MOST_READS_PER_APPEND));
+        if (Double.isNaN(reads.ownRequests()))
+            report.note("Reads were not counted: other programs read the same disk, or it is no block device.");
+    }
+}
