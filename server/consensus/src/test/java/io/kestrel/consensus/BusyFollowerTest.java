@@ -26,13 +26,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A follower that falls behind refuses entries once they fill an eighth of its heap. The heap is that of a process of its own. */
 @Tag("slow")
-@Isolated("the other process does not know which ports this one has given out")
 class BusyFollowerTest {
     /** An eighth is well under the 32 MiB that bound unapplied entries on any heap. */
     private static final int HEAP_MIB = 176;

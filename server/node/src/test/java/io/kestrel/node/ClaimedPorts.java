@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.Random;
 
 /** A node leaves its port free while it is down. Holding the even port before it keeps other JVMs' tests away. */
-final class ClaimedPorts implements AutoCloseable {
+public final class ClaimedPorts implements AutoCloseable {
     private final List<ServerSocket> claims = new ArrayList<>();
 
     /** Below the ephemeral range, which would steal a port from a node that restarts. */
     private int next = 10_000 + 2 * new Random().nextInt(950);
 
-    String freeAddress() {
+    public String freeAddress() {
         while (true) {
             int even = next;
             next += 2;

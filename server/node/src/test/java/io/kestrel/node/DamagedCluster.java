@@ -23,9 +23,6 @@ import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.config.TreeOptions;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,17 +50,12 @@ final class DamagedCluster implements AutoCloseable {
             .withSegmentBytes(SEGMENT_BYTES)
             .withCompression(LogOptions.Compression.olderThan(Duration.ZERO));
 
-    /** Below the ephemeral range, which would steal a port from a node that restarts. */
-    private static final int FIRST_PORT = 6000;
-
-    private static final int PORTS = 5;
-
     final String victim;
     final Path root;
     final BadSectorDisk disk = new BadSectorDisk();
 
     private final FaultyDisk victimsDisk;
-    private final ServerSocket claim;
+    private final ClaimedPorts ports = new ClaimedPorts();
     private final Map<String, String> voters = new TreeMap<>();
     private final Map<String, String> addresses = new TreeMap<>();
     private final Map<String, KestrelNode> running = new ConcurrentHashMap<>();
@@ -76,9 +68,7 @@ final class DamagedCluster implements AutoCloseable {
         this.victim = victim;
         Files.createDirectories(root.resolve("archive"));
         victimsDisk = new FaultyDisk(root.resolve("undo"), disk, _ -> true);
-        claim = claimPorts();
-        int port = claim.getLocalPort();
-        for (String id : List.of("n1", "n2", VOTER, REPLICA)) addresses.put(id, "127.0.0.1:" + ++port);
+        for (String id : List.of("n1", "n2", VOTER, REPLICA)) addresses.put(id, ports.freeAddress());
         voters.putAll(addresses);
         voters.remove(REPLICA);
     }
@@ -228,25 +218,6 @@ final class DamagedCluster implements AutoCloseable {
         }));
     }
 
-    /** A victim leaves its port free while it is down. So a cluster holds the first of a few ports, and uses the rest. */
-    private static ServerSocket claimPorts() throws IOException {
-        for (int first = FIRST_PORT; ; first += PORTS) {
-            ServerSocket claim = null;
-            try {
-                claim = listenOn(first);
-                for (int port = first + 1; port < first + PORTS; port++)
-                    listenOn(port).close();
-                return claim;
-            } catch (BindException _) {
-                if (claim != null) claim.close();
-            }
-        }
-    }
-
-    private static ServerSocket listenOn(int port) throws IOException {
-        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
-    }
-
     void requireNoneStopped() {
         assertThat(fatal).isEmpty();
     }
@@ -255,6 +226,6 @@ final class DamagedCluster implements AutoCloseable {
     public void close() throws IOException {
         running.values().forEach(KestrelNode::close);
         voters.keySet().forEach(id -> SealDirectory.usual().removeSealsOf(root.resolve(id)));
-        claim.close();
+        ports.close();
     }
 }

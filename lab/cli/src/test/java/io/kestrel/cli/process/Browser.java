@@ -29,8 +29,7 @@ final class Browser implements AutoCloseable {
                 .filter(Files::isExecutable)
                 .findFirst();
         if (installed.isEmpty()) {
-            Skips.HERE.forLackOf(
-                    "browser",
+            Skips.HERE.because(
                     "Nothing was tested in a browser, because there is no chromedriver on the PATH. Try 'apt install chromium chromium-driver'.");
         }
         var options = new ChromeOptions()

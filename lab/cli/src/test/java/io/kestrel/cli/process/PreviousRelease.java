@@ -24,11 +24,14 @@ record PreviousRelease(Path lib) {
     /** As in {@link ReleaseTest}, since the cores are shared with other tests. */
     private static final Duration FOR_A_BUILD = Duration.ofMinutes(12);
 
-    static PreviousRelease findOrBuild() throws IOException {
+    /** One test builds it, and those of other threads and JVMs wait. */
+    static synchronized PreviousRelease findOrBuild() throws IOException {
         Path cache = Path.of(Objects.requireNonNullElse(
                 System.getenv("XDG_CACHE_HOME"), System.getProperty("user.home") + "/.cache"));
         Path lib = cache.resolve("kestrel-release-" + COMMIT);
-        if (!Files.isDirectory(lib)) build(Files.createDirectories(cache), lib);
+        Toolchain.holding(Files.createDirectories(cache).resolve(lib.getFileName() + ".lock"), () -> {
+            if (!Files.isDirectory(lib)) build(cache, lib);
+        });
         return new PreviousRelease(lib);
     }
 
@@ -52,9 +55,7 @@ record PreviousRelease(Path lib) {
         try {
             Toolchain.run(ROOT, "git", "archive", "--output", tar.toString(), COMMIT);
         } catch (AssertionError | UncheckedIOException lacking) {
-            new Skips(Skips.HERE.folder(), false)
-                    .forLackOf(
-                            COMMIT, "The upgrade from " + COMMIT + " was not tested: git does not have that commit.");
+            new Skips(false).because("The upgrade from " + COMMIT + " was not tested: git does not have that commit.");
         }
     }
 
@@ -69,9 +70,6 @@ record PreviousRelease(Path lib) {
             command.addAll(List.of(maven.split(" ")));
             Toolchain.run(FOR_A_BUILD, sources, command.toArray(String[]::new));
             Files.move(sources.resolve("server/cli/target/lib"), lib, ATOMIC_MOVE);
-        } catch (IOException e) {
-            // Another checkout may have been quicker.
-            if (!Files.isDirectory(lib)) throw e;
         } finally {
             Folders.delete(sources);
         }

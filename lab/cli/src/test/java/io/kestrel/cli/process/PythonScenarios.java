@@ -1,5 +1,7 @@
 package io.kestrel.cli.process;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,7 +12,6 @@ abstract class PythonScenarios extends ClientScenarios {
     private static final Path FOLDER = Guide.ROOT.resolve("clients/python");
     private static final String PYTHON =
             FOLDER.resolve(".venv/bin/python").toAbsolutePath().toString();
-    private static boolean installed;
 
     private final String api;
 
@@ -18,12 +19,19 @@ abstract class PythonScenarios extends ClientScenarios {
         this.api = api;
     }
 
+    /** Not again for the same project file, since another class may be using the packages. */
     @BeforeAll
-    static synchronized void install() {
-        if (installed) return;
-        Toolchain.prepare(FOLDER, "python3", "-m", "venv", ".venv");
-        Toolchain.prepare(FOLDER, PYTHON, "-m", "pip", "install", "--quiet", "--retries=1", "--editable", ".[dev]");
-        installed = true;
+    static synchronized void install() throws IOException {
+        Path venv = Files.createDirectories(FOLDER.resolve(".venv"));
+        Path project = FOLDER.resolve("pyproject.toml");
+        Path installed = venv.resolve("installed.txt");
+        String wanted = FOLDER.toRealPath() + "\n" + Files.readString(project);
+        Toolchain.holding(venv.resolve("install.lock"), () -> {
+            if (Files.exists(installed) && Files.readString(installed).equals(wanted)) return;
+            Toolchain.prepare(FOLDER, "python3", "-m", "venv", ".venv");
+            Toolchain.prepare(FOLDER, PYTHON, "-m", "pip", "install", "--quiet", "--retries=1", "--editable", ".[dev]");
+            Files.writeString(installed, wanted);
+        });
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,10 @@ class ReleaseTest extends RealProcessTest {
             "deploy",
             "README.md",
             "CHANGELOG.md");
+    /** Other tests are writing to these meanwhile. */
+    private static final Pattern NOT_SOURCES = Pattern.compile(
+            ".*/(target|node_modules|\\.venv|\\.\\w+_cache|__pycache__|clients/typescript/(build|dist|src/generated))");
+
     private static final Duration FOR_A_BUILD = Duration.ofMinutes(12);
 
     @AfterEach
@@ -116,7 +121,7 @@ class ReleaseTest extends RealProcessTest {
     private static void copy(Path from, Path to) throws IOException {
         if (!Files.isDirectory(from)) {
             Files.copy(from, to, StandardCopyOption.COPY_ATTRIBUTES);
-        } else if (!from.endsWith("target") && !from.endsWith("node_modules")) {
+        } else if (!NOT_SOURCES.matcher(from.toString()).matches()) {
             Files.createDirectory(to);
             for (Path child : list(from)) copy(child, to.resolve(child.getFileName()));
         }
@@ -147,6 +152,7 @@ class ReleaseTest extends RealProcessTest {
                 .redirectOutput(out.toFile())
                 .redirectError(err.toFile());
         builder.environment().keySet().removeIf(name -> name.startsWith("KESTREL_"));
+        builder.environment().remove("RUNTIME_DIRECTORY"); // so that seals go where an operator's do
         builder.environment().put("KESTREL_JAVA_HOME", System.getProperty("java.home"));
         Process process = builder.start();
         closedAfterwards(process::destroyForcibly);

@@ -2,8 +2,10 @@ package io.kestrel.cli.process;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -17,8 +19,19 @@ final class Toolchain {
             run(folder, command);
         } catch (AssertionError | UncheckedIOException failure) {
             String name = folder.toAbsolutePath().normalize().getFileName().toString();
-            Skips.HERE.forLackOf(
-                    name, "The %s client was not tested at all, because %s".formatted(name, failure.getMessage()));
+            Skips.HERE.because("The %s client was not tested at all, because %s".formatted(name, failure.getMessage()));
+        }
+    }
+
+    interface Step {
+        void run() throws IOException;
+    }
+
+    /** Test classes run in JVMs of their own, so those that prepare the same thing take turns by a lock on a file. */
+    static void holding(Path lock, Step step) throws IOException {
+        try (var channel = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = channel.lock()) {
+            step.run();
         }
     }
 
