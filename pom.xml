@@ -14,6 +14,7 @@
     <module>api/model</module>
     <module>lab/disks</module>
     <module>lab/postgres</module>
+    <module>lab/suite</module>
     <module>api/protocol</module>
     <module>server/sequencer</module>
     <module>server/log</module>
@@ -280,6 +281,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -441,11 +447,13 @@
     </profile>
     <!--
       Static analysis, which finds nulls and common mistakes. It triples compile time, so only `./kestrel test` turns
-      it on. Run that before you hand a change in. The gain was not measured, and no journal entry covers it.
+      it on, beside the tests. Run that before you hand a change in. See journal/test-time.md.
     -->
     <profile>
       <id>analyse</id>
       <build>
+        <!-- Apart from the classes that the tests are running meanwhile. -->
+        <directory>${project.basedir}/target/analysis</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

@@ -1,0 +1,2 @@
+/** Runs the tests of all modules side by side, once Maven has compiled them. */
+package io.kestrel.suite;
