@@ -123,6 +123,16 @@ class AddVoterRequest(_message.Message):
     peer_address: str
     def __init__(self, id: _Optional[str] = ..., peer_address: _Optional[str] = ...) -> None: ...
 
+class ReplaceVoterRequest(_message.Message):
+    __slots__ = ("replaced", "id", "peer_address")
+    REPLACED_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    PEER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    replaced: str
+    id: str
+    peer_address: str
+    def __init__(self, replaced: _Optional[str] = ..., id: _Optional[str] = ..., peer_address: _Optional[str] = ...) -> None: ...
+
 class RemoveVoterRequest(_message.Message):
     __slots__ = ("id",)
     ID_FIELD_NUMBER: _ClassVar[int]

@@ -67,6 +67,17 @@ public final class Admin {
                         .build());
     }
 
+    /** The same, and {@code replaced} leaves in the same change. */
+    public void replaceVoter(String replaced, String id, String peerAddress) {
+        ask(
+                AdminGrpc.getReplaceVoterMethod(),
+                AdminWire.ReplaceVoterRequest.newBuilder()
+                        .setReplaced(replaced)
+                        .setId(id)
+                        .setPeerAddress(peerAddress)
+                        .build());
+    }
+
     public void removeVoter(String id) {
         ask(
                 AdminGrpc.getRemoveVoterMethod(),

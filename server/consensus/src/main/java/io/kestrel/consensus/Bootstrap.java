@@ -10,6 +10,7 @@ import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.rejoin.ClusterSize;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
@@ -106,6 +107,8 @@ final class Bootstrap {
                 throw InvalidRequestException.malformed(
                         "voters", context.id() + " is not among its own --voters; run init on one that is");
             }
+            if (ClusterSize.objectionToFounding(voters().size()) instanceof String objection)
+                throw InvalidRequestException.malformed("voters", objection);
             ask(voters().keySet().iterator().next(), Step.LEAD);
         }
         if (!context.await(WHOLE_LIMIT, () -> context.self().standing() == Standing.CONFIRMED)) {
@@ -157,7 +160,8 @@ final class Bootstrap {
         // A full disk can stop this between the two files, and then it runs again.
         if (folder.history() == null) saveHistory(history, founders);
         folder.saveVote(folder.bootVote());
-        folder.claimLog();
+        if (Objects.requireNonNull(folder.identity()).stage() == Stage.FOUNDER) folder.adoptLog();
+        else folder.claimLog();
         closeRestore();
         takenUp = true;
         onHistory.run();
@@ -173,6 +177,7 @@ final class Bootstrap {
             Voters founders = Voters.of(
                     Objects.requireNonNull(folder.identity()).founders().keySet());
             Checkpoint checkpoint = restoredCheckpoint(founders);
+            if (folder.isLogUnproved()) folder.adoptLog();
             folder.saveCheckpoint(checkpoint);
             folder.bootFrom(checkpoint);
             log.append(List.of(new LogEntry(

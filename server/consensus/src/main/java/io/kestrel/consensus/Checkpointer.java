@@ -18,14 +18,16 @@ final class Checkpointer {
     private final DataFolder folder;
     private final SegmentLog log;
     private final BackgroundTask files;
+    private final Adoption adoption;
     private volatile long checkpointedIndex;
     private long nextCheckpointNanos;
 
-    Checkpointer(VoterContext context, DataFolder folder, SegmentLog log, BackgroundTask files) {
+    Checkpointer(VoterContext context, DataFolder folder, SegmentLog log, BackgroundTask files, Adoption adoption) {
         this.context = context;
         this.folder = folder;
         this.log = log;
         this.files = files;
+        this.adoption = adoption;
         checkpointedIndex = folder.bootCheckpoint().index();
     }
 
@@ -33,12 +35,14 @@ final class Checkpointer {
     void tick(Raft raft) {
         long now = context.clock().nanos();
         if (context.self().rejoin().isDueConfirmation(raft.durableIndex())) {
-            files.start(this::confirm);
+            files.start(() -> confirm(raft));
         } else if (!context.format().isSaved()) {
             files.start(context.format()::save);
         } else if (now >= nextCheckpointNanos && raft.durableIndex() > checkpointedIndex) {
             nextCheckpointNanos = now + context.options().checkpointInterval().toNanos();
             checkpoint(raft);
+        } else if (adoption.isDue()) {
+            files.start(() -> adoption.review(raft));
         }
     }
 
@@ -53,13 +57,14 @@ final class Checkpointer {
     }
 
     /** The marks go and the seal comes first. An operator who sees this node ready may harm the next, and must not then find two marked. */
-    private void confirm() {
+    private void confirm(Raft raft) {
         if (!holdsWitnessedCommit()) return;
-        if (folder.isLogUnproved()) folder.claimLog();
+        adoption.onConfirming(raft);
         log.forgetLoss();
         folder.setLostData(false);
         context.sealer().onConfirmed();
         context.self().raiseTo(Standing.CONFIRMED);
+        adoption.publish();
     }
 
     /** The log now holds all that its leader knows to have been committed. If a seal knew of more, that is lost. */

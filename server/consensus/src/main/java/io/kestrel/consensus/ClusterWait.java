@@ -1,13 +1,12 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.Health;
-import io.kestrel.consensus.core.Misgivings;
 import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,9 +33,7 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                 return "it gets no heartbeats from the leader: %s follows %s, but this node does not hear from it."
                         .formatted(peer.id(), peer.leader());
         }
-        boolean electable = couldElect(this::worthOf);
-        if (forLaterVoters(electable, address) instanceof String wait) return wait;
-        if (electable) return forElection();
+        if (couldElect(this::worthOf)) return forElection();
 
         List<String> away = those(voter -> standingOf(voter) == null);
         List<String> lost = those(voter -> standingOf(voter) == Standing.LOST_DATA);
@@ -51,7 +48,10 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                 : "%s, which cannot be reached or cannot write.".formatted(names(away));
         if (2 * away.size() >= size) return "it needs a majority of the voters. It is waiting for " + missing;
 
-        if (adviceToVouch(address) instanceof String advice) return missing + " " + advice;
+        String emptied = lost.isEmpty()
+                ? ""
+                : " %s has lost data, and counts only once a leader has confirmed it.".formatted(names(lost));
+        if (adviceToVouch(address) instanceof String advice) return missing + emptied + " " + advice;
         List<String> old = onOldDisks();
         List<String> causes = Stream.of(
                         lost.stream().map(voter -> voter + " lost data"),
@@ -81,34 +81,16 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
         return new ClusterWait(others, voters, quorum).couldElect(this::worthOf);
     }
 
-    /** Null unless the voters may have changed since the longest log among these ended. */
-    private @Nullable String forLaterVoters(boolean electable, String address) {
-        List<PeerStatus> present =
-                those(statuses::containsKey).stream().map(statuses::get).toList();
-        PeerStatus best = present.stream()
-                .max(Comparator.comparing(PeerStatus::lastEntry))
-                .orElse(null);
-        if (best == null) return null;
-        String vouching =
-                "each node has the very disk that it last ran on, run `kestrel member vouch --all --connect %s`."
-                        .formatted(address);
-        for (PeerStatus voter : present) {
-            Misgivings.LaterLog later = voter.misgivings().later();
-            if (later.hasGoneOnFrom(best))
-                return ("%s has a later log, by which %s vote, so the disks here may be old copies. Start those voters, and see "
-                                + "what %1$s waits for. Only if it is gone for good, and %s")
-                        .formatted(later.holder(), names(later.voters()), vouching);
-        }
-        List<String> unheard = present.stream()
-                .flatMap(voter -> voter.misgivings().unheardOutside(best).stream())
-                .distinct()
-                .sorted()
-                .toList();
-        if (!electable || unheard.isEmpty()) return null;
-        return ("--voters names %s, which cannot be reached and may hold a later log, so the disks here may be old copies. "
-                        + "Start those nodes, or take them out of --voters if they were removed. "
-                        + "A node that called before it had read its log is awaited in the same way. If %s")
-                .formatted(names(unheard), vouching);
+    /** Whether the voters would elect a leader if every log were adopted, and may not otherwise. */
+    boolean needsAdoptionOf(Candidacy own) {
+        if (statuses.values().stream().anyMatch(peer -> !peer.leader().isEmpty())) return false;
+        return switch (own.log()) {
+            case ADOPTED -> false;
+            case OWNERLESS -> couldElect(this::worthOf);
+            case OF_AN_EARLIER_RELEASE ->
+                couldElect(this::worthOf)
+                        && !couldElect(status -> worthOf(status).trusted() ? worthOf(status) : Standing.LOST_DATA);
+        };
     }
 
     /** Null unless that would end the wait. */
@@ -118,7 +100,7 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
         List<String> doubted = those(voter -> standingOf(voter) == Standing.UNCONFIRMED && !old.contains(voter));
         if (!couldElectIfVouchedFor(doubted)) return adviceToVouchAgain(doubted, address);
         return ("%s restarted with no valid seal, as after a reboot, and an old copy of a disk would look the same. "
-                        + "If a missing machine is gone for good, and each node has the very disk that it last ran on, run "
+                        + "If a missing machine or disk is gone for good, and each node has the very disk that it last ran on, run "
                         + "`kestrel member vouch --all --connect %s`.")
                 .formatted(names(doubted), address);
     }
@@ -190,10 +172,7 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                 : null;
         Function<String, @Nullable Standing> votes =
                 voter -> supporters.apply(voter) instanceof PeerStatus status ? worth.apply(status) : null;
-        // By the candidate's log, since this node's may lack that change of voters.
-        String sole = quorum.mustBeTrustedFor(candidate.id(), candidate.voters());
         return quorum.reached(voters, votes)
-                && (sole == null || quorum.elects(candidate.id(), candidate.voters(), votes))
                 && voters.everyMajorityHasOneOf(voter ->
                         supporters.apply(voter) instanceof PeerStatus status && !status.mayHaveHeldMoreThan(last));
     }

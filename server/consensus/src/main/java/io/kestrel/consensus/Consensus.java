@@ -51,6 +51,10 @@ public interface Consensus extends AutoCloseable {
 
     /** Like the other, and also asks the voters that are running which history they hold. It may wait a moment for them. */
     static void checkFolder(ConsensusOptions options, PeerNetwork network) {
+        Adoption.requireNotOutgrown(
+                DataFolder.inspect(
+                        options.directory(), network.cluster(), network.self().id()),
+                options);
         HistoryFence.checkAtStart(options.directory(), options.voters(), network);
     }
 
@@ -224,8 +228,11 @@ public interface Consensus extends AutoCloseable {
     /** Founds the cluster, or finishes a founding that was interrupted. Every voter must be running and empty. */
     CompletableFuture<UUID> found();
 
-    /** Completes once the new voter has caught up, could serve appends, and counts. Like the two below, it works on any voter. */
+    /** Completes once the new voter has caught up, could serve appends, and counts. Like the three below, it works on any voter. */
     CompletableFuture<Void> addVoter(String id, String peerAddress);
+
+    /** The same, and {@code replaced} leaves in the same change. */
+    CompletableFuture<Void> replaceVoter(String replaced, String id, String peerAddress);
 
     CompletableFuture<Void> removeVoter(String id);
 

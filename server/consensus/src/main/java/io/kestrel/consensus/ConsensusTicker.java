@@ -45,6 +45,7 @@ final class ConsensusTicker implements RaftHost {
     private final BackgroundTask files;
     private final BackgroundTask inquiries;
     private final HistorySearch historySearch;
+    private final Adoption adoption;
     private final Checkpointer checkpointer;
     private final FormatUpgrade formatUpgrade;
     private final ArchiveUpkeep archiveUpkeep;
@@ -74,7 +75,8 @@ final class ConsensusTicker implements RaftHost {
         files = new BackgroundTask(context.pool(), this::onFatal);
         inquiries = new BackgroundTask(context.pool(), this::onFatal);
         historySearch = new HistorySearch(context, driver);
-        checkpointer = new Checkpointer(context, folder, log, files);
+        adoption = new Adoption(context, folder);
+        checkpointer = new Checkpointer(context, folder, log, files, adoption);
         formatUpgrade = new FormatUpgrade(context);
         archiveUpkeep = new ArchiveUpkeep(context, files);
         thread = Thread.ofPlatform().daemon().name(context.id() + "-consensus").unstarted(this::run);
@@ -158,6 +160,7 @@ final class ConsensusTicker implements RaftHost {
 
     private void startRaft() {
         if (raft != null || context.self().isStopped()) return;
+        adoption.publish();
         try {
             Raft started = new Raft(
                     folder,

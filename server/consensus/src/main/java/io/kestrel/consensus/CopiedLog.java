@@ -12,7 +12,9 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -35,19 +37,25 @@ public record CopiedLog(long afterIndex, Fingerprint last, List<LogEntry> contro
         Voters voters = from.voters();
         Map<String, String> addresses = new TreeMap<>(from.addresses());
         Map<String, UnsealedStart> unsealedStarts = new TreeMap<>(from.unsealedStarts());
+        Set<String> retired = new TreeSet<>(from.retired());
         List<LogEntry> since = Stream.concat(
                         LongStream.rangeClosed(from.index() + 1, afterIndex).mapToObj(log::entry),
                         controlEntries.stream().filter(entry -> entry.index() > from.index()))
                 .filter(entry -> entry.kind() != LogEntry.Kind.BATCH)
                 .toList();
         for (LogEntry entry : since) {
-            if (entry.kind() == LogEntry.Kind.CONFIGURATION) voters = Voters.readFrom(new Decoder(entry.payload()));
+            if (entry.kind() == LogEntry.Kind.CONFIGURATION) {
+                retired.addAll(voters.all());
+                voters = Voters.readFrom(new Decoder(entry.payload()));
+            }
             if (entry.kind() != LogEntry.Kind.BARRIER) continue;
             Barrier barrier = Barrier.parse(entry.payload());
             addresses.putAll(barrier.addresses());
             var start = new UnsealedStart(new LogPoint(entry.index(), entry.term()), barrier.boots());
             for (String node : barrier.unsealed()) unsealedStarts.merge(node, start, UnsealedStart::later);
         }
-        folder.saveCheckpoint(new Checkpoint(last.index(), last.term(), voters, addresses, unsealedStarts));
+        retired.retainAll(addresses.keySet());
+        voters.all().forEach(retired::remove);
+        folder.saveCheckpoint(new Checkpoint(last.index(), last.term(), voters, addresses, unsealedStarts, retired));
     }
 }

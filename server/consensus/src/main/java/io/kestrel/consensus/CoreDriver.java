@@ -14,7 +14,6 @@ import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.SealEvidence;
-import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.MalformedException;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +48,6 @@ final class CoreDriver {
     private volatile @Nullable String heir;
     private volatile long resignedTerm;
     private volatile boolean removed;
-    private volatile @Nullable Voters laterVoters;
 
     CoreDriver(VoterContext context, DataFolder folder, Consumer<Throwable> onFatal) {
         this.context = context;
@@ -66,7 +64,7 @@ final class CoreDriver {
             PeerStatus caller = PeerStatus.parse(request);
             if (caller.history() != null) lastCaller = caller;
             step(core -> core.onAskedForStatusBy(caller));
-            return CompletableFuture.completedFuture(status().asToldTo(caller).toBytes());
+            return CompletableFuture.completedFuture(status().toBytes());
         });
         context.network().serve(ConsensusServices.ECHO, CompletableFuture::completedFuture);
         context.network().onControlLaneClosed(peer -> step(core -> core.onDisconnected(peer)));
@@ -186,22 +184,6 @@ final class CoreDriver {
         return removed;
     }
 
-    /** Who votes by the word of other nodes, if this one's log names it alone and is behind theirs. */
-    @Nullable
-    Voters laterVoters() {
-        return laterVoters;
-    }
-
-    boolean isKnownToBeOutgrown() {
-        return steps.ask(() -> core != null && core.soleVoter().isOutgrown());
-    }
-
-    /** The nodes on the command line that must answer before this one stands alone. */
-    List<String> awaitedBySoleVoter() {
-        return steps.ask(
-                () -> core == null ? List.<String>of() : core.soleVoter().awaited());
-    }
-
     private PeerStatus.Profile profile() {
         Identity identity = folder.identity();
         Map<String, LogPoint> starts = new TreeMap<>();
@@ -224,6 +206,5 @@ final class CoreDriver {
         heir = core.heir();
         resignedTerm = core.resignedTerm();
         removed = core.isRemoved();
-        laterVoters = core.soleVoter().laterVoters();
     }
 }

@@ -5,6 +5,7 @@ import io.kestrel.consensus.core.MembershipChange.Command;
 import io.kestrel.consensus.core.MembershipChange.Kind;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.wire.Decoder;
@@ -16,19 +17,24 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Takes an operator's request to add or remove a voter or move leadership. Any voter takes it, and passes it to the leader.
+ * Takes an operator's request to add, replace or remove a voter or move leadership. Any voter takes it, and passes it to the leader.
  * There its names and addresses are checked, and {@link MembershipChange} does the work.
  */
 record Membership(VoterContext context, Raft raft, CoreDriver driver) {
     /** Catching up takes as long as the log is long. A leader that dies is noticed by its connection. */
     private static final Duration FORWARD_LIMIT = Duration.ofDays(7);
 
+    private static final int FIRST_PROTOCOL_WITH_LIMITS = 4;
+
     void serve() {
-        context.network().serveWithinHistory(ConsensusServices.MEMBERSHIP, request -> {
-            Decoder in = new Decoder(request);
-            return AdminReply.of(
-                    () -> lead(new Command(in.choice(Kind.values()), in.text(), in.text())), context.pool());
-        });
+        context.network()
+                .serveWithinHistory(
+                        ConsensusServices.MEMBERSHIP,
+                        request -> AdminReply.of(() -> lead(parse(new Decoder(request))), context.pool()));
+    }
+
+    private static Command parse(Decoder in) {
+        return new Command(in.choice(Kind.values()), in.text(), in.text(), in.hasMore() ? in.text() : "");
     }
 
     /** Blocks. */
@@ -41,24 +47,32 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
     private void forward(String leader, Command command) {
         String address = context.addressOf(leader);
         if (address == null) throw Raft.unavailable("there is no leader just now");
+        // That release keeps to no limits, and would take a replacement for an addition.
+        if (command.kind() != Kind.TRANSFER && !speaksThisProtocol(address))
+            throw Raft.unavailable(
+                    "%s leads, and runs the previous release or does not answer. Finish the upgrade first, or hand over to an upgraded voter with `kestrel member transfer-leader`."
+                            .formatted(leader));
         byte[] request = new Encoder()
                 .choice(command.kind())
                 .text(command.id())
                 .text(command.address())
+                .text(command.replaced())
                 .toBytes();
         AdminReply.await(
                 leader,
                 context.network().call(address, Lane.CALLS, ConsensusServices.MEMBERSHIP, request, FORWARD_LIMIT));
     }
 
+    private boolean speaksThisProtocol(String address) {
+        return context.network().versionsAt(address) instanceof Versions theirs
+                && theirs.newestProtocol() >= FIRST_PROTOCOL_WITH_LIMITS;
+    }
+
     private void lead(Command command) {
         if (driver.leadingTerm(raft) == 0) throw Raft.unavailable("there is no leader just now");
-        if (command.kind() == Kind.ADD) checkAddition(command.id(), command.address());
-        if (command.kind() == Kind.REMOVE
-                && context.addresses().of(command.id()) == null
-                && !raft.voters().contains(command.id()))
-            throw invalid("there is no voter " + command.id() + "; the voters are "
-                    + raft.voters().current());
+        if (command.kind() == Kind.ADD) checkAddition(command);
+        if (command.kind() == Kind.REMOVE) requireKnown(command.id());
+        if (!command.replaced().isEmpty()) requireKnown(command.replaced());
         switch (driver.change(command).join()) {
             case Completion.Succeeded _ -> {}
             case Completion.TryLater(String reason) -> throw Raft.unavailable(reason);
@@ -67,13 +81,25 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
         }
     }
 
-    private void checkAddition(String id, String address) {
+    /** One that is gone already is known too, so that a request can be repeated. */
+    private void requireKnown(String id) {
+        if (context.addresses().of(id) == null && !raft.voters().contains(id))
+            throw invalid("there is no voter " + id + "; the voters are "
+                    + raft.voters().current());
+    }
+
+    private void checkAddition(Command command) {
+        String id = command.id();
+        String address = command.address();
+        if (id.equals(command.replaced())) throw invalid("the new node needs an id of its own");
         if (!Member.isName(id)) throw invalid("\"" + id + "\" is not a node id: use letters, digits, dots and dashes");
         List<String> voters = raft.voters().current();
         if (voters.contains(id)) {
             if (address.equals(context.addresses().of(id))) return;
             throw invalid(id + " is already a voter, at " + context.addresses().of(id));
         }
+        // Before the operator is sent to start a node that could never be added.
+        if (command.objectionAmong(voters) instanceof String objection) throw invalid(objection);
         PeerStatus newcomer = driver.transport()
                 .askStatusAt(address)
                 .exceptionally(failure -> {
@@ -87,7 +113,10 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
                 .join();
         if (!newcomer.id().equals(id))
             throw invalid("the node at %s is %s, not %s".formatted(address, newcomer.id(), id));
-        if (RollbackTolerances.disagreement(driver.status(), List.of(newcomer), voters.size() + 1)
+        if (RollbackTolerances.disagreement(
+                        driver.status(),
+                        List.of(newcomer),
+                        command.appliedTo(voters).size())
                 instanceof String differs) throw invalid(differs);
     }
 

@@ -2,11 +2,14 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.folder.Witness;
+import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.model.Member;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +18,7 @@ final class NotReadyMessages {
     private NotReadyMessages() {}
 
     static String notAVoter(Member self) {
-        return "%s is not a voter: it was removed, or has not been added yet. Stop it, or add it with `kestrel member add %s %s`. It needs a new id if it was once added at another address, and a removed founder may."
+        return "%s is not a voter: it was removed, or has not been added yet. Stop it, or add it with `kestrel member add %s %s`. A voter that was removed needs an empty folder and a new id."
                 .formatted(self.id(), self.id(), self.peerAddress());
     }
 
@@ -26,11 +29,19 @@ final class NotReadyMessages {
                 .formatted(leader.id(), String.join(", ", leader.voters().all()));
     }
 
-    static String mayNotBeAlone(Member self, List<String> awaited) {
-        return ("its log names it as the only voter, but this could be an old copy of its disk, since %s may hold a later log. "
-                        + "Start those nodes, or take them out of --voters if they were removed. If this is the very disk that it "
-                        + "last ran on, run `kestrel member vouch --connect %s`.")
-                .formatted(String.join(", ", awaited), self.grpcAddress());
+    static String notAdopted(Candidacy.Log log, Path folder) {
+        String doubt = log == Candidacy.Log.OWNERLESS
+                ? "its log names no owner, as after an early release, and another cluster's log would look the same. If this is the very log"
+                : "its folder is from an earlier release, too few voters have a valid seal, and an old copy from before the voters changed would look the same. If this is the very disk";
+        return "%s that it last ran on, run `kestrel member adopt %s` on its machine, once. Otherwise start the voters that the cluster last had."
+                .formatted(doubt, folder.toAbsolutePath());
+    }
+
+    static String outgrown(Voters logged, Collection<String> commandLine) {
+        return ("by this node's folder only %s may vote, but --voters names %s. A cluster of one or two does not grow in place, so "
+                        + "the folder is an old one, or --voters is wrong. Mount this node's own disk, or start it on an empty folder to "
+                        + "join the others. If the cluster really is that small, correct --voters.")
+                .formatted(String.join(" and ", logged.all()), String.join(", ", new TreeSet<>(commandLine)));
     }
 
     static String lostCommit(Witness commit) {

@@ -2,6 +2,7 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.folder.Witness;
+import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
@@ -45,16 +46,22 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
         if (ticker.driver().isRemoved() || (caughtUp && !voter.isVoter()))
             return NotReadyMessages.notAVoter(context.network().self());
         Member leader = voter.leader();
-        List<String> awaited = ticker.driver().awaitedBySoleVoter();
-        if (leader == null && !awaited.isEmpty())
-            return NotReadyMessages.mayNotBeAlone(context.network().self(), awaited);
         String address = context.network().self().grpcAddress();
-        if (leader == null) return clusterWait(voters).forLeader(address);
+        if (leader == null) return forLeader(voters, address);
         if (ticker.stuckEntry() instanceof LogPoint stuck
                 && clusterWait(voters).forCommit(stuck, address) instanceof String wait) return wait;
         if (caughtUp) return null;
         if (leader.id().equals(context.id())) return "it is applying its own log. No action is needed.";
         return "it is catching up with " + leader.id() + ". No action is needed.";
+    }
+
+    private String forLeader(Voters voters, String address) {
+        Candidacy candidacy = context.self().rejoin().candidacy();
+        if (candidacy.isOutgrown(voters)) return NotReadyMessages.outgrown(voters, candidacy.commandLine());
+        ClusterWait wait = clusterWait(voters);
+        return wait.needsAdoptionOf(candidacy)
+                ? NotReadyMessages.notAdopted(candidacy.log(), context.options().directory())
+                : wait.forLeader(address);
     }
 
     /** A removal leaves the barrier that once confirmed this node in the others' logs. Only old disks lose it. */

@@ -85,13 +85,6 @@ record RaftAdapter(Raft raft, StepRunner steps, Executor pool, Consumer<Throwabl
     }
 
     @Override
-    public void ifLacking(LogPoint entry, Runnable then) {
-        inPool(() -> {
-            if (raft.lacks(entry)) steps.run(then);
-        });
-    }
-
-    @Override
     public void stand(long highestTerm, Runnable onBegun) {
         inPool(() -> {
             raft.stand(highestTerm);

@@ -5,8 +5,6 @@ import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.raft.CommitListener;
-import java.util.Collection;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,25 +62,13 @@ record RunningNode(
     }
 
     @Override
-    public Collection<String> namedVoters() {
-        return context.options().voters().keySet();
-    }
-
-    @Override
-    public Set<String> nodesInHistory() {
-        return context.addresses().inHistory();
+    public boolean hasVoted(String node) {
+        return context.addresses().hasVoted(node);
     }
 
     @Override
     public @Nullable String addedAt(String node) {
         return context.addresses().added().get(node);
-    }
-
-    @Override
-    public boolean isNamedElsewhere(String node) {
-        return addedAt(node) instanceof String added
-                && context.options().voters().get(node) instanceof String named
-                && !named.equals(added);
     }
 
     @Override

@@ -72,6 +72,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         Stream.concat(Stream.of(id), options.voters().keySet().stream()).forEach(Voter::requireNodeId);
 
         folder = DataFolder.inspect(options.directory(), network.cluster(), id);
+        Adoption.requireNotOutgrown(folder, options);
         var format = new AgreedFormat(options.directory(), network);
         folder.recover(log);
         Identity identity = folder.identity();
@@ -314,10 +315,9 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         return voters().all().stream().map(this::member).toList();
     }
 
-    /** Until the log says who votes, the command line does. Other nodes do if the log is from when this one voted alone. */
+    /** Until the log says who votes, the command line does. */
     @Override
     public Voters voters() {
-        if (ticker.driver().laterVoters() instanceof Voters later) return later;
         Raft raft = ticker.raft();
         Voters logged = raft == null ? folder.bootCheckpoint().voters() : raft.recentVoters();
         return logged.current().isEmpty() ? Voters.of(context.options().voters().keySet()) : logged;
@@ -450,24 +450,32 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
 
     @Override
     public CompletableFuture<Void> addVoter(String id, String peerAddress) {
-        return change(Kind.ADD, id, peerAddress);
+        return change(new Command(Kind.ADD, id, peerAddress));
+    }
+
+    @Override
+    public CompletableFuture<Void> replaceVoter(String replaced, String id, String peerAddress) {
+        if (replaced.isEmpty())
+            return CompletableFuture.failedFuture(
+                    InvalidRequestException.malformed("replaced", "name the voter to replace"));
+        return change(new Command(Kind.ADD, id, peerAddress, replaced));
     }
 
     @Override
     public CompletableFuture<Void> removeVoter(String id) {
-        return change(Kind.REMOVE, id, "");
+        return change(new Command(Kind.REMOVE, id, ""));
     }
 
     @Override
     public CompletableFuture<Void> transferLeadership(@Nullable String id) {
-        return change(Kind.TRANSFER, Objects.requireNonNullElse(id, ""), "");
+        return change(new Command(Kind.TRANSFER, Objects.requireNonNullElse(id, ""), ""));
     }
 
-    private CompletableFuture<Void> change(Kind kind, String id, String address) {
+    private CompletableFuture<Void> change(Command command) {
         Membership membership = ticker.membership();
         return membership == null
                 ? notLeading()
-                : CompletableFuture.runAsync(() -> membership.request(new Command(kind, id, address)), context.pool());
+                : CompletableFuture.runAsync(() -> membership.request(command), context.pool());
     }
 
     @Override
@@ -492,12 +500,6 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                     ("%s runs on an old copy of its disk: its seal shows that %s. Nothing was changed. Bring back the other voters. "
                                     + "As a last resort, follow docs/membership.md and repeat this with --accept-loss.")
                             .formatted(context.id(), forgotten)));
-        }
-        if (ticker.driver().isKnownToBeOutgrown()) {
-            return CompletableFuture.failedFuture(InvalidRequestException.malformed(
-                    "acceptLoss",
-                    "%s runs on a disk from when it voted alone, and the cluster has grown since. Nothing was changed. Start the other voters, and it will catch up."
-                            .formatted(context.id())));
         }
         LOG.warn(
                 "An operator vouches for the disk of {}, whose standing was {}",

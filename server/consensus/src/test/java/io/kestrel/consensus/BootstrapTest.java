@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BootstrapTest {
     @TempDir
@@ -86,7 +88,7 @@ class BootstrapTest {
     @Test
     void aDiskFromAnotherClusterNodeOrHistoryIsRefused() {
         try (var cluster = TestCluster.founded(directory.resolve("ours"), 3);
-                var namesake = TestCluster.founded(directory.resolve("theirs"), 1)) {
+                var namesake = TestCluster.founded(directory.resolve("theirs"), 3)) {
             TestNode node = cluster.nodes.getFirst();
             TestNode stranger = namesake.nodes.getFirst();
             node.stop();
@@ -178,6 +180,22 @@ class BootstrapTest {
                     TestNode.batch(log.head(), RestoreMark.TERM, "before").bytes();
             log.append(List.of(new LogEntry(1, RestoreMark.TERM, LogEntry.Kind.BATCH, batch)));
             new RestoreMark(node.directory).finish(log);
+        }
+    }
+
+    /** The cluster has been restored onto three voters under the same name, and they are out of reach. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theCommandLineOfALargerClusterRefusesASmallOnesFolder(int voters) {
+        try (var small = TestCluster.founded(directory, voters)) {
+            TestNode node = small.nodes.getFirst();
+            node.kill();
+            while (small.nodes.size() < 3) small.newNode();
+            node.nameVoters(small.nodes);
+
+            assertThatThrownBy(node::start)
+                    .isInstanceOf(StartupException.class)
+                    .hasMessageContainingAll("is refused", "--voters names n1, n2, n3");
         }
     }
 }

@@ -57,7 +57,7 @@ class FitnessToLeadTest {
 
     @Test
     void aNewcomerIsNotAddedUntilItCouldServe() {
-        try (var cluster = TestCluster.founded(directory, 1)) {
+        try (var cluster = TestCluster.founded(directory, 3)) {
             TestNode leader = cluster.leader();
             cluster.commit("a");
             TestNode newcomer = cluster.newNode();
@@ -68,7 +68,7 @@ class FitnessToLeadTest {
             cluster.await("it to have the log", () -> newcomer.applied().keys.contains("a"));
             Eventually.throughout(
                     TestCluster.A_WHILE,
-                    () -> assertThat(leader.consensus().members()).hasSize(1));
+                    () -> assertThat(leader.consensus().members()).hasSize(3));
 
             newcomer.serves = true;
             Eventually.result(added);

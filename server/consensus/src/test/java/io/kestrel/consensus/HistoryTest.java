@@ -289,11 +289,11 @@ class HistoryTest {
                     .limit(3)
                     .map(TestNode::start)
                     .toList();
-            for (TestNode node : production)
-                change(cluster, () -> cluster.leader().consensus().addVoter(node.id, node.address));
-            for (TestNode node : retired) {
-                change(cluster, () -> cluster.leader().consensus().removeVoter(node.id));
-                node.wipe();
+            for (int i = 0; i < 3; i++) {
+                TestNode old = retired.get(i);
+                TestNode next = production.get(i);
+                change(cluster, () -> cluster.leader().consensus().replaceVoter(old.id, next.id, next.address));
+                old.wipe();
             }
             production.forEach(TestNode::stop);
             retired.forEach(TestNode::start);
@@ -318,10 +318,8 @@ class HistoryTest {
     void aFounderThatOnceVotedAloneDoesNotElectItselfAfterLosingItsLog() throws IOException {
         try (var cluster = TestCluster.founded(directory, 1)) {
             TestNode founder = cluster.leader();
-            for (int i = 0; i < 2; i++) {
-                TestNode added = cluster.newNode().start();
-                change(cluster, () -> founder.consensus().addVoter(added.id, added.address));
-            }
+            for (int i = 0; i < 2; i++)
+                cluster.addAsAnEarlierReleaseDid(cluster.newNode().start());
             cluster.commit("sold");
             cluster.assertAllHold("sold");
             founder.stop();

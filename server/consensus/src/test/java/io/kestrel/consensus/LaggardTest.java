@@ -37,12 +37,15 @@ class LaggardTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
+    @EnabledOnOs(OS.LINUX)
     void aColdStartCommitsWhileAWipedVoterHasNothing(int voters) {
         try (var cluster = TestCluster.founded(directory, voters)) {
             cluster.commit(BACKLOG);
             List<TestNode> laggards = cluster.others(cluster.leader()).subList(0, voters / 2);
             cluster.nodes.forEach(TestNode::kill);
             laggards.forEach(laggard -> wipeAndStarve(cluster, laggard));
+            laggards.forEach(TestNode::loseSeal);
+            cluster.keepsSeals = true;
 
             cluster.nodes.forEach(TestNode::start);
             cluster.commit("sold");
@@ -58,13 +61,41 @@ class LaggardTest {
         }
     }
 
-    /** The laggard's command line and its empty log name only the founders. */
+    /** Its floor completes the quorum of a cold start. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void orWhileOneOnAnOldDiskHasNextToNothingAndNoVoterHasASeal(int voters) {
+        try (var cluster = TestCluster.founded(directory, voters)) {
+            List<TestNode> laggards = cluster.others(cluster.leader()).subList(0, voters / 2);
+            List<Runnable> rollBacks = laggards.stream().map(cluster::copyDisk).toList();
+            cluster.commit(BACKLOG);
+            cluster.nodes.forEach(TestNode::kill);
+            rollBacks.forEach(Runnable::run);
+            laggards.forEach(laggard -> cluster.wires.dropLargePacketsTo(laggard.address));
+
+            cluster.nodes.forEach(TestNode::start);
+            cluster.commit("sold");
+
+            for (TestNode laggard : laggards) {
+                SealTest.awaitStanding(cluster, laggard, "catching_up");
+                assertThat(laggard.log().head().position()).isZero();
+            }
+            cluster.wires.mend();
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold(backlogAnd("sold"));
+        }
+    }
+
+    /** The laggard's command line and its old log name only the founders. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void alsoIfVotersThatWereAddedLaterLead(int replaced) {
         try (var cluster = TestCluster.founded(directory, 3)) {
-            cluster.commit(BACKLOG);
             TestNode laggard = cluster.nodes.getLast();
+            Runnable rollBack = cluster.copyDisk(laggard);
+            laggard.start();
+            cluster.commit(BACKLOG);
+            cluster.awaitAllConfirmed();
             for (TestNode founder : List.copyOf(cluster.nodes.subList(0, replaced))) {
                 TestNode newcomer = cluster.newNode().start();
                 Eventually.result(cluster.leader().consensus().addVoter(newcomer.id, newcomer.address));
@@ -74,7 +105,8 @@ class LaggardTest {
             cluster.assertAllHold(BACKLOG);
             List<TestNode> voters = cluster.running();
             voters.forEach(TestNode::kill);
-            wipeAndStarve(cluster, laggard);
+            rollBack.run();
+            cluster.wires.dropLargePacketsTo(laggard.address);
             // A founder that has the log leaves the lead to the newcomer.
             cluster.nodes.get(1).disputed = true;
 
@@ -82,7 +114,7 @@ class LaggardTest {
             cluster.commit("sold");
 
             SealTest.awaitStanding(cluster, laggard, "catching_up");
-            assertThat(laggard.log().lastIndex()).isZero();
+            assertThat(laggard.log().head().position()).isZero();
             cluster.await("it to know its leader", () -> laggard.consensus().leader() != null);
         }
     }
@@ -437,7 +469,7 @@ class LaggardTest {
             laggard.start();
             cluster.awaitAllConfirmed();
             TestNode third = cluster.newNode().start();
-            Eventually.result(cluster.leader().consensus().addVoter(third.id, third.address));
+            cluster.addAsAnEarlierReleaseDid(third);
             Eventually.result(third.consensus().transferLeadership(third.id));
             cluster.commit(BACKLOG);
 

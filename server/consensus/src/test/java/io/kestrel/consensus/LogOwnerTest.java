@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.consensus.folder.AdoptionRequest;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
@@ -16,7 +17,11 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log may be on a volume of its own, and that may be the wrong one. */
 class LogOwnerTest {
@@ -67,9 +72,12 @@ class LogOwnerTest {
         assertThat(contentsOf(own.directory)).isEqualTo(before);
     }
 
-    @Test
-    void aLogOfAnEarlierReleaseIsClaimedByTheFolderAroundIt() throws IOException {
-        try (var cluster = TestCluster.founded(directory, 1)) {
+    /** A seal names only an index and a term, which a foreign log can have too. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anyOtherWaitsUntilAnOperatorAdoptsItOnce(boolean keepsSeal) throws IOException {
+        try (var cluster = TestCluster.sealed(directory, 1)) {
+            cluster.keepsSeals = keepsSeal;
             TestNode only = cluster.leader();
             cluster.commit("a");
             cluster.assertAllHold("a");
@@ -78,9 +86,44 @@ class LogOwnerTest {
 
             only.start();
 
+            cluster.await("it to say so", () -> only.waitingFor().contains("kestrel member adopt " + only.directory));
+            cluster.assertNobodyIsConfirmed(List.of(only));
+            assertThat(only.directory.resolve("log/owner")).doesNotExist();
+            assertThat(AdoptionRequest.file(only.directory)).isTrue();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a");
-            assertThat(only.directory.resolve("log/owner")).exists();
+            assertThat(AdoptionRequest.file(only.directory)).isFalse();
+
+            only.stop();
+            Files.delete(only.directory.resolve("log/owner"));
+            only.start();
+            cluster.assertNobodyIsConfirmed(List.of(only));
+        }
+    }
+
+    @Test
+    void anOperatorsWordDoesNotOutweighTheCheckpoint() throws IOException {
+        TestNode own = stoppedAfterASale("own");
+        mountOwnerlessLogThatFits(own);
+
+        AdoptionRequest.file(own.directory);
+
+        assertThatThrownBy(own::start).hasMessageContaining("names no owner");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aSealAdoptsAFolderOfAnEarlierReleaseThatNamesItsOwner() {
+        try (var cluster = TestCluster.sealed(directory, 1)) {
+            TestNode only = cluster.leader();
+            only.stop();
+            TestCluster.asAnEarlierReleaseLeftIt(only);
+
+            cluster.commitAmong(List.of(only.start()), "a");
+
+            only.stop();
+            only.loseSeal();
+            cluster.commitAmong(List.of(only.start()), "b");
         }
     }
 

@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,13 +35,13 @@ class MembershipTest {
     }
 
     @Test
-    void oneVoterGrowsToThreeAndTheyRememberItThroughAColdStart() {
-        try (var cluster = TestCluster.founded(directory, 1)) {
+    void threeVotersGrowToFiveAndTheyRememberItThroughAColdStart() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
             cluster.commit("a");
 
-            TestNode second = add(cluster, cluster.leader());
-            assertThat(second.applied().keys).containsExactly("a");
-            add(cluster, second);
+            TestNode fourth = add(cluster, cluster.leader());
+            assertThat(fourth.applied().keys).containsExactly("a");
+            add(cluster, fourth);
             cluster.commit("b");
             cluster.assertAllHold("a", "b");
 
@@ -44,10 +50,10 @@ class MembershipTest {
             cluster.nodes.forEach(TestNode::stop);
             cluster.nodes.forEach(TestNode::start);
             cluster.awaitAllConfirmed();
-            cluster.nodes.getFirst().kill();
+            cluster.nodes.subList(0, 2).forEach(TestNode::kill);
             cluster.commit("c");
             cluster.assertAllHold("a", "b", "c");
-            assertThat(voters(second)).containsExactly("n1", "n2", "n3");
+            assertThat(voters(fourth)).containsExactly("n1", "n2", "n3", "n4", "n5");
         }
     }
 
@@ -57,8 +63,8 @@ class MembershipTest {
             TestNode founder = cluster.leader();
             cluster.commit("a");
             long whileAlone = founder.log().lastIndex();
-            add(cluster, founder);
-            add(cluster, founder);
+            for (int i = 0; i < 2; i++)
+                cluster.addAsAnEarlierReleaseDid(cluster.newNode().start());
             cluster.commit("b");
 
             founder.consensus().close();
@@ -89,9 +95,21 @@ class MembershipTest {
                         leader.consensus().transferLeadership(dead.id).handle((_, failure) -> failure != null));
             });
             assertThatThrownBy(() -> Eventually.result(leader.consensus().removeVoter(living.id)))
-                    .hasMessageContaining("Remove a dead voter first");
-            Eventually.result(living.consensus().removeVoter(dead.id));
-            TestNode newcomer = add(cluster, leader);
+                    .hasMessageContaining("at least three voters");
+            TestNode newcomer = cluster.newNode().start();
+            long before = leader.raft().lastIndex();
+            Eventually.result(living.consensus().replaceVoter(dead.id, newcomer.id, newcomer.address));
+            cluster.await(
+                    "the change to be stored",
+                    () -> leader.log().lastIndex() == leader.raft().lastIndex());
+            assertThat(LongStream.rangeClosed(before + 1, leader.log().lastIndex())
+                            .mapToObj(leader.log()::entry)
+                            .filter(entry -> entry.kind() == LogEntry.Kind.CONFIGURATION)
+                            .map(entry -> Voters.readFrom(new Decoder(entry.payload()))
+                                    .current()))
+                    .as("one joint change")
+                    .containsOnly(Voters.of(List.of(leader.id, living.id, newcomer.id))
+                            .current());
             leader.kill();
 
             cluster.commit("b");
@@ -101,8 +119,8 @@ class MembershipTest {
     }
 
     @Test
-    void aRemovedLeaderSaysSoDisturbsNobodyAndCanBeAddedAgain() {
-        try (var cluster = TestCluster.founded(directory, 3)) {
+    void aRemovedLeaderSaysSoDisturbsNobodyAndCannotBeAddedAgain() {
+        try (var cluster = TestCluster.founded(directory, 4)) {
             TestNode removed = cluster.leader();
 
             Eventually.result(removed.consensus().removeVoter(removed.id));
@@ -115,71 +133,119 @@ class MembershipTest {
             Eventually.throughout(
                     TestCluster.A_WHILE,
                     () -> assertThat(removed.consensus().term()).isLessThanOrEqualTo(term));
-            Eventually.result(leader.consensus().addVoter(removed.id, removed.address));
-            cluster.awaitAllConfirmed();
-            cluster.assertAllHold("a");
+            assertRefused(cluster, asked -> asked.addVoter(removed.id, removed.address), "never used twice");
         }
     }
 
-    /** Old disks would wait for neither, since a command line that names them again looks like one that was never changed. */
-    @ParameterizedTest
-    @CsvSource({"4, 0", "3, 1"})
-    void butNotASecondFounderOfAClusterThatHasHadMoreThanThreeNodes(int founders, int added) {
-        try (var cluster = TestCluster.founded(directory, founders)) {
-            for (int i = 0; i < added; i++) {
-                TestNode node = cluster.newNode().start();
-                HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(node.id, node.address));
-            }
-            TestNode first = cluster.nodes.get(1);
-            HistoryTest.change(cluster, () -> cluster.leader().consensus().removeVoter(first.id));
-            HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(first.id, first.address));
-            TestNode removed = cluster.nodes.getFirst();
-            HistoryTest.change(cluster, () -> cluster.leader().consensus().removeVoter(removed.id));
-
-            cluster.await("a refusal", () -> {
-                Throwable refusal = catchThrowable(
-                        () -> Eventually.result(cluster.leader().consensus().addVoter(removed.id, removed.address)));
-                assertThat(refusal).as("the refusal").isNotNull();
-                return refusal.toString().contains("with a new id");
-            });
-
-            TestNode renamed = cluster.newNode().start();
-            HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(renamed.id, renamed.address));
-            cluster.commit("a");
-        }
-    }
-
-    /** A disk from before would ask the former machine, and take its answer for that of the voter which it awaits. */
+    /** The removal is behind every checkpoint by then. */
     @Test
-    void anIdThatWasAddedAtOneAddressIsNotAddedAtAnother() {
+    void norCanAVoterThatWasAddedEvenAfterAColdStart() {
         try (var cluster = TestCluster.founded(directory, 3)) {
-            TestNode former = cluster.newNode().start();
-            HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(former.id, former.address));
+            List<TestNode> founders = List.copyOf(cluster.nodes);
+            TestNode former = add(cluster, cluster.leader());
+            HistoryTest.change(cluster, () -> cluster.leader().consensus().removeVoter(former.id));
+            assertRefused(cluster, asked -> asked.addVoter(former.id, former.address), "n4 was a voter before");
+            former.wipe();
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            founders.forEach(TestNode::stop);
+
+            cluster.nodes.forEach(TestNode::start);
+
+            assertRefused(cluster, asked -> asked.addVoter(former.id, former.address), "n4 was a voter before");
+            assertRefused(
+                    cluster, asked -> asked.replaceVoter("n1", former.id, former.address), "n4 was a voter before");
+        }
+    }
+
+    private static void assertRefused(
+            TestCluster cluster, Function<Consensus, CompletableFuture<Void>> order, String reason) {
+        cluster.await("a refusal", () -> {
+            Throwable refusal = catchThrowable(
+                    () -> Eventually.result(order.apply(cluster.leader().consensus())));
+            assertThat(refusal).as("the refusal").isNotNull();
+            return refusal.toString().contains(reason);
+        });
+    }
+
+    @Test
+    void anIdWhoseAdditionWasCalledOffKeepsItsAddress() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode former = cluster.newNode();
+            former.serves = false;
+            var _ = cluster.leader().consensus().addVoter(former.start().id, former.address);
+            cluster.await("it to be fed", () -> former.log().lastIndex() > 0);
             HistoryTest.change(cluster, () -> cluster.leader().consensus().removeVoter(former.id));
             former.kill();
             var moved = new TestNode(former.id, directory.resolve("moved"), cluster);
             cluster.nodes.add(moved.start());
 
-            cluster.await("a refusal", () -> {
-                Throwable refusal = catchThrowable(
-                        () -> Eventually.result(cluster.leader().consensus().addVoter(moved.id, moved.address)));
-                assertThat(refusal).as("the refusal").isNotNull();
-                return refusal.toString().contains("n4 was added before, at " + former.address);
-            });
-
-            cluster.await("it to say so", () -> moved.waitingFor().contains("is not a voter"));
-            assertThat(moved.waitingFor()).contains("added at another address");
+            assertRefused(
+                    cluster,
+                    asked -> asked.addVoter(moved.id, moved.address),
+                    "n4 was added before, at " + former.address);
 
             moved.kill();
+            former.serves = true;
             former.start();
             HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(former.id, former.address));
             cluster.commit("a");
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, restore", "2, restore", "5, at most five"})
+    void onlyThreeOrFourVotersGrow(int voters, String reason) {
+        try (var cluster = TestCluster.founded(directory, voters)) {
+            TestNode newcomer = cluster.newNode().start();
+
+            assertRefused(cluster, asked -> asked.addVoter(newcomer.id, newcomer.address), reason);
+
+            assertThat(voters(cluster.leader())).hasSize(voters);
+        }
+    }
+
+    @Test
+    void sixFoundNoCluster() {
+        try (var cluster = new TestCluster(directory, 6)) {
+            assertThatThrownBy(cluster::startAndFound).hasMessageContaining("at most five voters");
+        }
+    }
+
+    @Test
+    void butSixOfAnEarlierReleaseReplaceAndShrink() {
+        try (var cluster = TestCluster.founded(directory, 5)) {
+            cluster.addAsAnEarlierReleaseDid(cluster.newNode().start());
+            TestNode newcomer = cluster.newNode().start();
+            assertRefused(cluster, asked -> asked.addVoter(newcomer.id, newcomer.address), "at most five");
+
+            HistoryTest.change(
+                    cluster, () -> cluster.leader().consensus().replaceVoter("n1", newcomer.id, newcomer.address));
+            HistoryTest.change(cluster, () -> cluster.leader().consensus().removeVoter("n2"));
+
+            assertThat(voters(cluster.leader())).containsExactly("n3", "n4", "n5", "n6", "n7");
+        }
+    }
+
+    @Test
+    void aLeaderHandsOverBeforeItIsReplacedAndTheRequestCanBeRepeated() {
+        try (var cluster = TestCluster.founded(directory, 5)) {
+            TestNode old = cluster.leader();
+            TestNode newcomer = cluster.newNode().start();
+
+            Eventually.result(old.consensus().replaceVoter(old.id, newcomer.id, newcomer.address));
+            Eventually.result(cluster.leader().consensus().replaceVoter(old.id, newcomer.id, newcomer.address));
+
+            assertThat(voters(cluster.leader()))
+                    .hasSize(5)
+                    .contains(newcomer.id)
+                    .doesNotContain(old.id);
+        }
+    }
+
     @Test
     void aLeaderHandsOverBeforeItIsRemoved() {
-        try (var cluster = TestCluster.founded(directory, 3)) {
+        try (var cluster = TestCluster.founded(directory, 4)) {
             TestNode removed = cluster.leader();
             long term = removed.consensus().term();
             cluster.commit("a");
@@ -196,7 +262,7 @@ class MembershipTest {
 
     /** No operator can ask for this. But a voter that is being removed can win an election, and then finishes the change. */
     @ParameterizedTest
-    @CsvSource({"3, true", "4, true", "2, false"})
+    @CsvSource({"4, true", "5, true", "4, false"})
     void aLeaderThatAloneHoldsTheEntryThatRemovesItStandsAgain(int voters, boolean allRestart) {
         try (var cluster = TestCluster.founded(directory, voters)) {
             cluster.commit("a");
@@ -261,7 +327,7 @@ class MembershipTest {
 
     @Test
     void aVoterThatWasRemovedWhileAwayFindsOut() {
-        try (var cluster = TestCluster.founded(directory, 3)) {
+        try (var cluster = TestCluster.founded(directory, 4)) {
             TestNode leader = cluster.leader();
             TestNode away = cluster.others(leader).getFirst();
             cluster.isolate(away);
@@ -290,21 +356,26 @@ class MembershipTest {
 
     @Test
     void mistakesAreRefusedWithTheirReason() {
-        try (var cluster = TestCluster.founded(directory, 1)) {
-            Consensus only = cluster.leader().consensus();
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            Consensus leader = cluster.leader().consensus();
             TestNode other = cluster.newNode();
 
-            assertThatThrownBy(() -> Eventually.result(only.addVoter("n9", Ports.freeAddress())))
+            assertThatThrownBy(() -> Eventually.result(leader.addVoter("n9", Ports.freeAddress())))
                     .hasMessageContaining("must be running");
             other.start();
-            assertThatThrownBy(() -> Eventually.result(only.addVoter("n9", other.address)))
-                    .hasMessageContaining("is n2, not n9");
-            assertThatThrownBy(() -> Eventually.result(only.addVoter("n:9", other.address)))
+            assertThatThrownBy(() -> Eventually.result(leader.addVoter("n9", other.address)))
+                    .hasMessageContaining("is n4, not n9");
+            assertThatThrownBy(() -> Eventually.result(leader.addVoter("n:9", other.address)))
                     .hasMessageContaining("not a node id");
-            assertThatThrownBy(() -> Eventually.result(only.addVoter("n1", other.address)))
+            assertThatThrownBy(() -> Eventually.result(leader.addVoter("n1", other.address)))
                     .hasMessageContaining("already a voter");
-            assertThatThrownBy(() -> Eventually.result(only.removeVoter("n1"))).hasMessageContaining("the only voter");
-            assertThatThrownBy(() -> Eventually.result(only.transferLeadership("n9")))
+            assertThatThrownBy(() -> Eventually.result(leader.removeVoter("n1")))
+                    .hasMessageContaining("at least three voters");
+            assertThatThrownBy(() -> Eventually.result(leader.replaceVoter("n9", "n4", other.address)))
+                    .hasMessageContaining("no voter n9");
+            assertThatThrownBy(() -> Eventually.result(leader.replaceVoter("n4", "n4", other.address)))
+                    .hasMessageContaining("an id of its own");
+            assertThatThrownBy(() -> Eventually.result(leader.transferLeadership("n9")))
                     .hasMessageContaining("no voter n9");
         }
     }

@@ -1,17 +1,12 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.consensus.folder.DataFolder;
-import io.kestrel.consensus.rejoin.LogPoint;
-import io.kestrel.consensus.seal.SealDirectory;
-import io.kestrel.consensus.seal.Sealer;
-import io.kestrel.log.SegmentLog;
+import io.kestrel.consensus.rejoin.Candidacy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -19,8 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The founder has a disk from when it voted alone, or has been refilled only that far. The cluster has three voters. */
+/** An earlier release has grown the cluster to three. The founder has a disk from when it voted alone, or has been refilled only that far. */
 @Tag("slow")
 @SuppressWarnings("NullAway.Init")
 class OutgrownDiskTest {
@@ -39,11 +36,11 @@ class OutgrownDiskTest {
         founder.start();
         second = cluster.newNode().start();
         third = cluster.newNode().start();
-        for (TestNode node : List.of(second, third))
-            HistoryTest.change(cluster, () -> cluster.leader().consensus().addVoter(node.id, node.address));
+        List.of(second, third).forEach(cluster::addAsAnEarlierReleaseDid);
         cluster.commit("sold");
         cluster.assertAllHold("a", "sold");
         rollBack.run();
+        TestCluster.asAnEarlierReleaseLeftIt(founder);
         cluster.leaderAmong(List.of(second, third));
     }
 
@@ -52,95 +49,34 @@ class OutgrownDiskTest {
         cluster.close();
     }
 
-    @Test
-    void itWaitsForTheVotersOnItsCommandLine() {
-        founder.nameVoters(cluster.nodes);
+    @ParameterizedTest
+    @CsvSource({"true, does not grow in place", "false, kestrel member adopt"})
+    void cutOffItDoesNotLeadWhateverItsCommandLineNames(boolean namesTheOthers, String reason) {
+        if (namesTheOthers) founder.nameVoters(cluster.nodes);
         cluster.isolate(founder);
 
         founder.start();
 
-        cluster.await("it to say so", () -> founder.waitingFor().contains("n2, n3 may hold a later log"));
+        cluster.await("it to say so", () -> founder.waitingFor().contains(reason));
         assertDoesNotLead();
         cluster.wires.mend();
         cluster.awaitAllConfirmed();
         cluster.assertAllHold("a", "sold");
     }
 
-    /** Expected to fail: it holds and hears just what a cluster of one does after a reboot. */
     @Test
-    void norDoesItSellIfItsCommandLineNamesNoOtherAndItIsCutOff() {
-        cluster.isolate(founder);
-
+    void onceItHasCaughtUpItIsAdoptedAndNeedsNoCommandAfterAPowerCut() {
+        founder.nameVoters(cluster.nodes);
         founder.start();
+        cluster.awaitAllConfirmed();
 
-        assumeFalse(
-                Eventually.within(TestCluster.A_WHILE.multipliedBy(4), founder::leads),
-                "expected failure: a disk from when its node voted alone leads without a sale");
-    }
+        cluster.nodes.forEach(TestNode::kill);
 
-    @Test
-    void ifItHasLedItStopsAsSoonAsItMeetsTheOthersAndIsMarked() {
-        cluster.isolate(founder);
-        cluster.commitAmong(List.of(founder.start()), "forked");
-
-        cluster.wires.mend();
-
-        cluster.await("it to give up its standing", () -> founder.applied().forfeited);
-        assertThat(founder.consensus().confirmed()).isFalse();
-        cluster.isolate(founder);
-        founder.stop();
-        founder.start();
-        assertThat(founder.consensus().details()).containsEntry("standing", "lost_data");
-        cluster.wires.mend();
-        cluster.await(
-                "it to know who judges its log",
-                () -> founder.consensus().members().size() == 3);
-    }
-
-    @Test
-    void alsoIfTheyCanCallItButCannotBeCalled() {
-        cluster.isolate(founder);
-        cluster.commitAmong(List.of(founder.start()), "forked");
-        // With no leader among them, only their questions reach it.
-        third.kill();
-        second.kill();
-        cluster.wires.mend();
-        cluster.wires.shutPort(second.address);
-
-        second.start();
-
-        cluster.await("it to give up its standing", () -> founder.applied().forfeited);
-        assertThat(founder.consensus().confirmed()).isFalse();
-    }
-
-    /** A fork that is longer than the cluster's log holds the point of any barrier. The process dies before it forfeits. */
-    @Test
-    @EnabledOnOs(OS.LINUX)
-    void andASealFromHearingOfItsBarrierDoesNotLetItLeadAloneAgain() {
-        cluster.isolate(founder);
-        cluster.commitAmong(List.of(founder.start()), "forked");
-        founder.kill();
-        founder.loseSeal();
-        markAsRefilling();
-        DataFolder folder = DataFolder.inspect(founder.directory, founder.clusterName, founder.id);
-        try (var log = SegmentLog.open(founder.directory.resolve("log"), founder.logOptions);
-                var sealer = new Sealer(SealDirectory.usual(), founder.directory)) {
-            var barrier = new LogPoint(log.lastIndex(), log.termAt(log.lastIndex()));
-            folder.recall(folder.bootVote().withFloor(barrier));
-            sealer.start(Objects.requireNonNull(folder.identity()), folder.bootVote(), log, folder::recall);
-            sealer.onHeardOfBarrier(barrier);
-        }
-        cluster.keepsSeals = true;
-
-        founder.start();
-
-        assertDoesNotLead();
-        cluster.await("it to give up its standing", () -> founder.applied().forfeited);
-        founder.stop();
-        founder.start();
-        cluster.await("its log to be read", () -> founder.consensus().details().containsKey("lastIndex"));
-        assertThat(founder.consensus().details()).containsEntry("standing", "lost_data");
-        assertThat(founder.applied().forfeited).isFalse();
+        assertThat(DataFolder.inspect(founder.directory, founder.clusterName, founder.id)
+                        .logStatus())
+                .isEqualTo(Candidacy.Log.ADOPTED);
+        cluster.nodes.forEach(TestNode::start);
+        cluster.awaitAllConfirmed();
     }
 
     @Test
@@ -166,7 +102,10 @@ class OutgrownDiskTest {
         third.kill();
         cluster.await("the leader to go", () -> second.consensus().leader() == null);
         founder.start();
-        cluster.await("them to meet", () -> founder.consensus().members().size() == 3);
+        cluster.await(
+                "them to meet",
+                () -> String.valueOf(second.consensus().details().get("votersHeard"))
+                        .contains(founder.id));
 
         Eventually.result(founder.consensus().vouch(true));
         second.changeHistory();

@@ -55,6 +55,8 @@ class RejoinTest {
                         .hasMessageContaining("Nothing was changed");
             }
 
+            // Beside an empty disk, it would otherwise have to be vouched for.
+            if (wiped) cluster.keepsSeals = true;
             witness.start();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a", "sold");
@@ -163,7 +165,7 @@ class RejoinTest {
     }
 
     @Test
-    void aColdStartWaitsForEveryVoterAndToleratesOneWipedDisk() {
+    void aColdStartWaitsForEveryVoterAndAWipedOneDoesNotCount() {
         try (var cluster = TestCluster.founded(directory, 3)) {
             cluster.commit("a");
             cluster.nodes.forEach(TestNode::kill);
@@ -175,9 +177,18 @@ class RejoinTest {
                     () -> cluster.running().stream()
                             .allMatch(node -> node.waitingFor().startsWith("n1, which")));
             cluster.assertNobodyIsConfirmed(cluster.running());
+            Runnable bringBack = cluster.copyDisk(late);
             late.wipe();
             late.start();
 
+            cluster.await(
+                    "them to name the way out",
+                    () -> cluster.others(late).stream()
+                            .allMatch(node -> node.waitingFor().contains("n1 has lost data")
+                                    && node.waitingFor().contains("kestrel member vouch --all")));
+            cluster.assertNobodyIsConfirmed(cluster.nodes);
+            bringBack.run();
+            late.start();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a");
         }

@@ -2,6 +2,9 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.rejoin.Barrier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -156,6 +161,41 @@ final class TestCluster implements AutoCloseable {
 
     void isolate(TestNode node) {
         others(node).forEach(other -> cut(node, other));
+    }
+
+    /** Around the leader's limits, which that release did not have. */
+    void addAsAnEarlierReleaseDid(TestNode newcomer) {
+        TestNode leader = leader();
+        Raft raft = leader.raft();
+        long term = leader.consensus().term();
+        await("it to join", () -> newcomer.consensus().history() != null);
+        long boot = Objects.requireNonNull(((Voter) newcomer.consensus()).historyStatus(false))
+                .incarnation()
+                .boot();
+        var barrier = new Barrier(Set.of(boot), List.of(newcomer.id), Map.of(newcomer.id, newcomer.address), 0);
+        long index = Eventually.result(raft.propose(term, barrier));
+        await("its address to be stored", () -> raft.durableIndex() >= index);
+        raft.startFeeding(term, newcomer.id);
+        Runnable nudge = () -> Eventually.result(raft.propose(term, Barrier.PLAIN));
+        await("it to count", () -> {
+            nudge.run();
+            return "confirmed".equals(newcomer.consensus().details().get("standing"));
+        });
+        CompletableFuture<Void> changed = raft.changeVoters(
+                term,
+                Stream.concat(raft.voters().all().stream(), Stream.of(newcomer.id))
+                        .toList());
+        await("it to vote", () -> {
+            nudge.run();
+            return changed.isDone();
+        });
+        changed.join();
+    }
+
+    /** Of a node that is stopped. That release named the log's owner, and adopted nothing. */
+    static void asAnEarlierReleaseLeftIt(TestNode node) {
+        delete(node.directory.resolve("log/owner"));
+        DataFolder.inspect(node.directory, node.clusterName, node.id).claimLog();
     }
 
     /** Stops the node, and returns a way to put its disk back as it is now. */

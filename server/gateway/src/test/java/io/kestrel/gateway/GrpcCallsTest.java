@@ -217,9 +217,15 @@ class GrpcCallsTest extends GatewayTest {
                 .setId("n4")
                 .setPeerAddress("h:4")
                 .build());
+        admin.replaceVoter(AdminWire.ReplaceVoterRequest.newBuilder()
+                .setReplaced("n2")
+                .setId("n5")
+                .setPeerAddress("h:5")
+                .build());
         admin.transferLeader(AdminWire.TransferLeaderRequest.getDefaultInstance());
         admin.vouch(AdminWire.VouchRequest.getDefaultInstance());
-        assertThat(store.adminSteps).containsExactly("found", "add n4 h:4", "transfer null", "vouch");
+        assertThat(store.adminSteps)
+                .containsExactly("found", "add n4 h:4", "replace n2 n5 h:5", "transfer null", "vouch");
         assertThatThrownBy(() -> admin.removeVoter(
                         AdminWire.RemoveVoterRequest.newBuilder().setId("n1").build()))
                 .hasMessage("FAILED_PRECONDITION: n1 is the last voter");

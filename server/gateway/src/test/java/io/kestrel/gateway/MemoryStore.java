@@ -232,6 +232,11 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
+    public CompletableFuture<Void> replaceVoter(String replaced, String id, String peerAddress) {
+        return step("replace " + replaced + " " + id + " " + peerAddress);
+    }
+
+    @Override
     public CompletableFuture<Void> removeVoter(String id) {
         return CompletableFuture.failedFuture(new IllegalStateException(id + " is the last voter"));
     }

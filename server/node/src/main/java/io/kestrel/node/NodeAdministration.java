@@ -32,6 +32,11 @@ record NodeAdministration(Supplier<NodeRuntime> runtime, Path folder) implements
     }
 
     @Override
+    public CompletableFuture<Void> replaceVoter(String replaced, String id, String peerAddress) {
+        return consensus().replaceVoter(replaced, id, peerAddress);
+    }
+
+    @Override
     public CompletableFuture<Void> removeVoter(String id) {
         return consensus().removeVoter(id);
     }

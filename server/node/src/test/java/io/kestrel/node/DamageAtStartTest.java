@@ -61,16 +61,17 @@ class DamageAtStartTest {
     }
 
     @Test
-    void onAFounderThatWasOnceAlone(@TempDir Path root) throws IOException {
-        try (var voters = new InProcessVoters(root, 1)) {
-            voters.addVoter();
-            voters.addVoter();
+    void onAFounderWhoseCommandLineNamesNoOtherVoterThatRuns(@TempDir Path root) throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            voters.replaceVoter("n2");
+            voters.replaceVoter("n3");
             Path folder = voters.folder("n1");
             voters.sell(1);
             await(() -> DataFolder.inspect(folder, "test", "n1")
                     .lastCheckpoint()
                     .voters()
-                    .contains("n3"));
+                    .all()
+                    .equals(List.of("n1", "n4", "n5")));
             Checkpoint early = DataFolder.inspect(folder, "test", "n1").lastCheckpoint();
             voters.sell(1);
             await(() -> voters.node("n1").state().log().head().position() == 2);

@@ -55,13 +55,14 @@ final class InProcessVoters implements AutoCloseable {
     }
 
     /** Every node is still started with the founders alone. */
-    void addVoter() throws IOException {
+    void replaceVoter(String replaced) throws IOException {
         String id = nameAnother();
         start(id);
         node(awaitOne(NodeStatus.Role.LEADER))
                 .administration()
-                .addVoter(id, address(id))
+                .replaceVoter(replaced, id, address(id))
                 .join();
+        stop(replaced);
         await(() -> status(id).ready());
     }
 

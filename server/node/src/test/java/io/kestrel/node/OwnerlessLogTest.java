@@ -3,9 +3,8 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.consensus.folder.AdoptionRequest;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.rejoin.Barrier;
@@ -52,31 +51,32 @@ class OwnerlessLogTest {
         }
     }
 
-    /** Expected to fail: the checkpoint says nothing of its log but an index and a term. */
+    /** The checkpoint says nothing of its log but an index and a term, so only an operator can tell. */
     @Test
-    void alsoIfItsIndexHasNoFiles() throws IOException {
+    void andServesNothingFromOneIfItsIndexHasNoFiles() throws IOException {
         try (var voters = new InProcessVoters(root, 1)) {
             voters.sell(2);
             stopAsEarlierRelease(voters, "n1");
             mountForeignLog(voters.folder("n1"), true);
             Disk.deleteTree(voters.folder("n1").resolve("index"));
 
-            Throwable refusal = catchThrowable(() -> voters.start("n1"));
+            voters.start("n1");
 
-            assumeTrue(refusal != null, "expected failure: the foreign log was taken for the folder's own");
-            assertThat(refusal).hasMessageContaining("names no owner");
+            await(() -> String.valueOf(voters.status("n1").waitingFor()).contains("kestrel member adopt"));
+            assertThat(voters.status("n1").ready()).isFalse();
+            assertThat(voters.folder("n1").resolve("log/owner")).doesNotExist();
         }
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void votersThatAllStartOnTheirOwnLogsServe(int count) throws IOException {
+    void votersThatAllStartOnTheirOwnLogsServeOnceAdopted(int count) throws IOException {
         try (var voters = new InProcessVoters(root, count)) {
             List<String> ids = List.of("n1", "n2", "n3").subList(0, count);
             voters.sell(2);
             for (String id : ids) stopAsEarlierRelease(voters, id);
 
-            ids.forEach(voters::start);
+            adoptAndStart(voters, ids);
 
             awaitSales(voters, ids, 2);
             for (String id : ids)
@@ -96,10 +96,11 @@ class OwnerlessLogTest {
             for (String id : ids) stopAsEarlierRelease(voters, id);
             mountForeignLog(voters.folder("n1"), true);
 
-            voters.start("n1");
+            adoptAndStart(voters, List.of("n1"));
             // Nobody has answered, so it cannot have heard of a difference.
             assertThat(voters.node("n1").healing().isDisputed()).isTrue();
-            List.of("n2", "n3").forEach(voters::start);
+            adoptAndStart(voters, List.of("n2", "n3"));
+            vouchOnceItCountsAsEmpty(voters, "n1");
 
             awaitSales(voters, ids, 2);
             for (String id : ids)
@@ -123,7 +124,8 @@ class OwnerlessLogTest {
             ChainHead sold = stopAllWithCheckpoints(voters, covering);
             mountLogWithOtherBarriers(voters.folder("n1"), covering == Covering.THE_SAME_EVENTS, 0);
 
-            THREE.forEach(voters::start);
+            adoptAndStart(voters, THREE);
+            vouchOnceItCountsAsEmpty(voters, "n1");
 
             await(() -> THREE.stream().allMatch(id -> voters.status(id).ready()));
             for (String id : THREE)
@@ -139,7 +141,7 @@ class OwnerlessLogTest {
             ChainHead sold = stopAllWithCheckpoints(voters, Covering.NO_ENTRY);
             mountLogWithOtherBarriers(voters.folder("n1"), false, 20);
 
-            THREE.forEach(voters::start);
+            adoptAndStart(voters, THREE);
 
             await(() -> voters.status("n1").ready()
                     || voters.node("n1").healing().details().toString().contains("move it elsewhere"));
@@ -159,7 +161,9 @@ class OwnerlessLogTest {
             stopAllWithCheckpoints(voters, covering);
             Disk.deleteTree(voters.folder("n3"));
 
-            THREE.forEach(voters::start);
+            adoptAndStart(voters, List.of("n1", "n2"));
+            voters.start("n3");
+            vouchOnceItCountsAsEmpty(voters, "n3");
 
             awaitSales(voters, THREE, 2);
         }
@@ -178,6 +182,21 @@ class OwnerlessLogTest {
             List.of("n1", "n2").forEach(voters::start);
 
             await(() -> !voters.node("n1").healing().isDisputed());
+        }
+    }
+
+    /** The operator adopts a foreign log too, so that only the voters can tell. */
+    private static void adoptAndStart(InProcessVoters voters, List<String> ids) throws IOException {
+        for (String id : ids) AdoptionRequest.file(voters.folder(id));
+        ids.forEach(voters::start);
+    }
+
+    /** It then adds nothing, and two voters without seals are too few. */
+    private static void vouchOnceItCountsAsEmpty(InProcessVoters voters, String emptied) {
+        await(() -> "lost_data".equals(voters.status(emptied).details().get("standing")));
+        for (String id : THREE) {
+            if (!id.equals(emptied))
+                voters.node(id).administration().vouch(false).join();
         }
     }
 

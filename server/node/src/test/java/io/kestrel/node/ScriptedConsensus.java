@@ -215,6 +215,11 @@ final class ScriptedConsensus implements Consensus {
     }
 
     @Override
+    public CompletableFuture<Void> replaceVoter(String replaced, String id, String peerAddress) {
+        return notScripted();
+    }
+
+    @Override
     public CompletableFuture<Void> removeVoter(String id) {
         return notScripted();
     }

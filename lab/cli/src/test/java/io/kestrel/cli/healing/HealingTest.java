@@ -273,7 +273,8 @@ class HealingTest {
 
     private void spoilAnUncommittedEntryAndAwaitRecovery() throws IOException {
         LocalNode hurt = cluster.leader();
-        cluster.killAllAndLoseSeals();
+        cluster.killAll();
+        hurt.loseSeal();
         var vandal = new Vandal(hurt);
         vandal.appendUncommitted("never committed");
         vandal.spoil("never committed");

@@ -3,6 +3,7 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
@@ -36,15 +37,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EarlierReleasesTest extends RealProcessTest {
     private static final String CLUSTER = "local-30dc2615";
 
+    /** These also set a rule of one seat a fan, which declined the key one-too-many. */
+    private static final List<String> WITH_A_RULE = List.of("bcd52a12", "2f8ca06c");
+
     /** Every copy of these folders has the same history and nodes, so another run's seals would call them old. */
     private final Path seals = SealDirectory.usual().path().resolve("test-" + UUID.randomUUID());
 
     @ParameterizedTest
-    @ValueSource(strings = {"4f49d9d", "a69ddc4f"})
+    @ValueSource(strings = {"4f49d9d", "bcd52a12", "a69ddc4f", "2f8ca06c"})
     void itsDataFoldersOpenAndMoveToTheNewestFormat(String release) throws IOException {
         start(unpackedCluster(release));
 
         assertHoldsSales(240);
+        if (WITH_A_RULE.contains(release)) assertHoldsItsRuleAndClosedKey();
         cluster.nodes()
                 .forEach(node -> node.await(
                         "at the newest format",
@@ -69,7 +74,14 @@ class EarlierReleasesTest extends RealProcessTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4f49d9d, backup, 200", "a69ddc4f, backup, 200", "a69ddc4f, archive, 240"})
+    @CsvSource({
+        "4f49d9d, backup, 200",
+        "a69ddc4f, backup, 200",
+        "a69ddc4f, archive, 240",
+        "bcd52a12, backup, 200",
+        "2f8ca06c, backup, 200",
+        "2f8ca06c, archive, 240"
+    })
     void itsBackupRestores(String release, String copy, int sales) throws IOException {
         Path restored = dir.resolve("restored");
         String backup = unpack(release).resolve(copy).toString();
@@ -79,6 +91,7 @@ class EarlierReleasesTest extends RealProcessTest {
         start(ClusterOptions.in(restored).light());
 
         assertHoldsSales(sales);
+        if (WITH_A_RULE.contains(release)) assertHoldsItsRuleAndClosedKey();
     }
 
     @Test
@@ -111,6 +124,15 @@ class EarlierReleasesTest extends RealProcessTest {
         assertThat(committed(client.append(sale("new", "ada"))).first().value()).isEqualTo(count + 1);
     }
 
+    private void assertHoldsItsRuleAndClosedKey() {
+        KestrelClient client = client();
+        assertThat(client.append(sale("second", "ada"))).isInstanceOf(AppendResult.Declined.class);
+        assertThat(client.append(sale("other", "bo").withKey("one-too-many")))
+                .isInstanceOfSatisfying(
+                        AppendResult.Declined.class,
+                        declined -> assertThat(declined.duplicate()).isTrue());
+    }
+
     private ClusterOptions unpackedCluster(String release) throws IOException {
         Path folder = unpack(release);
         closedAfterwards(() -> Folders.delete(seals));
@@ -119,6 +141,8 @@ class EarlierReleasesTest extends RealProcessTest {
         LocalCluster.prepare(options).save();
         Path file = folder.resolve("cluster.json");
         Files.writeString(file, Files.readString(file).replaceAll("local-[0-9a-f]{8}", CLUSTER));
+        for (ClusterFile.Node node : ClusterFile.readFrom(folder).orElseThrow().nodes())
+            CommandRun.of("member", "adopt", node.dataDir().toString()).succeeded();
         return options;
     }
 

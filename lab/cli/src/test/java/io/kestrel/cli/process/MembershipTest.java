@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 /** The {@code member} commands, in the middle of a sale. */
 class MembershipTest extends RealProcessTest {
     @Test
-    void oneVoterGrowsToThreeAndThenOutlivesTheFirst() {
-        start(1);
+    void threeVotersGrowToFiveAndThenOutliveTwoFounders() {
+        start(3);
         Buyers buyers = startBuyers();
 
         for (int i = 0; i < 2; i++) {
@@ -19,8 +19,9 @@ class MembershipTest extends RealProcessTest {
             kestrel("member", "add", node.id(), node.spec().peer()).succeeded();
             buyers.awaitMoreSales();
         }
-        assertThat(voters()).containsExactlyInAnyOrder("n1", "n2", "n3");
+        assertThat(voters()).containsExactlyInAnyOrder("n1", "n2", "n3", "n4", "n5");
         cluster.awaitReady();
+        cluster.node("n2").kill();
         cluster.node("n1").kill();
         buyers.awaitMoreSales();
 

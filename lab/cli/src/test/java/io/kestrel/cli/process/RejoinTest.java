@@ -266,6 +266,15 @@ class RejoinTest extends RealProcessTest {
         nothingIsServedBy(List.of(witness, absent));
 
         leader.start();
+        if (rebooted
+                && "lost_data"
+                        .equals(witness.await("listening", _ -> true).details().get("standing"))) {
+            leader.await(
+                    "giving advice",
+                    status -> String.valueOf(status.waitingFor()).contains("vouch --all"));
+            kestrel("member", "vouch", "--all").succeeded();
+            cluster.awaitReady();
+        }
         for (LocalNode node : cluster.nodes()) {
             assertThat(at(node).settle(sale("A1", "bo")))
                     .isEqualTo(new AppendResult.Conflict(new AppendResult.BrokenClause(0, sold)));

@@ -29,7 +29,7 @@ class SilentNodeTest extends RealProcessTest {
 
     @Test
     void aLongTimeoutIsNotSpentOnTheVoterThatIsToBeRemoved() {
-        start(3);
+        start(4);
         LocalNode frozen = cluster.followers().getFirst();
         frozen.pause();
 

@@ -152,7 +152,8 @@ class StorageBugsOfOtherStoresTest extends RealProcessTest {
         Buyers buyers = startBuyers();
         buyers.awaitMoreSales();
         LocalNode damaged = cluster.leader();
-        cluster.killAllAndLoseSeals();
+        cluster.killAll();
+        damaged.loseSeal();
         List<Path> segments = segmentsOf(damaged);
         flipABit(segments.get(segments.size() / 2));
         Files.write(segments.getLast(), new byte[0]);

@@ -48,7 +48,7 @@ class UpAndDownTest extends RealProcessTest {
 
     @Test
     void aClusterThatHasLostAMemberIsResumed() {
-        inDir("up", "--detach", "--base-port", "0").succeeded();
+        inDir("up", "--detach", "--nodes", "4", "--base-port", "0").succeeded();
         inDir("member", "remove", "n3", "--timeout", "120").succeeded();
         inDir("down").succeeded();
 

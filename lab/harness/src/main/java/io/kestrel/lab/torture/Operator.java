@@ -83,7 +83,19 @@ record Operator(Workload workload, Dice dice) {
                         .addVoter(joining.id(), joining.node().spec().advertisedPeer()));
         Supplier<Optional<String>> remove = () ->
                 order(staying, leaving, false, node -> node.admin(ORDER_TIMEOUT).removeVoter(leaving.id()));
-        return dice.percent(60) ? add.get().or(remove) : remove.get().or(add);
+        if (dice.percent(60))
+            return order(
+                            staying,
+                            joining,
+                            true,
+                            node -> node.admin(ORDER_TIMEOUT)
+                                    .replaceVoter(
+                                            leaving.id(),
+                                            joining.id(),
+                                            joining.node().spec().advertisedPeer()))
+                    .or(() -> order(staying, leaving, false, _ -> {}));
+        // In two steps, through four voters.
+        return staying.size() < 4 ? add.get().or(remove) : remove.get().or(add);
     }
 
     private Optional<String> order(List<Machine> staying, Machine subject, boolean toVote, Consumer<NodeHandle> order) {

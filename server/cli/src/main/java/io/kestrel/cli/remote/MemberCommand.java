@@ -29,6 +29,7 @@ import picocli.CommandLine.Parameters;
         name = "member",
         description = "List and change the voters, while the cluster runs.",
         synopsisSubcommandLabel = "COMMAND",
+        subcommands = AdoptCommand.class,
         footer = """
 
         Examples:
@@ -54,19 +55,26 @@ public final class MemberCommand {
     @Command(
             name = "add",
             sortOptions = false,
-            description = {"Add a voter. It counts only once it has caught up.", START_FIRST})
+            description = {
+                "Add a fourth or fifth voter. It counts only once it has caught up.",
+                START_FIRST + " A cluster of one or two grows only by a restore into a new cluster."
+            })
     void add(
             @Parameters(paramLabel = "ID") String id,
             @Parameters(paramLabel = "PEER", description = "Its peer address, as HOST:PORT.") Address peer,
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
-        addVoter(id, peer, connection, output);
+        new AdminCall(connection, output)
+                .keepAsking(id + " is catching up", admin -> admin.addVoter(id, peer.toString()));
         done(output, id + " has caught up and votes.");
     }
 
-    @Command(name = "remove", sortOptions = false, description = "Remove a voter, running or not.")
+    @Command(
+            name = "remove",
+            sortOptions = false,
+            description = "Remove a voter, running or not, if at least three remain.")
     void remove(@Parameters(paramLabel = "ID") String id, @Mixin ConnectOptions connection, @Mixin Output output) {
-        removeVoter(id, connection, output);
+        new AdminCall(connection, output).keepAsking("removing " + id, admin -> admin.removeVoter(id));
         done(output, id + " is no longer a member, and can be stopped.");
     }
 
@@ -74,7 +82,7 @@ public final class MemberCommand {
             name = "replace",
             sortOptions = false,
             description = {
-                "Add a voter, and remove another once it has caught up.",
+                "Swap a voter for a new one in one change, once that has caught up.",
                 START_FIRST
                         + " If the command is cut short, repeat it. A node that keeps its id and address needs no command: start it on an empty folder."
             })
@@ -84,17 +92,8 @@ public final class MemberCommand {
             @Parameters(paramLabel = "PEER", description = "The new node's peer address, as HOST:PORT.") Address peer,
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
-        if (oldId.equals(newId)) throw CommandFailure.invalid("The new node needs an id of its own.");
-        List<Member> members = ClusterProbe.beforeAChange(connection).voters();
-        // With the new voter in and the old one gone, this is a repeat. The leader still refuses an id that never was a
-        // voter.
-        if (members.stream()
-                .noneMatch(member -> member.id().equals(oldId) || member.id().equals(newId))) {
-            throw CommandFailure.invalid(oldId + " is not a member. Nothing was changed. See 'kestrel member list'.");
-        }
-        // Adding comes first, so that the data is never on fewer disks than before.
-        addVoter(newId, peer, connection, output);
-        removeVoter(oldId, connection, output);
+        new AdminCall(connection, output)
+                .keepAsking(newId + " is catching up", admin -> admin.replaceVoter(oldId, newId, peer.toString()));
         done(output, newId + " has replaced " + oldId + ", which can be stopped.");
     }
 
@@ -210,15 +209,6 @@ public final class MemberCommand {
                 .getOrDefault(addresses.getFirst(), Optional.empty())
                 .orElseThrow()
                 .node();
-    }
-
-    private static void addVoter(String id, Address peer, ConnectOptions connection, Output output) {
-        new AdminCall(connection, output)
-                .keepAsking(id + " is catching up", admin -> admin.addVoter(id, peer.toString()));
-    }
-
-    private static void removeVoter(String id, ConnectOptions connection, Output output) {
-        new AdminCall(connection, output).keepAsking("removing " + id, admin -> admin.removeVoter(id));
     }
 
     private static void done(Output output, String text) {

@@ -146,11 +146,18 @@ final class Requests {
     }
 
     private void operations() {
-        for (String step : List.of("Init", "AddVoter", "RemoveVoter", "TransferLeader", "Vouch", "Verify"))
+        for (String step :
+                List.of("Init", "AddVoter", "ReplaceVoter", "RemoveVoter", "TransferLeader", "Vouch", "Verify"))
             least(ADMIN + step, Kept.WAITING);
         for (String step : List.of("init", "transfer-leader", "vouch"))
             http("POST", "/v1/admin/" + step, "", Kept.WAITING, "");
         http("POST", "/v1/admin/add-voter", "", Kept.WAITING, "{\"id\":\"n2\",\"peer\":\"127.0.0.1:1\"}");
+        http(
+                "POST",
+                "/v1/admin/replace-voter",
+                "",
+                Kept.WAITING,
+                "{\"replaced\":\"n1\",\"id\":\"n2\",\"peer\":\"127.0.0.1:1\"}");
         http("POST", "/v1/admin/remove-voter", "", Kept.WAITING, "{\"id\":\"n2\"}");
         http("GET", "/v1/cluster", "", Kept.WAITING, "");
         var start = ByteBuffer.allocate(ChainHead.BYTES);

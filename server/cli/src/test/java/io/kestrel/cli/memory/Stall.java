@@ -30,6 +30,7 @@ final class Stall implements InstantSource {
     private static final Set<String> ADMIN_STEPS = Set.of(
             "found",
             "addVoter",
+            "replaceVoter",
             "removeVoter",
             "transferLeadership",
             "vouch",

@@ -1,7 +1,5 @@
 package io.kestrel.consensus.core;
 
-import java.util.Collection;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the core knows of the node that it runs in. No method blocks. */
@@ -32,24 +30,12 @@ public interface CoreHost {
     /** Changes whenever events are applied. */
     long appliedPosition();
 
-    /** The voters on its command line. */
-    Collection<String> namedVoters();
-
-    /** The founders, and the nodes that the log has begun to add. */
-    Set<String> nodesInHistory();
-
-    default boolean isInHistory(String node) {
-        return nodesInHistory().contains(node);
-    }
+    /** Whether that node founded the cluster, or has been a voter in the entries applied here. */
+    boolean hasVoted(String node);
 
     /** The address at which the log has last begun to add that node, if it has. */
     @Nullable
     String addedAt(String node);
-
-    /** Whether its command line has that node at another address than its log, by which it is called. */
-    default boolean isNamedElsewhere(String node) {
-        return false;
-    }
 
     /** Whether another voter's log contradicts this one's, and no majority has said which is right. */
     boolean isLogDisputed();

@@ -4,7 +4,6 @@ import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
-import java.util.List;
 import java.util.function.Predicate;
 
 /** The world, as the parts of the core share it. */
@@ -18,11 +17,6 @@ public record Environment(
         CoreHost node) {
     long now() {
         return node.nanos();
-    }
-
-    /** By this node's own log. */
-    boolean votesAlone() {
-        return raft.voters().all().equals(List.of(id));
     }
 
     /** A plain majority, for questions of speed. Questions of safety go to {@link Quorum} with each voter's real standing. */

@@ -1,21 +1,21 @@
 package io.kestrel.consensus.core;
 
 import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.ClusterSize;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One operator's request to a leader: to add a voter, to remove one, or to move leadership. It goes on tick by tick. */
+/** One operator's request to a leader: to add, replace or remove a voter, or to move leadership. It goes on tick by tick. */
 public final class MembershipChange {
     private static final long SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long NUDGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -30,14 +30,35 @@ public final class MembershipChange {
     /**
      * @param id for a transfer, empty means the best-placed voter
      * @param address of a voter to add
+     * @param replaced the voter that leaves in the same joint change as that one joins, or empty
      */
-    public record Command(Kind kind, String id, String address) {}
+    public record Command(Kind kind, String id, String address, String replaced) {
+        public Command(Kind kind, String id, String address) {
+            this(kind, id, address, "");
+        }
+
+        /** Who would vote afterwards. */
+        public List<String> appliedTo(List<String> voters) {
+            Set<String> next = new TreeSet<>(voters);
+            if (kind == Kind.ADD) next.add(id);
+            next.remove(kind == Kind.REMOVE ? id : replaced);
+            return List.copyOf(next);
+        }
+
+        /** Why it can never be done to these voters, or null. What is so already may be asked for again. */
+        public @Nullable String objectionAmong(List<String> voters) {
+            List<String> next = appliedTo(voters);
+            if (next.equals(voters)) return null;
+            if (!replaced.isEmpty() && !voters.contains(replaced))
+                return "there is no voter " + replaced + "; the voters are " + voters;
+            return ClusterSize.objectionToChange(voters.size(), next.size());
+        }
+    }
 
     final Command command;
 
     private final Environment env;
     private final Leader leader;
-    private final ReturnedFounders returned;
     private final String id;
     private final BooleanSupplier isTurnFree;
     private final List<Consumer<Completion>> callers = new ArrayList<>();
@@ -55,7 +76,6 @@ public final class MembershipChange {
         this.leader = leader;
         this.command = command;
         this.isTurnFree = isTurnFree;
-        returned = new ReturnedFounders(env);
         id = command.id;
         stageNanos = env.now();
         onTick = this::awaitOffice;
@@ -93,45 +113,41 @@ public final class MembershipChange {
             if (waitedLong()) tryLater("there is no leader just now");
         } else if (env.raft().voters().isChanging()) {
             end(MembershipChanges.UNDER_WAY);
+        } else if (command.objectionAmong(voters()) instanceof String objection) {
+            end(new Completion.Impossible(objection));
         } else {
             next(() -> {});
             switch (command.kind) {
                 case ADD -> add(command.address);
-                case REMOVE -> remove();
+                case REMOVE -> remove(id);
                 case TRANSFER -> transfer();
             }
         }
     }
 
     private void add(String address) {
-        if (id.equals(env.id())) settle();
         // A repeated request waits too, for its caller may remove another voter next.
-        else if (voters().contains(id)) next(() -> awaitFit(0, this::settle));
-        else if (returned.bars(id, voters())) refuseFounder();
-        else if (env.node().addedAt(id) instanceof String former && !former.equals(address)) refuseMove(former);
+        if (voters().contains(id))
+            next(id.equals(env.id()) ? this::finishRepeat : () -> awaitFit(0, this::finishRepeat));
+        else if (env.node().hasVoted(id)) refuseId("was a voter before");
+        else if (env.node().addedAt(id) instanceof String former && !former.equals(address))
+            refuseId("was added before, at " + former);
+        else if (command.replaced.equals(env.id())) leaveToSuccessor();
         else propose(new Barrier(Set.of(), Map.of(id, address)), index -> next(() -> feed(index)));
     }
 
-    private void refuseFounder() {
-        end(new Completion.Impossible(
-                ("%s founded this cluster and was removed. It cannot return under that id while %s, which did so, is a voter, "
-                                + "since old disks would wait for neither. Start it on an empty folder with a new id, and add that.")
-                        .formatted(id, returned.among(voters()).getFirst())));
+    /** The newcomer votes already. The voter that it was to replace may too, if it joined by a plain addition. */
+    private void finishRepeat() {
+        next(() -> {});
+        if (command.objectionAmong(voters()) instanceof String objection) end(new Completion.Impossible(objection));
+        else remove(command.replaced);
     }
 
-    private void refusePair(List<String> pair) {
+    /** The first disk of that id has forgotten whatever the second promises, so it would be an old disk for ever. */
+    private void refuseId(String why) {
         end(new Completion.Impossible(
-                ("%s is a founder that was removed before. It cannot be one of just two voters, since old disks would not wait for it. "
-                                + "Add a node with a new id first, or do without that founder.")
-                        .formatted(returned.among(pair).getFirst())));
-    }
-
-    /** Rules 10 and 12 await an id, at the address in the old disk's log. What answers there must be that voter. */
-    private void refuseMove(String former) {
-        end(new Completion.Impossible(
-                ("%s was added before, at %s. It cannot return at another address under that id, since old disks would take "
-                                + "its former machine for it. Start it on an empty folder with a new id, and add that.")
-                        .formatted(id, former)));
+                "%s %s, and an id is never used twice. Start the node on an empty folder with a new id, and add that."
+                        .formatted(id, why)));
     }
 
     private void feed(long addressIndex) {
@@ -161,12 +177,15 @@ public final class MembershipChange {
     }
 
     private void promote() {
-        List<String> grown = Stream.concat(voters().stream(), Stream.of(id)).toList();
-        // A fourth node or another founder may have come while this one caught up.
-        if (returned.bars(id, voters())) refuseFounder();
-        else if (returned.leaveOneOther(grown)) refusePair(grown);
-        else if (returned.needOthersIn(grown)) changeOnceStored(grown);
-        else changeVoters(grown);
+        List<String> wanted = command.appliedTo(voters());
+        // Other changes may have been made while this one caught up.
+        if (command.objectionAmong(voters()) instanceof String objection) end(new Completion.Impossible(objection));
+        else if (!command.replaced.isEmpty() || needsEveryVoter(wanted)) changeOnceStored(wanted);
+        else changeVoters(wanted);
+    }
+
+    private boolean needsEveryVoter(List<String> wanted) {
+        return ClusterSize.needsEveryVoter(voters().size(), wanted.size());
     }
 
     /**
@@ -180,27 +199,28 @@ public final class MembershipChange {
         env.raft().propose(leader.term, Barrier.PLAIN, _ -> nudging = false);
     }
 
-    private void remove() {
-        List<String> rest = voters().stream().filter(voter -> !voter.equals(id)).toList();
-        if (!voters().contains(id)) settle();
-        else if (rest.isEmpty()) end(new Completion.Impossible(id + " is the only voter"));
-        else if (returned.leaveOneOther(rest)) refusePair(rest);
+    private void remove(String leaving) {
+        List<String> rest = command.appliedTo(voters());
+        if (!voters().contains(leaving)) settle();
         // Asked now, not remembered: if the rest are no quorum, the change can neither commit nor be taken back.
-        else leader.proveLeadership(() -> Voters.of(rest), proof -> removeIfProved(proof, rest));
+        else leader.proveLeadership(() -> Voters.of(rest), proof -> removeIfProved(proof, leaving, rest));
     }
 
-    private void removeIfProved(Completion proof, List<String> rest) {
+    private void removeIfProved(Completion proof, String leaving, List<String> rest) {
         if (ending) return;
         if (!(proof instanceof Completion.Succeeded)) {
             tryLater("without %s, too few of %s are running and confirmed. Remove a dead voter first."
-                    .formatted(id, rest));
-        } else if (id.equals(env.id())) {
-            // A leader that removed itself would leave the others to an election, and could hold the only copy of the
-            // change.
-            next(() -> handOver(leader.followers.bestSuccessor(_ -> true), "no other voter is", this::end));
+                    .formatted(leaving, rest));
+        } else if (leaving.equals(env.id())) {
+            leaveToSuccessor();
         } else {
             changeOnceStored(rest);
         }
+    }
+
+    /** A leader that removed itself would leave the others to an election, and could hold the only copy of the change. */
+    private void leaveToSuccessor() {
+        next(() -> handOver(leader.followers.bestSuccessor(_ -> true), "no other voter is", this::end));
     }
 
     private void changeOnceStored(List<String> wanted) {
@@ -208,20 +228,29 @@ public final class MembershipChange {
         propose(Barrier.PLAIN, index -> onTick = () -> awaitStored(index, wanted));
     }
 
-    /** A voter may answer heartbeats and yet store nothing, so those wanted must first show that they could commit an entry. */
+    /**
+     * A voter may answer heartbeats and yet store nothing, so those wanted must first show that they could commit an entry. For a
+     * fifth voter, all four must store it. That comes before the joint entry is written, since Raft cannot take that back: so no
+     * later leader finds one that it may not commit, and no commit waits for a voter that falls silent.
+     */
     private void awaitStored(long index, List<String> wanted) {
-        boolean couldCommit = env.quorum().reached(Voters.of(wanted), voter -> worthAsHolderOf(index, voter));
-        Predicate<String> holdsIt = voter -> worthAsHolderOf(index, voter) instanceof Standing worth && worth.trusted();
-        if (couldCommit && returned.haveEnoughOthersIn(wanted, holdsIt)) {
+        List<String> silent = voters().stream()
+                .filter(voter -> needsEveryVoter(wanted)
+                        && !(worthAsHolderOf(index, voter) instanceof Standing worth && worth.trusted()))
+                .toList();
+        if (silent.isEmpty() && env.quorum().reached(Voters.of(wanted), voter -> worthAsHolderOf(index, voter))) {
             changeVoters(wanted);
-        } else if (env.now() - stageNanos > STORING_LIMIT_TIMEOUTS * env.electionTimeoutNanos()) {
+            return;
+        }
+        if (env.now() - stageNanos <= STORING_LIMIT_TIMEOUTS * env.electionTimeoutNanos()) return;
+        if (silent.isEmpty()) {
             tryLater(
-                    "%s %s, too few of %s store new entries%s. Remove a voter whose disk hangs or is full first, or let one that is behind catch up."
-                            .formatted(
-                                    command.kind == Kind.ADD ? "with" : "without",
-                                    id,
-                                    wanted,
-                                    couldCommit ? ", not counting a founder that was added again" : ""));
+                    "%s %s, too few of %s store new entries. Remove a voter whose disk hangs or is full first, or let one that is behind catch up."
+                            .formatted(command.kind == Kind.ADD ? "with" : "without", id, wanted));
+        } else {
+            tryLater(
+                    "a fifth voter is added only once all four have stored the change, and %s did not. It is called off. Bring back or replace that voter, and repeat the command."
+                            .formatted(String.join(", ", silent)));
         }
     }
 
@@ -262,7 +291,7 @@ public final class MembershipChange {
     }
 
     private void changeVoters(List<String> voters) {
-        next(command.kind == Kind.ADD ? this::nudge : () -> {});
+        next(feeds ? this::nudge : () -> {});
         env.raft().changeVoters(leader.term, voters, this::end);
     }
 

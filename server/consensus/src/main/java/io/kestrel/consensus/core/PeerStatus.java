@@ -27,21 +27,7 @@ public record PeerStatus(
         Voters voters,
         String leader,
         boolean wantsLeader,
-        Health health,
-        Misgivings misgivings) {
-    public PeerStatus(
-            String id,
-            Incarnation incarnation,
-            Profile profile,
-            long term,
-            LogPoint lastEntry,
-            Voters voters,
-            String leader,
-            boolean wantsLeader,
-            Health health) {
-        this(id, incarnation, profile, term, lastEntry, voters, leader, wantsLeader, health, Misgivings.NONE);
-    }
-
+        Health health) {
     /**
      * @param startedMillis when its process began, by its own clock. It only breaks ties, and all voters see the same number.
      * @param quorum as its settings have it
@@ -56,11 +42,6 @@ public record PeerStatus(
     /** Of a node that has no history yet, or cannot read its log. */
     public static PeerStatus withoutLog(String id, Incarnation incarnation, Profile profile, Health health) {
         return new PeerStatus(id, incarnation, profile, 0, new LogPoint(0, 0), Voters.NONE, "", false, health);
-    }
-
-    /** It has a history, and cannot say yet what its log holds. */
-    boolean isRecovering() {
-        return history() != null && term == 0 && lastEntry.index() == 0 && leader.isEmpty() && !wantsLeader;
     }
 
     public Standing standing() {
@@ -99,8 +80,8 @@ public record PeerStatus(
         profile.seals.writeTo(out);
         out.number(term).number(lastEntry.index()).number(lastEntry.term());
         voters.writeTo(out).text(leader).flag(wantsLeader).choice(health);
-        // Last, where an earlier release does not look.
-        return misgivings.writeTo(profile.seals.forgotten().writeTo(out)).toBytes();
+        // Protocol 3 allows a further field after this, and takes its absence for no objection to any candidate.
+        return profile.seals.forgotten().writeTo(out).toBytes();
     }
 
     public static PeerStatus parse(byte[] bytes) {
@@ -120,23 +101,7 @@ public record PeerStatus(
                 in.text(),
                 in.flag(),
                 in.choice(Health.values()));
-        if (in.hasMore()) status = status.havingForgotten(LogPoint.readFrom(in));
-        return in.hasMore() ? status.with(Misgivings.readFrom(in)) : status;
-    }
-
-    /** An earlier release does not read misgivings, so a caller that they bar hears that this node wants no leader. */
-    public PeerStatus asToldTo(PeerStatus caller) {
-        boolean isProvedWhole = standing() == Standing.SEALED || standing() == Standing.CONFIRMED;
-        // To a caller without a log, the flag shows that an empty node has read its own. Two spares would await each
-        // other for ever. One that has misgivings itself also reads these, so it needs no such hint.
-        boolean isEmptyAndReadsThem = caller.lastEntry.index() == 0 && !caller.misgivings.equals(Misgivings.NONE);
-        return isProvedWhole || isEmptyAndReadsThem || misgivings.allow(caller)
-                ? this
-                : new PeerStatus(id, incarnation, profile, term, lastEntry, voters, leader, false, health, misgivings);
-    }
-
-    PeerStatus with(Misgivings held) {
-        return new PeerStatus(id, incarnation, profile, term, lastEntry, voters, leader, wantsLeader, health, held);
+        return status.havingForgotten(LogPoint.readFrom(in));
     }
 
     private PeerStatus havingForgotten(LogPoint entry) {

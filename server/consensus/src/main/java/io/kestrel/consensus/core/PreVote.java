@@ -1,5 +1,6 @@
 package io.kestrel.consensus.core;
 
+import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
@@ -118,9 +119,9 @@ final class PreVote {
         // A voter may store an entry and never hear that it has committed. Then its seal gives it no floor.
         Predicate<String> neverHeldMore = id ->
                 all.get(id) instanceof PeerStatus voter && votes.apply(id) != null && !voter.mayHaveHeldMoreThan(last);
-        Function<String, @Nullable Standing> firmVotes = id ->
-                all.get(id) instanceof PeerStatus voter && voter.misgivings().allow(candidate) ? votes.apply(id) : null;
-        return quorum.elects(candidate.id(), candidate.voters(), firmVotes)
+        // Only its own node knows what a log's candidacy is. Overrating a peer's costs this one a head start.
+        Candidacy candidacy = candidate.id().equals(rejoin.id()) ? rejoin.candidacy() : Candidacy.ORDINARY;
+        return quorum.reached(candidate.voters(), candidacy.counting(votes))
                 && !highestFloor.isAfter(last)
                 && candidate.voters().everyMajorityHasOneOf(neverHeldMore);
     }

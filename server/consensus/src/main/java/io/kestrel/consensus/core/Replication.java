@@ -48,9 +48,6 @@ public interface Replication {
     /** This entry is committed. It counts only once the log holds it, with that term. */
     void learnCommit(LogPoint committed);
 
-    /** Calls back only if the log ends before this entry, or has another in its place. */
-    void ifLacking(LogPoint entry, Runnable then);
-
     /** Stands for the term after {@code highestTerm}, unless this node has meanwhile heard of a later one. */
     void stand(long highestTerm, Runnable onBegun);
 

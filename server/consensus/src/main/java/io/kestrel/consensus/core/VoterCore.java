@@ -19,9 +19,6 @@ public final class VoterCore {
     private final ElectionTimer timer;
     private final Fitness fitness;
     private final LeaderSearch search;
-    private final RecentCallers callers;
-    private final SoleVoter soleVoter;
-    private final LaterVoterWatch laterVoters;
     private final MembershipChanges changes;
     private final CallWatch callWatch;
     private final StallTimer applying = new StallTimer();
@@ -43,9 +40,6 @@ public final class VoterCore {
         search = new LeaderSearch(env, poller, this::status);
         changes = new MembershipChanges(env);
         callWatch = new CallWatch(env);
-        callers = new RecentCallers(env);
-        soleVoter = new SoleVoter(env, poller, callers);
-        laterVoters = new LaterVoterWatch(env, poller, callers);
     }
 
     /** Call it every few milliseconds. */
@@ -58,7 +52,6 @@ public final class VoterCore {
         if (leader() == null) timer.onGone(env.id());
         reviewHandOver();
         changes.tick();
-        soleVoter.tick();
         if (wantsLeader() && lastLeader != null) lastLeader.onDeposed();
         if (wantsLeader()) search.search();
         else search.rest(timer.leader());
@@ -72,7 +65,6 @@ public final class VoterCore {
         // Rejoin rule 1: the standing from before anything that this request could change.
         Incarnation before = env.rejoin().incarnation();
         long term = env.raft().term();
-        soleVoter.onHeartbeat(heartbeat);
         if (heartbeat.resigning()) {
             timer.onResigned(heartbeat.leader(), heartbeat.term());
         } else if (heartbeat.term() >= term) {
@@ -108,7 +100,6 @@ public final class VoterCore {
 
     public void onAskedForStatusBy(PeerStatus caller) {
         callWatch.onAskedBy(caller.id());
-        callers.onCall(caller);
     }
 
     /** The first sign that a peer's process has died. */
@@ -144,7 +135,7 @@ public final class VoterCore {
 
     public PeerStatus status() {
         Replication raft = env.raft();
-        var status = new PeerStatus(
+        return new PeerStatus(
                 env.id(),
                 env.rejoin().incarnation(),
                 env.node().profile(),
@@ -155,11 +146,6 @@ public final class VoterCore {
                 // A vote would queue behind that write, and an election that counted on it would fail.
                 wantsLeader() && !fitness.isWritingSlowly() && !env.node().awaitsItsArchive(),
                 fitness.health());
-        return status.with(laterVoters.review(status));
-    }
-
-    public SoleVoter soleVoter() {
-        return soleVoter;
     }
 
     /** Whom this node believes to lead. */

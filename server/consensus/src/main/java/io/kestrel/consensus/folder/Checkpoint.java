@@ -10,23 +10,38 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * An entry that was applied and synced, and what Raft would have learnt from the log up to there.
  *
  * @param addresses those of the voters that were added since the founding
  * @param unsealedStarts for each node, the last barrier which said that it started with no valid seal
+ * @param retired the nodes that were added, voted and were removed. Their ids are never used again.
  */
 public record Checkpoint(
         long index,
         long term,
         Voters voters,
         Map<String, String> addresses,
-        Map<String, UnsealedStart> unsealedStarts) {
+        Map<String, UnsealedStart> unsealedStarts,
+        Set<String> retired) {
     public static final Checkpoint START = new Checkpoint(0, 0, Voters.NONE, Map.of(), Map.of());
 
     /** 1 had the boots alone, and was in no release. */
     private static final long BOOTS_VERSION = 2;
+
+    /** Comes where a node's id would among the boots, and is no id. An earlier release passes over what it does not know there. */
+    private static final String RETIRED = "retired:";
+
+    public Checkpoint(
+            long index,
+            long term,
+            Voters voters,
+            Map<String, String> addresses,
+            Map<String, UnsealedStart> unsealedStarts) {
+        this(index, term, voters, addresses, unsealedStarts, Set.of());
+    }
 
     Encoder writeTo(Encoder out) {
         voters.writeTo(out.number(index).number(term)).textMap(addresses).number(unsealedStarts.size());
@@ -39,6 +54,7 @@ public record Checkpoint(
             for (long boot : new TreeSet<>(boots))
                 start.before().getOrDefault(boot, LogPoint.START).writeTo(out.number(boot));
         });
+        new TreeSet<>(retired).forEach(node -> out.text(RETIRED + node).number(0));
         return out;
     }
 
@@ -46,11 +62,13 @@ public record Checkpoint(
     Checkpoint withoutStartsAfter(LogPoint base) {
         Map<String, UnsealedStart> kept = new TreeMap<>(unsealedStarts);
         kept.values().removeIf(start -> start.at().isAfter(base));
-        return new Checkpoint(index, term, voters, addresses, kept);
+        return new Checkpoint(index, term, voters, addresses, kept, retired);
     }
 
     static Checkpoint readFrom(Decoder in) {
-        return new Checkpoint(in.number(), in.number(), Voters.readFrom(in), in.textMap(), readStarts(in));
+        Set<String> retired = new TreeSet<>();
+        return new Checkpoint(
+                in.number(), in.number(), Voters.readFrom(in), in.textMap(), readStarts(in, retired::add), retired);
     }
 
     /** Whether these bytes end where the boots would begin. */
@@ -66,11 +84,12 @@ public record Checkpoint(
         return starts;
     }
 
-    private static Map<String, UnsealedStart> readStarts(Decoder in) {
+    private static Map<String, UnsealedStart> readStarts(Decoder in, Consumer<String> onRetired) {
         Map<String, UnsealedStart> starts = readStartsWithoutBoots(in);
         if (!in.hasMore() || in.number() != BOOTS_VERSION) return starts;
         while (in.hasMore()) {
             String node = in.text();
+            if (node.startsWith(RETIRED)) onRetired.accept(node.substring(RETIRED.length()));
             Set<Long> boots = new HashSet<>();
             Map<Long, LogPoint> before = new TreeMap<>();
             for (long left = in.number(); left > 0; left--) {

@@ -2,6 +2,7 @@ package io.kestrel.consensus.folder;
 
 import static io.kestrel.model.Invariants.check;
 
+import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
@@ -33,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataFolder {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-    private static final String OWNER_MARK = "owns this log";
 
     private final StoredFile<Boolean> identityFile;
     /** Each is overwritten in turn before a vote leaves, so either one alone holds every vote that was cast. */
@@ -46,7 +46,7 @@ public final class DataFolder {
     private final StoredFile<Lineage> lineageFile;
 
     /** In the log's own folder, which may be another volume. Missing if only earlier releases have run on that log. */
-    private final StoredFile<Boolean> logOwnerFile;
+    private final StoredFile<OwnerMark> logOwnerFile;
 
     /** That file, if it is {@linkplain #isOutdated outdated}. The log then counts as naming no owner. */
     private final @Nullable Path outdatedOwner;
@@ -56,6 +56,7 @@ public final class DataFolder {
     private volatile Checkpoint bootCheckpoint = Checkpoint.START;
     private volatile Vote recalledVote = Vote.NONE;
     private volatile boolean logIsUnproved;
+    private volatile boolean logIsAdopted;
     private int nextCheckpointFile;
 
     private DataFolder(Path directory) {
@@ -68,7 +69,7 @@ public final class DataFolder {
                 StoredFile.read(directory.resolve("checkpoint-a"), version, Checkpoint::readFrom),
                 StoredFile.read(directory.resolve("checkpoint-b"), version, Checkpoint::readFrom));
         lineageFile = StoredFile.read(directory.resolve("lineage"), version, Lineage::readFrom);
-        StoredFile<Boolean> found = StoredFile.read(logOwnerIn(directory), version, DataFolder::isMarkedAsOwner);
+        StoredFile<OwnerMark> found = StoredFile.read(logOwnerIn(directory), version, OwnerMark::readFrom);
         outdatedOwner =
                 found.owner() instanceof Identity owner && isOutdated(owner, directory) ? logOwnerIn(directory) : null;
         logOwnerFile = outdatedOwner == null ? found : StoredFile.unread(outdatedOwner, version);
@@ -77,6 +78,7 @@ public final class DataFolder {
                 .findFirst()
                 .orElse(null);
         logIsUnproved = history() != null && logOwnerFile.owner() == null;
+        logIsAdopted = logOwnerFile.content() == OwnerMark.ADOPTED;
     }
 
     /**
@@ -85,8 +87,7 @@ public final class DataFolder {
      * @throws StartupException if any file names another cluster or node, or the log is another history's
      */
     public static DataFolder inspect(Path directory, String cluster, String node) {
-        DataFolder folder = new DataFolder(directory);
-        folder.requireOwnLog(directory);
+        DataFolder folder = inspect(directory);
         for (Identity owner :
                 folder.files().map(StoredFile::owner).filter(Objects::nonNull).toList()) {
             if (owner.cluster().equals(cluster) && owner.node().equals(node)) continue;
@@ -97,17 +98,17 @@ public final class DataFolder {
         return folder;
     }
 
+    /** The same, whichever node it belongs to. */
+    static DataFolder inspect(Path directory) {
+        DataFolder folder = new DataFolder(directory);
+        folder.requireOwnLog(directory);
+        return folder;
+    }
+
     /** The other files begin with a copy of the identity, which may be from before the node lost data. */
     private static boolean requireNoMore(Decoder in) {
         if (in.hasMore()) throw new MalformedException("these are another file's bytes");
         return true;
-    }
-
-    /** Without its mark, the file would pass for the identity. At first it had none. */
-    private static boolean isMarkedAsOwner(Decoder in) {
-        if (!in.hasMore()) return false;
-        if (!in.text().equals(OWNER_MARK)) throw new MalformedException("these are another file's bytes");
-        return requireNoMore(in);
     }
 
     private static Path logOwnerIn(Path directory) {
@@ -197,8 +198,8 @@ public final class DataFolder {
         // Before this release writes a checkpoint, after which it would pass for another history's.
         if (outdatedOwner != null) remove(outdatedOwner);
         Identity known = identity;
-        // A founder has had a checkpoint from the start. Without this, one that was once the only voter could elect
-        // itself.
+        // A founder has had a checkpoint from the start. Without this, a sole voter could elect itself on an
+        // empty log.
         entriesLost |= known != null
                 && known.stage() == Identity.Stage.FOUNDER
                 && log.lastIndex() == 0
@@ -225,7 +226,7 @@ public final class DataFolder {
         }
         boolean claimed = logOwnerFile.owner() instanceof Identity owner
                 && owner.history().equals(history())
-                && Boolean.TRUE.equals(logOwnerFile.content());
+                && logOwnerFile.content() != OwnerMark.NONE;
         if (history() != null && !claimed && (!logIsUnproved || log.lastIndex() == 0)) claimLog();
     }
 
@@ -242,10 +243,29 @@ public final class DataFolder {
         return logIsUnproved;
     }
 
+    public Candidacy.Log logStatus() {
+        if (logIsAdopted) return Candidacy.Log.ADOPTED;
+        return logIsUnproved ? Candidacy.Log.OWNERLESS : Candidacy.Log.OF_AN_EARLIER_RELEASE;
+    }
+
     /** Names this node and its history in the log's folder. */
-    public void claimLog() {
-        logOwnerFile.file().write(owner().text(OWNER_MARK).toBytes());
+    public synchronized void claimLog() {
+        writeLogOwner(owner(), logIsAdopted);
         logIsUnproved = false;
+    }
+
+    /** The same, for a log that the present rules of membership cover. */
+    public synchronized void adoptLog() {
+        writeLogOwner(owner(), true);
+        logIsAdopted = true;
+        logIsUnproved = false;
+    }
+
+    private void writeLogOwner(Encoder owner, boolean adopted) {
+        logOwnerFile
+                .file()
+                .write(owner.text((adopted ? OwnerMark.ADOPTED : OwnerMark.CLAIMED).text)
+                        .toBytes());
     }
 
     /** A node that has always voted alone has promised nothing to anyone but in its log. */
@@ -332,7 +352,7 @@ public final class DataFolder {
         Identity known = Objects.requireNonNull(identity);
         lineageFile.file().write(next.writeTo(known.encode()).toBytes());
         Identity entered = known.withHistory(next.history()).withLostData(known.lostData() && !whole);
-        logOwnerFile.file().write(entered.encode().text(OWNER_MARK).toBytes());
+        writeLogOwner(entered.encode(), logIsAdopted);
         saveIdentity(entered);
         // Any of these may one day stand in for the identity, and must not then lead back to the old history.
         lineageFile.file().write(next.writeTo(owner()).toBytes());

@@ -2,6 +2,8 @@ package io.kestrel.consensus.raft;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.Voters;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class AddressBook {
     private final Map<String, String> configured;
     private final Map<String, String> added = new ConcurrentHashMap<>();
+    private final Set<String> everVoters = ConcurrentHashMap.newKeySet();
     private volatile Map<String, String> founders = Map.of();
 
     public AddressBook(Map<String, String> configured, Map<String, String> added) {
@@ -47,11 +50,20 @@ public final class AddressBook {
         return ids;
     }
 
-    /** The nodes that the history knows of, as far as this log has it. */
-    public Set<String> inHistory() {
-        Set<String> ids = new TreeSet<>(founders.keySet());
-        ids.addAll(added.keySet());
-        return ids;
+    /** Whether that node has been a voter at any time, as far as this log has been applied. */
+    public boolean hasVoted(String id) {
+        return founders.containsKey(id) || everVoters.contains(id);
+    }
+
+    void learnVoters(Collection<String> ids) {
+        everVoters.addAll(ids);
+    }
+
+    /** The nodes that were added and have voted, and are not among these. */
+    Set<String> retiredFrom(Voters voters) {
+        Set<String> retired = new TreeSet<>(everVoters);
+        retired.removeIf(id -> voters.contains(id) || founders.containsKey(id));
+        return retired;
     }
 
     public void setFounders(Map<String, String> addresses) {

@@ -118,6 +118,8 @@ public final class Raft {
                 this::onFlushed,
                 this::onFatal);
         checkpoint.unsealedStarts().forEach(rejoin::onUnsealedStart);
+        addresses.learnVoters(checkpoint.voters().all());
+        addresses.learnVoters(checkpoint.retired());
         storage.readAfter(checkpoint);
         LogPoint sealedAt = raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall);
         LogPoint sealedCommit = raftHost.sealer().lastCommit();
@@ -138,7 +140,8 @@ public final class Raft {
                 this::beginCampaign,
                 this::onFatal);
         rejoin.onStart(votes.getTerm());
-        applier = new RaftStateMachine(listener, checkpoint.index(), durability, rejoin, raftHost, this::onFatal);
+        applier = new RaftStateMachine(
+                listener, checkpoint.index(), durability, rejoin, addresses, raftHost, this::onFatal);
         sender = new RaftSender(this, network, addresses, pool);
         node = new JRaftInternals("k" + Long.toHexString(rejoin.incarnation().boot()), EntryCodec.peer(id));
         NodeOptions options = new RaftSettings(storage, votes, checkpoint, this::followApplying)
@@ -215,12 +218,6 @@ public final class Raft {
         return node.logManager().getLastLogIndex();
     }
 
-    /** Blocks. False if that entry cannot be read. */
-    public boolean lacks(LogPoint entry) {
-        long held = node.logManager().getTerm(entry.index());
-        return held != entry.term() && held != DamagePolicy.UNREADABLE_TERM;
-    }
-
     public long commitIndex() {
         return node.ballotBox().getLastCommittedIndex();
     }
@@ -258,7 +255,13 @@ public final class Raft {
     public Checkpoint checkpoint() {
         LogPoint point = durability.durable();
         Voters voters = EntryCodec.voters(node.logManager().getConfiguration(point.index()));
-        return new Checkpoint(point.index(), point.term(), voters, addresses.added(), rejoin.unsealedStarts());
+        return new Checkpoint(
+                point.index(),
+                point.term(),
+                voters,
+                addresses.added(),
+                rejoin.unsealedStarts(),
+                addresses.retiredFrom(voters));
     }
 
     public void propose(long term, byte[] batch, Runnable onDropped) {
@@ -276,7 +279,9 @@ public final class Raft {
     public CompletableFuture<Long> propose(long term, Barrier barrier) {
         CompletableFuture<Long> applied = new CompletableFuture<>();
         // Every barrier repeats the format, for nodes that were not there when the founders agreed on it.
-        submit(term, barrier.withFormat(raftHost.format().current()).toBytes(), new RaftStateMachine.Awaited(applied));
+        Barrier whole = listener.archiveGate()
+                .notedIn(barrier.withFormat(raftHost.format().current()));
+        submit(term, whole.toBytes(), new RaftStateMachine.Awaited(applied));
         return applied;
     }
 
@@ -368,13 +373,6 @@ public final class Raft {
         fetchesAgainNanos = System.nanoTime() + time.toNanos();
     }
 
-    boolean mayTakeEntriesOf(long leadersTerm) {
-        List<String> alone = List.of(id);
-        return !recentVoters().all().equals(alone)
-                || !voters().all().equals(alone)
-                || rejoin.mayTakeEntriesAlone(leadersTerm, lastEntry());
-    }
-
     /** Whether entries are on their way to the disk. */
     boolean isWriting() {
         return lastIndex() > log.lastIndex();
@@ -453,6 +451,8 @@ public final class Raft {
         // A node that went back to an older release a moment ago must not help to commit a format that it cannot read.
         raftHost.format().requireReadable(barrier.format());
         addresses.learn(barrier);
+        if (barrier.notes().get(ArchiveGate.NOTE) instanceof String identity)
+            listener.archiveGate().onNoted(identity);
         rejoin.onStored(barrier, at);
         // A seal that named this entry would pass for one that was made after it.
         if (rejoin.hasForfeited()) raftHost.sealer().discard();

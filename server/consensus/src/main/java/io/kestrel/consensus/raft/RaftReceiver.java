@@ -129,8 +129,6 @@ final class RaftReceiver {
     }
 
     private void onEntries(EntriesRequest request, Answer answer) {
-        if (!raft.mayTakeEntriesOf(request.message().getTerm()))
-            throw Raft.unavailable("this node has been voting alone");
         if (raft.isFetchingPaused()) throw Raft.unavailable("this follower is copying files");
         // JRaft's own limit on memory would also refuse the entry that a new leader needs in order to commit the rest.
         boolean applyingLags = raft.commitIndex() > raft.appliedIndex() && node.bytesInMemory() > MAX_UNAPPLIED_BYTES;

@@ -3,7 +3,9 @@ package io.kestrel.consensus.raft;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -43,6 +45,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     private final CommitListener listener;
     private final DurableIndexTracker durability;
     private final Rejoin<?> rejoin;
+    private final AddressBook addresses;
     private final RaftHost raftHost;
     private final Consumer<Throwable> onFatal;
     /** Held while the listener runs, so that stopping can wait for its last call. */
@@ -59,11 +62,13 @@ final class RaftStateMachine extends StateMachineAdapter {
             long bootIndex,
             DurableIndexTracker durability,
             Rejoin<?> rejoin,
+            AddressBook addresses,
             RaftHost raftHost,
             Consumer<Throwable> onFatal) {
         this.listener = listener;
         this.durability = durability;
         this.rejoin = rejoin;
+        this.addresses = addresses;
         this.raftHost = raftHost;
         this.onFatal = onFatal;
         appliedIndex = bootIndex;
@@ -145,6 +150,11 @@ final class RaftStateMachine extends StateMachineAdapter {
             Waiter first = waiters.peek();
             return first != null && first.index <= index ? waiters.poll() : null;
         }
+    }
+
+    @Override
+    public void onConfigurationCommitted(Configuration voters) {
+        addresses.learnVoters(voters.getPeers().stream().map(PeerId::getIp).toList());
     }
 
     @Override

@@ -49,6 +49,7 @@ public final class Campaign<R> {
     private final String self;
     private final long term;
     private final Quorum quorum;
+    private final Candidacy candidacy;
     private final Map<String, Long> roster;
     private final UnsealedStarts starts;
     private final Map<String, Promises> promises = new HashMap<>();
@@ -68,12 +69,14 @@ public final class Campaign<R> {
             long term,
             Map<String, Long> knownBoots,
             UnsealedStarts starts,
-            Quorum quorum) {
+            Quorum quorum,
+            Candidacy candidacy) {
         this.starts = starts;
         this.self = self;
         this.ownStanding = ownStanding;
         this.term = term;
         this.quorum = quorum;
+        this.candidacy = candidacy;
         roster = Map.copyOf(knownBoots);
         promise(self, ownStanding, VOTE);
     }
@@ -179,7 +182,7 @@ public final class Campaign<R> {
 
     private boolean isSettled(long index, Voters voters) {
         Function<String, @Nullable Standing> replies = node -> promised(node, index);
-        return index == VOTE ? quorum.elects(self, voters, replies) : quorum.reached(voters, replies);
+        return quorum.reached(voters, index == VOTE ? candidacy.counting(replies) : replies);
     }
 
     private @Nullable Standing promised(String node, long index) {

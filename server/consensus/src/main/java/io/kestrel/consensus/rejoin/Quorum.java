@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rule 3: a set of replies is enough if it holds a majority even after every one that could be wrong is taken out.
+ * Those are all that have lost data, and as many unconfirmed ones as disks may be old.
  *
  * @param rollbackTolerance how many disks may be rolled back at once. More than a minority means the largest minority.
  */
@@ -22,24 +23,6 @@ public record Quorum(int rollbackTolerance) {
         return reachedIn(voters.current(), replies) && (!voters.isChanging() || reachedIn(voters.outgoing(), replies));
     }
 
-    /** The same for votes, with rule 11. */
-    public boolean elects(String candidate, Voters voters, Function<String, @Nullable Standing> votes) {
-        String sole = mustBeTrustedFor(candidate, voters);
-        return reached(voters, votes) && (sole == null || (votes.apply(sole) instanceof Standing its && its.trusted()));
-    }
-
-    /**
-     * The node that may have gone on alone since this candidate's log ended, or null. Whoever it left behind remembers that
-     * change of voters for ever, and cannot tell how much an old disk of that node lacks. No third vote is there to refuse them.
-     */
-    public @Nullable String mustBeTrustedFor(String candidate, Voters voters) {
-        if (rollbackTolerance == 0 || voters.all().equals(List.of(candidate))) return null;
-        if (voters.current().size() == 1) return voters.current().getFirst();
-        // An addition that only the newcomer has stored can have been given up.
-        boolean joins = voters.outgoing().size() == 1 && !voters.outgoing().contains(candidate);
-        return joins ? voters.outgoing().getFirst() : null;
-    }
-
     public int toleranceAmong(int voters) {
         return Math.min(rollbackTolerance, minorityOf(voters));
     }
@@ -51,23 +34,18 @@ public record Quorum(int rollbackTolerance) {
 
     private boolean reachedIn(List<String> group, Function<String, @Nullable Standing> replies) {
         int trusted = 0;
-        int doubtful = 0;
-        int lost = 0;
+        int unconfirmed = 0;
         for (String voter : group) {
             Standing standing = replies.apply(voter);
-            if (standing == null) continue;
+            // Any number of disks may have been emptied since these were the voters, as retired machines are.
+            if (standing == null || standing == Standing.LOST_DATA) continue;
             if (standing.trusted()) trusted++;
-            else doubtful++;
-            if (standing == Standing.LOST_DATA) lost++;
+            else unconfirmed++;
         }
-        // Old disks come on top of those that are known to be bad, until the two together are a minority.
-        int couldBeBad = Math.min(lost + toleranceAmong(group.size()), minorityOf(group.size()));
-        // Without the second term, two wiped nodes of three would elect a stale third.
-        int discount = Math.max(couldBeBad, lost);
-        return trusted + Math.max(0, doubtful - discount) > group.size() / 2;
+        return trusted + Math.max(0, unconfirmed - toleranceAmong(group.size())) > group.size() / 2;
     }
 
-    private static int minorityOf(int voters) {
+    static int minorityOf(int voters) {
         return Math.max(0, voters - 1) / 2;
     }
 }

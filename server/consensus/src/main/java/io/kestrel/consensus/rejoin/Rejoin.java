@@ -40,7 +40,7 @@ public final class Rejoin<R> {
     private volatile @Nullable Campaign<R> campaign;
     private volatile @Nullable LogPoint ownBarrier;
     private volatile boolean forfeited;
-    private volatile boolean mayStandAlone;
+    private volatile Candidacy candidacy = Candidacy.ORDINARY;
     private volatile LogPoint forgotten = LogPoint.START;
     private volatile LogPoint ownStartAsTold = LogPoint.START;
     private boolean vouchedByOperator;
@@ -112,12 +112,10 @@ public final class Rejoin<R> {
     /**
      * This process has found that its standing rests on an old disk, and never counts again. Its node is to drop the seal
      * and start with a new boot id, since barriers that name this one are from before.
-     *
-     * @param standing {@link Standing#LOST_DATA} if the node is also to be marked so
      */
-    public synchronized void forfeit(Standing standing) {
+    private void forfeit() {
         if (withdrawn || forfeited) return;
-        incarnation = incarnation.withStanding(standing);
+        if (standing().trusted()) incarnation = incarnation.withStanding(Standing.UNCONFIRMED);
         forfeited = true;
     }
 
@@ -133,8 +131,7 @@ public final class Rejoin<R> {
     private void forfeitIfSuperseded() {
         boolean lateBarrier = ownBarrier instanceof LogPoint at
                 && starts.supersede(id, incarnation.boot(), LogPoint.later(at, incarnation.trustedSince()));
-        if (lateBarrier || starts.supersede(id, incarnation))
-            forfeit(standing().trusted() ? Standing.UNCONFIRMED : standing());
+        if (lateBarrier || starts.supersede(id, incarnation)) forfeit();
     }
 
     /** Rule 6: the disk is no older than the seal that this machine kept. */
@@ -145,11 +142,6 @@ public final class Rejoin<R> {
     /** Rule 9: the same for a disk that is marked as having lost data, and was sealed after it had heard of its barrier. */
     public synchronized void onLaggardsSealMatched(LogPoint barrier) {
         if (standing() == Standing.LOST_DATA) countBySeal(barrier);
-    }
-
-    /** Whether only such a seal keeps it from counting as having lost data. */
-    public synchronized boolean countsDespiteMark() {
-        return standing() == Standing.SEALED && withoutSeal == Standing.LOST_DATA;
     }
 
     private void countBySeal(LogPoint sealedAt) {
@@ -233,35 +225,24 @@ public final class Rejoin<R> {
 
     /** Rule 2. Called before this node votes for itself, which it may only if this returns true. */
     public boolean beginCampaign(long term, LogPoint ownLast, Voters voters) {
-        if (incarnation.floor().isAfter(ownLast)) return false;
+        Candidacy terms = candidacy;
+        if (incarnation.floor().isAfter(ownLast) || !terms.mayStand(voters)) return false;
         Standing own = standing();
         // A sole voter wins with no reply that could be held, so it is judged here.
-        boolean winsAlone = quorum.reached(voters, _ -> own) && mayStandAlone() && !forgotten.isAfter(ownLast);
+        boolean winsAlone =
+                quorum.reached(voters, terms.counting(_ -> own)) && !forfeited && !forgotten.isAfter(ownLast);
         if (voters.all().equals(List.of(id)) && !winsAlone) return false;
-        campaign = new Campaign<>(id, own, term, knownBoots, starts, quorum);
+        campaign = new Campaign<>(id, own, term, knownBoots, starts, quorum, terms);
         return true;
     }
 
-    /** Rule 10: whether the other nodes give no reason to think that a log which names this one alone is an old one. */
-    public void allowStandingAlone(boolean allowed) {
-        mayStandAlone = allowed;
+    /** Rule 11. It must be set before Raft starts, and holds from the next campaign on. */
+    public void setCandidacy(Candidacy next) {
+        candidacy = next;
     }
 
-    public boolean mayStandAlone() {
-        return !forfeited && (mayStandAlone || standing().isAtLeast(Standing.VOUCHED));
-    }
-
-    /**
-     * Rule 10, for a node whose log names it alone and ends there. Its trust may be of its own making, and another leader's
-     * entries would hide that. One whose floor is beyond its log knows that it is behind, and has promised no less for it.
-     */
-    public boolean isTrustedAlone(LogPoint ownLast) {
-        return standing().trusted() && !incarnation.floor().isAfter(ownLast);
-    }
-
-    /** Such a node takes entries only from the leader that has left it alone, until it has {@linkplain #forfeit forfeited}. */
-    public boolean mayTakeEntriesAlone(long leadersTerm, LogPoint ownLast) {
-        return !isTrustedAlone(ownLast) || (leadersTerm == ownLast.term() && campaignFor(leadersTerm) == null);
+    public Candidacy candidacy() {
+        return candidacy;
     }
 
     /** Null unless that is the last term for which this process stood. */

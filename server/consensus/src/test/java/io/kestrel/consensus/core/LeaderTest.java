@@ -245,14 +245,15 @@ class LeaderTest {
 
     @Test
     void aRemovalThatHasEndedDoesNotGoOn() {
+        world.voters = Voters.of(List.of("n1", "n2", "n3", "n4"));
         ask(MembershipChange.Kind.REMOVE, "n3");
         core.tick();
         world.leads = false;
         core.tick();
         world.answer(_ -> fit());
 
-        assertThat(ends).hasSize(1);
-        assertThat(world.voters.all()).hasSize(3);
+        assertThat(ends).singleElement().isInstanceOf(Completion.TryLater.class);
+        assertThat(world.voters.all()).hasSize(4);
     }
 
     @Test

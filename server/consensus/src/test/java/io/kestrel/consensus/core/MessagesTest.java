@@ -10,7 +10,6 @@ import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
-import io.kestrel.consensus.wire.Encoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +36,6 @@ class MessagesTest {
         var barrier = new Barrier(Set.of(1L, 2L), List.of("n1"), Map.of("n4", "a:4"), 0).withFormat(2);
 
         assertThat(PeerStatus.parse(status.toBytes())).isEqualTo(status);
-        PeerStatus wary = status.with(new Misgivings(
-                true, List.of("n4"), new Misgivings.LaterLog("n5", new LogPoint(7, 3), List.of("n5", "n6"))));
-        assertThat(PeerStatus.parse(wary.toBytes())).isEqualTo(wary);
         assertThat(Heartbeat.parse(heartbeat.toBytes())).isEqualTo(heartbeat);
         assertThat(HeartbeatResponse.parse(response.toBytes())).isEqualTo(response);
         assertThat(Barrier.parse(barrier.toBytes())).isEqualTo(barrier);
@@ -54,25 +50,11 @@ class MessagesTest {
     }
 
     @Test
-    void soDoesItsStatusWhichNamesNoForgottenEntry() {
-        byte[] bytes = PeerStatus.withoutLog("n9", PROCESS, PROFILE, Health.FIT).toBytes();
+    void aStatusOfProtocol3GoesOnWithAFieldThatIsIgnored() {
+        PeerStatus status = PeerStatus.withoutLog("n9", PROCESS, PROFILE, Health.FIT);
+        byte[] bytes = status.toBytes();
 
-        int addedSince = LogPoint.BYTES + Misgivings.NONE.writeTo(new Encoder()).toBytes().length;
-
-        PeerStatus earlier = PeerStatus.parse(Arrays.copyOf(bytes, bytes.length - addedSince));
-
-        assertThat(earlier.profile().seals()).isEqualTo(PROFILE.seals().havingForgotten(LogPoint.START));
-    }
-
-    @Test
-    void andItsResponseToAHeartbeatWhichSaysNothingOfCalls() {
-        byte[] bytes =
-                new HeartbeatResponse(PROCESS, 3, 4, Health.FIT, true, true, 5, Calls.REACH_NEITHER, true).toBytes();
-
-        assertThat(HeartbeatResponse.parse(Arrays.copyOf(bytes, bytes.length - 1)))
-                .isEqualTo(new HeartbeatResponse(PROCESS, 3, 4, Health.FIT, true, true, 5, Calls.REACH_NEITHER, false));
-        assertThat(HeartbeatResponse.parse(Arrays.copyOf(bytes, bytes.length - 2)))
-                .isEqualTo(new HeartbeatResponse(PROCESS, 3, 4, Health.FIT, true, true, 5, Calls.REACH_LEADER, false));
+        assertThat(PeerStatus.parse(Arrays.copyOf(bytes, bytes.length + 29))).isEqualTo(status);
     }
 
     @Test

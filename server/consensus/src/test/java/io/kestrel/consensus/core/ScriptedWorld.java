@@ -41,7 +41,6 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     final List<String> warnings = new ArrayList<>();
     Voters voters = Voters.of(List.of("n1", "n2", "n3"));
     Runnable onCommitIndexRead = () -> {};
-    Runnable onLogRead = () -> {};
     Health disk = Health.FIT;
     long now;
     long term = 1;
@@ -54,7 +53,6 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     boolean serves = true;
     boolean appendsWait;
     boolean disputed;
-    List<String> named = List.of("n1");
 
     @Nullable
     UUID history;
@@ -144,13 +142,11 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
 
     @Override
     public Voters voters() {
-        onLogRead.run();
         return voters;
     }
 
     @Override
     public LogPoint lastEntry() {
-        onLogRead.run();
         return new LogPoint(lastIndex, 1);
     }
 
@@ -187,11 +183,6 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
 
     @Override
     public void learnCommit(LogPoint committed) {}
-
-    @Override
-    public void ifLacking(LogPoint entry, Runnable then) {
-        if (entry.index() > lastIndex || entry.term() != 1) then.run();
-    }
 
     @Override
     public void stand(long highestTerm, Runnable onBegun) {
@@ -298,13 +289,8 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     }
 
     @Override
-    public Collection<String> namedVoters() {
-        return named;
-    }
-
-    @Override
-    public Set<String> nodesInHistory() {
-        return Set.of("n1", "n2", "n3");
+    public boolean hasVoted(String node) {
+        return Set.of("n1", "n2", "n3").contains(node);
     }
 
     @Override

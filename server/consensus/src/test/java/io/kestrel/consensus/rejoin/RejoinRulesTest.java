@@ -42,14 +42,46 @@ class RejoinRulesTest {
         Voters alone = Voters.of(List.of("a"));
         Rejoin<String> lost = process(LOST_DATA);
         Rejoin<String> restarted = process(UNCONFIRMED);
-        assertThat(restarted.beginCampaign(2, LogPoint.START, alone)).isFalse();
-        List.of(lost, restarted).forEach(each -> each.allowStandingAlone(true));
 
         assertThat(lost.beginCampaign(2, LogPoint.START, alone)).isFalse();
         assertThat(restarted.beginCampaign(2, LogPoint.START, alone)).isTrue();
         restarted.recall(new LogPoint(1, 1));
         assertThat(restarted.beginCampaign(3, LogPoint.START, alone)).isFalse();
         assertThat(process(LOST_DATA).beginCampaign(2, LogPoint.START, THREE)).isTrue();
+    }
+
+    @Test
+    void andOnALogOfAnEarlierReleaseItMustBeTrusted() {
+        Voters alone = Voters.of(List.of("a"));
+        var earlier = new Candidacy(Candidacy.Log.OF_AN_EARLIER_RELEASE, Set.of("a"));
+
+        assertThat(stands(UNCONFIRMED, earlier, alone)).isFalse();
+        assertThat(stands(Standing.SEALED, earlier, alone)).isTrue();
+        assertThat(stands(UNCONFIRMED, earlier.adopted(), alone)).isTrue();
+    }
+
+    @Test
+    void noSealLetsALogWithNoOwnerStand() {
+        var ownerless = new Candidacy(Candidacy.Log.OWNERLESS, Set.of("a"));
+
+        assertThat(stands(Standing.SEALED, ownerless, Voters.of(List.of("a")))).isFalse();
+        assertThat(stands(Standing.SEALED, ownerless, THREE)).isFalse();
+    }
+
+    @Test
+    void norASmallClustersLogBesideALargerOnesCommandLine() {
+        var larger = new Candidacy(Candidacy.Log.ADOPTED, Set.of("a", "b", "x"));
+
+        assertThat(stands(Standing.SEALED, larger, Voters.of(List.of("a")))).isFalse();
+        assertThat(stands(Standing.SEALED, larger, Voters.of(List.of("a", "b"))))
+                .isFalse();
+        assertThat(stands(Standing.SEALED, larger, THREE)).isTrue();
+    }
+
+    private static boolean stands(Standing standing, Candidacy candidacy, Voters voters) {
+        Rejoin<String> rejoin = process(standing);
+        rejoin.setCandidacy(candidacy);
+        return rejoin.beginCampaign(2, LogPoint.START, voters);
     }
 
     @Test

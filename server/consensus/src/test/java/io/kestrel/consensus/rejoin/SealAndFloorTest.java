@@ -107,7 +107,7 @@ class SealAndFloorTest {
     void aFloorIsAskedOnlyForWhatAMajorityHoldsAndThenStandsInForACopy() {
         Rejoin<String> a = a(UNCONFIRMED);
         var b = new Incarnation(2, UNCONFIRMED);
-        var c = new Incarnation(3, LOST_DATA);
+        var c = new Incarnation(3, UNCONFIRMED);
         a.onPeerHeard("b", b);
         a.onPeerHeard("c", c);
         a.beginCampaign(TERM, AFTERWARDS, THREE);
@@ -122,7 +122,7 @@ class SealAndFloorTest {
                 .as("before a laggard could have answered")
                 .isNull();
         assertThat(a.floorToAsk(TERM, THREE, LATER)).isEqualTo(new Campaign.FloorRequest(first, List.of("c")));
-        assertThat(a.onFloor("c", new Incarnation(99, LOST_DATA), first, THREE))
+        assertThat(a.onFloor("c", new Incarnation(99, UNCONFIRMED), first, THREE))
                 .as("from a process that is not on the roster")
                 .isEmpty();
         assertThat(a.onFloor("c", c, first, THREE)).containsExactly("first");

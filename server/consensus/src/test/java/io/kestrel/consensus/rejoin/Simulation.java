@@ -161,6 +161,11 @@ final class Simulation {
         calm = true;
         cutOff.clear();
         passTime(200);
+        // An empty disk adds nothing, so beside one the rest may be too few. Only then does an operator vouch for the
+        // sound ones.
+        if (!quorum.reached(voters, id -> process(id).incarnation.standing())
+                && processes.values().stream().anyMatch(node -> node.disk.lostData()))
+            processes.values().stream().filter(node -> !bad.contains(node.id)).forEach(SimulatedVoter::vouch);
         for (SimulatedVoter candidate : List.copyOf(processes.values())) {
             processes.values().forEach(candidate::hear);
             candidate.stand();

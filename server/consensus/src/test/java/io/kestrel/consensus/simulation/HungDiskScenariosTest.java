@@ -139,13 +139,14 @@ class HungDiskScenariosTest {
     @ParameterizedTest
     @CsvSource({"DISK_STALLED, true", "DISK_STALLED, false", "DISK_FULL, true", "DISK_FULL, false"})
     void besideASickDiskOnlyThatVoterCanBeRemoved(Ailment ailment, boolean hasClients) {
-        var cluster = SimulatedCluster.of(1, 3);
+        // Two of five are sick, so that the rest of four would be no majority.
+        var cluster = SimulatedCluster.of(1, 5);
         Machine leader = cluster.leader();
         Machine sick = cluster.followers().getFirst();
         Machine healthy = cluster.followers().getLast();
         cluster.hasClients = hasClients;
         cluster.runFor(100);
-        ailment.strike(sick, cluster);
+        cluster.followers().subList(0, 2).forEach(follower -> ailment.strike(follower, cluster));
 
         assertThat(cluster.awaitEnd(cluster.ask(leader, Kind.REMOVE, healthy.id)))
                 .isInstanceOfSatisfying(

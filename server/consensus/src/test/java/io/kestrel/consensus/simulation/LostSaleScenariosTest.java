@@ -3,8 +3,6 @@ package io.kestrel.consensus.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.consensus.core.Completion;
-import io.kestrel.consensus.core.MembershipChange;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import java.time.Duration;
@@ -20,130 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class LostSaleScenariosTest {
     private static final int SEEDS = 10;
-
-    @Test
-    void aDiskFromWhenItsNodeVotedAloneWaitsForTheVotersOnItsCommandLine() {
-        Seeds.of(SEEDS).forEach(seed -> {
-            var cluster = SimulatedCluster.of(seed, 1);
-            Machine founder = cluster.leader();
-            Disk alone = founder.disk;
-            grow(cluster);
-            founder.cutPower();
-            founder.disk = alone;
-            founder.namedVoters = List.of("n2", "n3");
-            cluster.network.isolate(founder);
-
-            founder.start();
-
-            cluster.runFor(5000);
-            heal(cluster);
-        });
-    }
-
-    @Test
-    void orHearsFromThemBeforeItStands() {
-        Seeds.of(SEEDS).forEach(seed -> {
-            var cluster = SimulatedCluster.of(seed, 1);
-            Machine founder = cluster.leader();
-            Disk alone = founder.disk;
-            grow(cluster);
-            cluster.machines.forEach(Machine::cutPower);
-            founder.disk = alone;
-
-            founder.start();
-            cluster.runFor(500);
-
-            heal(cluster);
-        });
-    }
-
-    /** Two voters discount no vote, and neither of these knows that one of them ever voted alone. */
-    @Test
-    void aDiskFromWhenTwoVotedMakesNoMajorityWithTheOneThatWasRemoved() {
-        Seeds.of(SEEDS).forEach(seed -> {
-            var cluster = SimulatedCluster.of(seed, 2);
-            Machine kept = cluster.leader();
-            Machine removed = cluster.others(kept).getFirst();
-            Disk ofTwo = kept.disk;
-            cluster.awaitEnd(cluster.ask(kept, MembershipChange.Kind.REMOVE, removed.id));
-            grow(cluster);
-            kept.cutPower();
-            kept.disk = ofTwo;
-            for (String added : List.of("n3", "n4"))
-                List.of(kept, removed).forEach(machine -> cluster.network.cut(machine, cluster.machine(added)));
-
-            kept.start();
-
-            cluster.runFor(5000);
-            heal(cluster);
-        });
-    }
-
-    @Test
-    void norDoesOneFromWhenItVotedAloneWithANewcomerWhoseAdditionWasGivenUp() {
-        Seeds.of(SEEDS).forEach(seed -> {
-            var cluster = SimulatedCluster.of(seed, 1);
-            Machine founder = cluster.leader();
-            Machine newcomer = cluster.newMachine();
-            cluster.whenVotersChange = () -> founder.diskStalled = true;
-            cluster.ask(founder, MembershipChange.Kind.ADD, newcomer.id);
-            cluster.await(
-                    "the newcomer to store its addition",
-                    5000,
-                    () -> newcomer.disk.log().size() > founder.disk.log().size()
-                            && newcomer.running().raft.voters().isChanging()
-                            && newcomer.disk.log().size()
-                                    == newcomer.running().raft.lastIndex());
-            cluster.whenVotersChange = () -> {};
-            cluster.machines.forEach(Machine::kill);
-            Disk alone = founder.disk;
-            founder.cure();
-            founder.start();
-            cluster.awaitHealth();
-            grow(cluster);
-            founder.cutPower();
-            founder.disk = alone;
-            founder.namedVoters = List.of("n3", "n4");
-            for (String added : founder.namedVoters)
-                List.of(founder, newcomer).forEach(machine -> cluster.network.cut(machine, cluster.machine(added)));
-
-            List.of(founder, newcomer).forEach(Machine::start);
-
-            cluster.runFor(5000);
-            heal(cluster);
-        });
-    }
-
-    /** It holds and hears just what that old disk does, unless it has kept its seal. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void soTheVoterThatStaysNeedsItsSealOrAnOperatorIfItStopsWithinTheRemoval(boolean keepsSeal) {
-        Seeds.of(SEEDS).forEach(seed -> {
-            var cluster = SimulatedCluster.of(seed, 2);
-            Machine kept = cluster.leader();
-            Machine removed = cluster.others(kept).getFirst();
-            cluster.whenVotersChange = () -> kept.diskStalled = true;
-            cluster.ask(kept, MembershipChange.Kind.REMOVE, removed.id);
-            cluster.await(
-                    "the removal to begin",
-                    5000,
-                    () -> removed.running().raft.voters().isChanging());
-            cluster.whenVotersChange = () -> {};
-            if (keepsSeal) kept.kill();
-            else kept.cutPower();
-            kept.cure();
-
-            kept.start();
-
-            if (!keepsSeal) {
-                cluster.runFor(5000);
-                assertThat(kept.isConfirmed()).isFalse();
-                kept.running().vouch();
-            }
-            cluster.await("it to count", 2000, kept::isConfirmed);
-            cluster.awaitHealth();
-        });
-    }
 
     @Test
     void aReplacedProcessThatWakesMakesNoSecondMajority() {
@@ -352,9 +226,10 @@ class LostSaleScenariosTest {
 
     private static void grow(SimulatedCluster cluster) {
         for (int i = 0; i < 2; i++) {
-            Machine added = cluster.newMachine();
-            assertThat(cluster.awaitEnd(cluster.ask(cluster.leader(), MembershipChange.Kind.ADD, added.id)))
-                    .isEqualTo(Completion.DONE);
+            cluster.newMachine();
+            List<String> all =
+                    cluster.machines.stream().map(machine -> machine.id).toList();
+            assertThat(cluster.changeAsAnEarlierReleaseDid(all)).isTrue();
         }
         cluster.awaitHealth();
         cluster.runFor(200);

@@ -1,9 +1,9 @@
 package io.kestrel.consensus.simulation;
 
 import io.kestrel.consensus.core.Health;
+import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +28,8 @@ final class Machine {
     @Nullable
     NodeProcess frozen;
 
-    /** The other voters on its command line. */
-    List<String> namedVoters = List.of();
+    /** Of the disk that it has now. */
+    Candidacy.Log logStatus = Candidacy.Log.ADOPTED;
 
     /** Its log names another owner, so no process starts on it. */
     boolean hasForeignLog;

@@ -21,6 +21,14 @@ class MembershipScenariosTest {
         return cluster.awaitEnd(cluster.ask(cluster.leader(), kind, id));
     }
 
+    /** So that one can be removed. */
+    private Machine addAFourth() {
+        Machine fourth = cluster.newMachine();
+        assertThat(ask(ADD, fourth.id)).isEqualTo(Completion.DONE);
+        cluster.runFor(100);
+        return fourth;
+    }
+
     private static void assertRefused(Completion outcome, String reason) {
         assertThat(outcome)
                 .isInstanceOfSatisfying(
@@ -60,9 +68,10 @@ class MembershipScenariosTest {
 
     @Test
     void butWhoVotesChangesOneAtATime() {
+        Machine fourth = addAFourth();
         Machine newcomer = cluster.newMachine();
         List<Completion> added = beginToAddUnfit(newcomer);
-        other.slowDiskNanos = 280 * Scheduler.MILLISECOND;
+        List.of(other, fourth).forEach(machine -> machine.slowDiskNanos = 280 * Scheduler.MILLISECOND);
         List<Completion> removed = cluster.ask(leader, REMOVE, one.id);
         newcomer.cannotServe = false;
 
@@ -70,7 +79,8 @@ class MembershipScenariosTest {
         assertThat(cluster.awaitEnd(removed)).isEqualTo(Completion.DONE);
         assertThat(added).isEmpty();
         assertThat(cluster.awaitEnd(added)).isEqualTo(Completion.DONE);
-        assertThat(cluster.checker.voters().current()).containsExactlyInAnyOrder(leader.id, other.id, newcomer.id);
+        assertThat(cluster.checker.voters().current())
+                .containsExactlyInAnyOrder(leader.id, other.id, fourth.id, newcomer.id);
     }
 
     @Test
@@ -197,17 +207,29 @@ class MembershipScenariosTest {
 
     @Test
     void aVoterIsRemovedOnlyIfTheRestAnswer() {
-        one.kill();
+        Machine fourth = addAFourth();
+        Machine fifth = cluster.newMachine();
+        assertThat(ask(ADD, fifth.id)).isEqualTo(Completion.DONE);
+        List.of(one, fifth).forEach(Machine::kill);
+
         assertRefused(ask(REMOVE, other.id), "Remove a dead voter first");
         assertThat(ask(REMOVE, one.id)).isEqualTo(Completion.DONE);
         assertThat(ask(REMOVE, one.id)).as("repeated").isEqualTo(Completion.DONE);
-        assertThat(ask(REMOVE, other.id)).isEqualTo(Completion.DONE);
-        assertThat(ask(REMOVE, leader.id)).isEqualTo(new Completion.Impossible(leader.id + " is the only voter"));
-        assertThat(ask(TRANSFER, "")).isEqualTo(new Completion.Impossible(leader.id + " is the only voter"));
+        assertThat(ask(REMOVE, fifth.id)).isEqualTo(Completion.DONE);
+        assertThat(ask(REMOVE, fourth.id)).isInstanceOf(Completion.Impossible.class);
     }
 
     @Test
-    void aVoterThatWasRemovedWhileAwayFindsOutAndCanComeBack() {
+    void aSoleVoterHandsOverToNobody() {
+        var alone = SimulatedCluster.of(1, 1);
+
+        assertThat(alone.awaitEnd(alone.ask(alone.leader(), TRANSFER, "")))
+                .isEqualTo(new Completion.Impossible("n1 is the only voter"));
+    }
+
+    @Test
+    void aVoterThatWasRemovedWhileAwayFindsOutAndCannotComeBack() {
+        addAFourth();
         cluster.network.isolate(one);
         ask(REMOVE, one.id);
         cluster.runFor(2000);
@@ -216,8 +238,7 @@ class MembershipScenariosTest {
         cluster.network.mend();
         cluster.await("it to find out", 2000, one.running().core::isRemoved);
 
-        assertThat(ask(ADD, one.id)).isEqualTo(Completion.DONE);
-        assertThat(one.running().core.isRemoved()).isFalse();
+        assertThat(ask(ADD, one.id)).isInstanceOf(Completion.Impossible.class);
         assertThat(cluster.countNotes("stands")).isOne();
     }
 
@@ -230,10 +251,11 @@ class MembershipScenariosTest {
 
     @Test
     void aLeaderLeavesItsOwnRemovalToItsSuccessor() {
+        addAFourth();
         Completion outcome = ask(REMOVE, leader.id);
 
         assertThat(outcome).isEqualTo(new Completion.AskSuccessor(cluster.leader().id));
-        assertThat(cluster.checker.voters().current()).hasSize(3);
+        assertThat(cluster.checker.voters().current()).hasSize(4);
         assertThat(ask(REMOVE, leader.id)).isEqualTo(Completion.DONE);
     }
 
@@ -330,15 +352,15 @@ class MembershipScenariosTest {
     }
 
     @Test
-    void aVoterThatIsAddedAgainMustFirstHaveWhatItMissed() {
-        ask(REMOVE, one.id);
+    void aNewcomerThatIsAskedForAgainMustFirstHaveWhatItMissed() {
+        Machine newcomer = calledOff();
         cluster.runFor(100);
         cluster.hasClients = false;
         cluster.runFor(100);
         leader.dropsLargePackets = true;
         int entries = cluster.checker.committedCount();
 
-        cluster.ask(leader, ADD, one.id);
+        cluster.ask(leader, ADD, newcomer.id);
         cluster.runFor(1000);
 
         assertThat(cluster.checker.committedCount())
@@ -349,8 +371,16 @@ class MembershipScenariosTest {
     @Test
     void andNeedsNoFurtherEntryInAnIdleCluster() {
         cluster.hasClients = false;
-        ask(REMOVE, one.id);
-        assertThat(ask(ADD, one.id)).isEqualTo(Completion.DONE);
+        assertThat(ask(ADD, calledOff().id)).isEqualTo(Completion.DONE);
+    }
+
+    /** It is confirmed, and no longer fed. */
+    private Machine calledOff() {
+        Machine newcomer = cluster.newMachine();
+        beginToAddUnfit(newcomer);
+        ask(REMOVE, newcomer.id);
+        newcomer.cannotServe = false;
+        return newcomer;
     }
 
     @Test
@@ -395,6 +425,7 @@ class MembershipScenariosTest {
 
     @Test
     void aRemovalWhoseLeaderIsReplacedMeanwhileEndsOnce() {
+        addAFourth().extraDelayNanos = 200 * Scheduler.MILLISECOND;
         one.extraDelayNanos = 200 * Scheduler.MILLISECOND;
         List<Completion> outcome = cluster.ask(leader, REMOVE, other.id);
         cluster.runFor(50);
@@ -402,17 +433,17 @@ class MembershipScenariosTest {
 
         assertRefused(cluster.awaitEnd(outcome), "the leader changed");
         cluster.runFor(3000);
-        assertThat(cluster.checker.voters().all()).hasSize(3);
+        assertThat(cluster.checker.voters().all()).hasSize(4);
     }
 
     @Test
     void aRequestToANewLeaderWaitsUntilThatHasCommitted() {
+        addAFourth();
         cluster.hasClients = false;
         cluster.runFor(100);
         leader.kill();
-        cluster.await("a leader", 100, () -> one.leads() || other.leads());
-        one.slowDiskNanos = 100 * Scheduler.MILLISECOND;
-        other.slowDiskNanos = 100 * Scheduler.MILLISECOND;
+        cluster.await("a leader", 100, () -> cluster.machines.stream().anyMatch(Machine::leads));
+        cluster.machines.forEach(machine -> machine.slowDiskNanos = 100 * Scheduler.MILLISECOND);
 
         assertThat(ask(REMOVE, leader.id)).isEqualTo(Completion.DONE);
     }

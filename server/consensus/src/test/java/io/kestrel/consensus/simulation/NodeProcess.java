@@ -11,11 +11,13 @@ import io.kestrel.consensus.core.PeerPoller;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.io.PendingReads;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,9 @@ final class NodeProcess implements CoreHost, CoreTransport {
         this.cluster = cluster;
         committedBeforeStart = cluster.checker.committedCount();
         startedMillis = cluster.time.nowNanos() / Scheduler.MILLISECOND;
-        Standing standing = machine.disk.lostData() ? Standing.LOST_DATA : Standing.UNCONFIRMED;
+        Standing standing = machine.disk.lostData() && !cluster.has(Bug.EMPTY_DISKS_VOTE)
+                ? Standing.LOST_DATA
+                : Standing.UNCONFIRMED;
         rejoin = new Rejoin<>(machine.id, new Incarnation(cluster.time.nextSerial(), standing), cluster.quorum);
         if (machine.seal != null && !machine.disk.isNoOlderThan(machine.seal.disk())) {
             if (!cluster.has(Bug.PROOF_OF_AN_OLD_DISK_IS_DROPPED))
@@ -65,6 +68,7 @@ final class NodeProcess implements CoreHost, CoreTransport {
         } else if (machine.seal != null && machine.seal.committed().isAfter(Entry.endOf(machine.disk.log()))) {
             machine.disk = machine.disk.withFloor(machine.seal.committed());
         }
+        rejoin.setCandidacy(new Candidacy(machine.logStatus, Set.of()));
         rejoin.recall(machine.disk.forgotten());
         raft = new StandInRaft(this, cluster);
         committed = machine.seal == null ? LogPoint.START : machine.seal.committed();
@@ -102,6 +106,8 @@ final class NodeProcess implements CoreHost, CoreTransport {
     private void confirm() {
         if (rejoin.hasForfeited()) return;
         cluster.checker.onConfirmed(machine, committedBeforeStart);
+        machine.logStatus = Candidacy.Log.ADOPTED;
+        rejoin.setCandidacy(Candidacy.ORDINARY);
         rejoin.raiseTo(Standing.CONFIRMED);
         store(machine.disk.whole());
     }
@@ -255,26 +261,15 @@ final class NodeProcess implements CoreHost, CoreTransport {
         Map<String, LogPoint> starts = new TreeMap<>();
         rejoin.unsealedStarts().forEach((node, start) -> starts.put(node, start.at()));
         return new PeerStatus.Profile(
-                null,
-                cluster.foundersInStatuses,
-                startedMillis,
-                cluster.quorum,
-                new SealEvidence(false, starts, rejoin.forgotten()));
+                null, Map.of(), startedMillis, cluster.quorum, new SealEvidence(false, starts, rejoin.forgotten()));
     }
 
     @Override
-    public Collection<String> namedVoters() {
-        return machine.namedVoters;
-    }
-
-    @Override
-    public Set<String> nodesInHistory() {
-        Set<String> nodes = new TreeSet<>(cluster.founders.all());
-        for (Entry entry : raft.log.entries()) {
-            if (entry.barrier() instanceof Barrier barrier)
-                nodes.addAll(barrier.addresses().keySet());
-        }
-        return nodes;
+    public boolean hasVoted(String node) {
+        return cluster.founders.contains(node)
+                || raft.log.entries().stream()
+                        .limit(raft.appliedIndex())
+                        .anyMatch(entry -> entry.voters() instanceof Voters voters && voters.contains(node));
     }
 
     @Override

@@ -73,7 +73,15 @@ final class RandomFaults {
         cluster.note("the faults end");
         cluster.network.unreliability = 0;
         cureAll();
+        vouchIfAnEmptyDiskLeavesTooFew();
         cluster.awaitHealth();
+    }
+
+    /** An empty disk adds nothing to a quorum. That is the one wait which needs an operator although every voter runs. */
+    private void vouchIfAnEmptyDiskLeavesTooFew() {
+        cluster.runFor(3000);
+        badDisks.removeIf(this::isWhole);
+        if (cluster.isHeldUpByAnEmptyDisk()) cluster.machines.forEach(this::vouchFor);
     }
 
     private void strike(Machine machine) {

@@ -3,6 +3,7 @@ package io.kestrel.consensus.simulation;
 import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.MembershipChange;
 import io.kestrel.consensus.rejoin.Quorum;
+import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,9 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Machines, their network and their clients. Every process is offered a sale and a fresh read again and again. */
 final class SimulatedCluster {
@@ -34,9 +37,6 @@ final class SimulatedCluster {
     Runnable whenVotersChange = () -> {};
     boolean hasClients = true;
     boolean dropsBarriers;
-
-    /** Unless statuses name the founders, each counts as a node that was added, and so may be added again. */
-    Map<String, String> foundersInStatuses = Map.of();
 
     /** While it is not 0, each leader is offered a sale that takes this long to send. */
     long hugeSaleNanos;
@@ -116,13 +116,39 @@ final class SimulatedCluster {
 
     /** An operator's request. The list gets its outcome. */
     List<Completion> ask(Machine machine, MembershipChange.Kind kind, String id) {
+        return ask(machine, new MembershipChange.Command(kind, id, id));
+    }
+
+    List<Completion> askToReplace(Machine machine, String replaced, String id) {
+        return ask(machine, new MembershipChange.Command(MembershipChange.Kind.ADD, id, id, replaced));
+    }
+
+    List<Completion> ask(Machine machine, MembershipChange.Command command) {
         List<Completion> outcome = new ArrayList<>();
         NodeProcess process = machine.running();
-        process.run(() -> process.core.change(new MembershipChange.Command(kind, id, id), result -> {
+        process.run(() -> process.core.change(command, result -> {
             if (!outcome.isEmpty()) throw new AssertionError("a request ended twice" + describe());
             outcome.add(result);
         }));
         return outcome;
+    }
+
+    /** Around the leader's limits, which that release did not have. Returns whether the voters have changed. */
+    boolean changeAsAnEarlierReleaseDid(List<String> next) {
+        NodeProcess leader = leader().running();
+        StandInRaft raft = leader.raft;
+        long term = raft.term();
+        for (String id : next) {
+            if (raft.voters().contains(id)) continue;
+            NodeProcess newcomer = machine(id).running();
+            raft.startFeeding(term, id);
+            raft.propose(term, leader.rejoin.barrierFor(Map.of(id, newcomer.rejoin.incarnation())), _ -> {});
+            if (!time.runUntil(machine(id)::isConfirmed, 5000 * Scheduler.MILLISECOND)) return false;
+        }
+        List<Completion> outcome = new ArrayList<>();
+        raft.changeVoters(term, next, outcome::add);
+        time.runUntil(() -> !outcome.isEmpty(), 5000 * Scheduler.MILLISECOND);
+        return outcome.contains(Completion.DONE);
     }
 
     Completion awaitEnd(List<Completion> outcome) {
@@ -152,6 +178,20 @@ final class SimulatedCluster {
                                 .allMatch(id -> machine(id).isConfirmed()));
         long before = checker.sales();
         await("a sale", 30_000, () -> checker.sales() > before);
+    }
+
+    /** Whether the voters of the latest log are no quorum, and one of them has lost data. */
+    boolean isHeldUpByAnEmptyDisk() {
+        NodeProcess best = machines.stream()
+                .flatMap(machine -> Stream.ofNullable(machine.process))
+                .max(Comparator.comparing(process -> process.raft.lastEntry()))
+                .orElseThrow();
+        Function<String, @Nullable Standing> standings = id -> machine(id).process instanceof NodeProcess process
+                ? best.rejoin.judge(id, process.rejoin.incarnation())
+                : null;
+        Voters voters = best.raft.voters();
+        return voters.all().stream().anyMatch(id -> standings.apply(id) == Standing.LOST_DATA)
+                && !quorum.reached(voters, standings);
     }
 
     /** The longest time without a committed sale, in the coming {@code millis}. */

@@ -178,10 +178,6 @@ final class StandInRaft implements Replication {
             long commitIndex,
             Consumer<@Nullable Response> reply) {
         Incarnation before = rejoin.incarnation();
-        if (voters().all().equals(List.of(id)) && !rejoin.mayTakeEntriesAlone(leaderTerm, log.last())) {
-            reply.accept(null);
-            return;
-        }
         hearOf(leaderTerm);
         if (leaderTerm == term) {
             stepDown();
@@ -204,11 +200,6 @@ final class StandInRaft implements Replication {
         if (committed.index() > knownCommit.index()) knownCommit = committed;
         boolean believed = log.holds(knownCommit) || cluster.has(Bug.COMMITS_ARE_BELIEVED_BY_INDEX);
         if (believed && leader == null) commitThrough(Math.min(knownCommit.index(), lastIndex()));
-    }
-
-    @Override
-    public void ifLacking(LogPoint entry, Runnable then) {
-        if (!log.holds(entry)) process.after(0, then);
     }
 
     void commitThrough(long index) {

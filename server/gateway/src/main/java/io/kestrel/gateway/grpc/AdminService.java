@@ -32,6 +32,10 @@ final class AdminService {
                 .unary(
                         AdminGrpc.getAddVoterMethod(),
                         (request, _) -> done(admin.addVoter(request.getId(), request.getPeerAddress())))
+                .unary(
+                        AdminGrpc.getReplaceVoterMethod(),
+                        (request, _) -> done(
+                                admin.replaceVoter(request.getReplaced(), request.getId(), request.getPeerAddress())))
                 .unary(AdminGrpc.getRemoveVoterMethod(), (request, _) -> done(admin.removeVoter(request.getId())))
                 .unary(
                         AdminGrpc.getTransferLeaderMethod(),

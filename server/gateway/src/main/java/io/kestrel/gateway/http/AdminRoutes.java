@@ -39,6 +39,13 @@ final class AdminRoutes {
                         given -> admin.addVoter(required(given, "id"), required(given, "peer")),
                         "id",
                         "peer"),
+                step(
+                        "replace-voter",
+                        given -> admin.replaceVoter(
+                                required(given, "replaced"), required(given, "id"), required(given, "peer")),
+                        "replaced",
+                        "id",
+                        "peer"),
                 step("remove-voter", given -> admin.removeVoter(required(given, "id")), "id"),
                 step("transfer-leader", given -> admin.transferLeadership(given.get("id")), "id"),
                 Route.post(

@@ -342,6 +342,21 @@ paths:
       responses:
         "200": {description: Done.}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/admin/replace-voter:
+    post:
+      operationId: replaceVoter
+      summary: Swap a voter for a new one in one change, once that has caught up
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [replaced, id, peer]
+              properties: {replaced: {type: string}, id: {type: string}, peer: {type: string}}
+      responses:
+        "200": {description: Done.}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/admin/remove-voter:
     post:
       operationId: removeVoter

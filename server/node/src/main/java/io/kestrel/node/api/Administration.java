@@ -34,6 +34,9 @@ public interface Administration {
     /** Completes once the new voter has caught up and counts. */
     CompletableFuture<Void> addVoter(String id, String peerAddress);
 
+    /** The same, and {@code replaced} leaves in the same change. */
+    CompletableFuture<Void> replaceVoter(String replaced, String id, String peerAddress);
+
     CompletableFuture<Void> removeVoter(String id);
 
     /** Hands leadership to {@code id}, or to the best-placed voter if it is null. */

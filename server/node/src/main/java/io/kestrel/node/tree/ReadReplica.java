@@ -197,6 +197,11 @@ public final class ReadReplica implements Consensus {
     }
 
     @Override
+    public CompletableFuture<Void> replaceVoter(String replaced, String id, String peerAddress) {
+        return onlyOnVoters();
+    }
+
+    @Override
     public CompletableFuture<Void> removeVoter(String id) {
         return onlyOnVoters();
     }

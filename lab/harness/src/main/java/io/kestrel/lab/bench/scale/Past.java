@@ -150,6 +150,7 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
             files.saveCheckpoint(
                     new Checkpoint(log.lastIndex(), TERM, Voters.of(founders.keySet()), Map.of(), Map.of()));
         }
+        files.adoptLog();
     }
 
     private List<List<EncodedAppend>> makeUp(PastOrders orders, long writeNumber) {
