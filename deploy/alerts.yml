@@ -96,6 +96,12 @@ groups:
         annotations:
           summary: "{{ $labels.job }} keeps changing leader. Look for a stalled disk, swapping or starved cores."
 
+      - alert: KestrelCommittedEventsLost
+        expr: kestrel_lost_suffixes > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} held committed events that the cluster has lost. 'kestrel status' names their copy. Keep its disk."
+
       - alert: KestrelDamageRepaired
         expr: increase(kestrel_repaired_entries_total[1h]) > 0 or increase(kestrel_divergences_total[1h]) > 0
         labels: {severity: ticket}

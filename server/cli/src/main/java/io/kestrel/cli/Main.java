@@ -16,6 +16,7 @@ import io.kestrel.cli.remote.InitCommand;
 import io.kestrel.cli.remote.MemberCommand;
 import io.kestrel.cli.remote.ReadCommand;
 import io.kestrel.cli.remote.RuleCommand;
+import io.kestrel.cli.remote.SalvageCommand;
 import io.kestrel.cli.remote.StatusCommand;
 import io.kestrel.cli.remote.TailCommand;
 import io.kestrel.cli.remote.VerifyCommand;
@@ -77,6 +78,7 @@ public final class Main {
             ImportCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            SalvageCommand.class,
             TrainCommand.class,
             CertsCommand.class,
             TokenCommand.class);

@@ -5,13 +5,16 @@ import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.log.batch.EntryFormat;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
 
 /** Keeps a voter's {@link ArchiveGate}, its seal and the log's note of the archive in step. */
 final class ArchiveUpkeep {
+    /** A proposal may be dropped, and a slow disk must not be sent one at every tick. */
+    private static final long BETWEEN_PROPOSALS_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final VoterContext context;
     private final BackgroundTask files;
-    private final AtomicBoolean proposing = new AtomicBoolean();
+    private long nextProposalNanos;
 
     ArchiveUpkeep(VoterContext context, BackgroundTask files) {
         this.context = context;
@@ -27,7 +30,10 @@ final class ArchiveUpkeep {
         if (context.self().standing().isAtLeast(Standing.CATCHING_UP)) gate.onNamedByALeader();
         if (gate.isCompared() && !context.sealer().isCompared()) files.start(context.sealer()::onCompared);
         if (term == 0 || gate.isNoted() || !raft.hasStarted(term)) return;
-        if (context.format().current() >= EntryFormat.CHAINED_ENTRIES && proposing.compareAndSet(false, true))
-            raft.propose(term, Barrier.PLAIN).whenComplete((_, _) -> proposing.set(false));
+        if (context.format().current() < EntryFormat.CHAINED_ENTRIES
+                || context.clock().nanos() < nextProposalNanos) return;
+        nextProposalNanos = context.clock().nanos() + BETWEEN_PROPOSALS_NANOS;
+        // It gets the note on its way, as every barrier does.
+        var _ = raft.propose(term, Barrier.PLAIN);
     }
 }

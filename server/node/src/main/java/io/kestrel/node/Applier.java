@@ -1,11 +1,13 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.consensus.raft.ArchiveGate;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.index.EventIndex;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.io.PendingReads;
 import io.kestrel.node.commit.Appends;
+import io.kestrel.node.salvage.CutSuffixes;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.ClockSkewMonitor;
@@ -19,6 +21,8 @@ record Applier(
         Appends appends,
         ReplicaTree tree,
         BooleanSupplier mayStand,
+        ArchiveGate archiveGate,
+        CutSuffixes cuts,
         ClockSkewMonitor clockSkew,
         Consumer<Restart> restart)
         implements CommitListener {
@@ -85,6 +89,12 @@ record Applier(
     @Override
     public void onHistoryChange(HistoryChange change) {
         restart.accept(new Restart.NewHistory(change));
+    }
+
+    /** Raft never cuts what this node knows to be committed. */
+    @Override
+    public void beforeCutAfter(long index) {
+        cuts.keepAfter(index, 0);
     }
 
     @Override

@@ -148,10 +148,7 @@ public final class KestrelNode implements AutoCloseable {
             runtime.close();
             replacing.set(false);
             if (cause instanceof Restart.SetAside) incidents.suffixSetAside();
-            runtime = assemble(
-                    cause instanceof Restart.SegmentsCopied copied
-                            ? copied.keeping(runtime.consensus().promiseToKeep())
-                            : cause);
+            runtime = assemble(cause.after(runtime.consensus()));
         } catch (RuntimeException failure) {
             config.onFatal().accept(failure);
         }

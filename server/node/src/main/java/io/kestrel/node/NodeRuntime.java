@@ -6,6 +6,7 @@ import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.raft.ArchiveGate;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
@@ -29,6 +30,7 @@ import io.kestrel.node.heal.Resync;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.read.Reads;
 import io.kestrel.node.read.Subscriptions;
+import io.kestrel.node.salvage.CutSuffixes;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.Indexer;
@@ -95,7 +97,8 @@ final class NodeRuntime implements AutoCloseable {
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
         log.backgroundFailure().thenAccept(config.onFatal());
         if (cause instanceof Restart.None && !follows) OwnerlessLog.requireToFitIndex(config, log);
-        if (cause instanceof Restart.SetAside suffix) setAside(config, log, suffix);
+        CutSuffixes cuts = own(new CutSuffixes(config.folder(), log, config.onFatal()));
+        if (cause instanceof Restart.SetAside suffix) setAside(config, log, cuts, suffix);
         boolean trusted = cause instanceof Restart.NewHistory(HistoryChange change)
                 && Consensus.changeHistory(change, config.consensus(), log, network);
         Resync resync = resyncBy(restart);
@@ -106,7 +109,8 @@ final class NodeRuntime implements AutoCloseable {
         var verdict = new ArchiveVerdict(
                 config,
                 DataFolder.inspect(config.folder(), config.peer().cluster(), config.id())
-                        .history());
+                        .history(),
+                cause instanceof Restart.NewHistory(HistoryChange entered) && entered.trusted());
         healing = own(
                 new Healing(config, log, network, archive, verdict::lostEnd, verdict::provesALoss, incidents, resync));
         consensus = own(healing.onceReadable(() -> follows
@@ -201,7 +205,8 @@ final class NodeRuntime implements AutoCloseable {
                         fileCatchUp,
                         archiver == null ? null : archiver.health(),
                         verdict,
-                        () -> guard != null && guard.awaitsTheEnd(),
+                        guard,
+                        cuts,
                         disk,
                         clock,
                         clockSkew),
@@ -213,9 +218,11 @@ final class NodeRuntime implements AutoCloseable {
         if (guard != null)
             consensus.beginHistoriesOnlyIf(() -> !guard.awaitsTheEnd() && healing.keepsItsLog(guard.lackedEnd()));
         BooleanSupplier mayStand = () -> !healing.isDisputed() && (guard == null || guard.mayStand());
-        consensus.start(new Applier(state, appends, tree, mayStand, clockSkew, restart));
+        ArchiveGate gate = guard == null ? ArchiveGate.OPEN : guard.gate();
+        consensus.start(new Applier(state, appends, tree, mayStand, gate, cuts, clockSkew, restart));
+        cuts.watch(readiness::hasSoundLog);
         if (!follows) clock.start();
-        healing.watch(consensus, indexer, verdict::askForTheEnd, () -> guard != null && guard.mayYetGiveAVerdict());
+        healing.watch(consensus, indexer, verdict::lastListed, () -> guard != null && guard.mayYetGiveAVerdict());
         fileCatchUp.start();
         if (guard != null) guard.start();
         if (archiver != null) archiver.start();
@@ -254,7 +261,8 @@ final class NodeRuntime implements AutoCloseable {
         closeAll(parts);
     }
 
-    private static void setAside(NodeConfig config, SegmentLog log, Restart.SetAside suffix) {
+    private static void setAside(NodeConfig config, SegmentLog log, CutSuffixes cuts, Restart.SetAside suffix) {
+        cuts.keepAfter(suffix.afterIndex(), suffix.committedIndex());
         // Or it would prove the disk old, and bind the node to the very entries that are given up.
         config.consensus().seals().removeSealsOf(config.folder());
         boolean lostBefore = log.recovery().mayHaveLostAcknowledgedData();
@@ -266,12 +274,12 @@ final class NodeRuntime implements AutoCloseable {
         return new Resync() {
             @Override
             public void refetchAfter(long index) {
-                restart.accept(new Restart.SetAside(index, true));
+                restart.accept(new Restart.SetAside(index, true, 0));
             }
 
             @Override
             public void discardAfter(long index) {
-                restart.accept(new Restart.SetAside(index, false));
+                restart.accept(new Restart.SetAside(index, false, 0));
             }
         };
     }

@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.CatchUpPromise;
+import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.node.copy.VerifiedIndex;
 import io.kestrel.node.copy.VerifiedSegments;
@@ -8,19 +9,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Why a {@link NodeRuntime} starts, and so what must be done to the data folder first. */
 sealed interface Restart {
+    /** With what the runtime before knew when it had stopped. */
+    default Restart after(Consensus closed) {
+        return this;
+    }
+
     /** The process has just started. */
     record None() implements Restart {}
 
-    /** @param mayLoseCommits whether the node must count as having lost data until it has caught up */
-    record SetAside(long afterIndex, boolean mayLoseCommits) implements Restart {}
+    /**
+     * @param mayLoseCommits whether the node must count as having lost data until it has caught up
+     * @param committedIndex how far the runtime that asked for this knew its log to be committed
+     */
+    record SetAside(long afterIndex, boolean mayLoseCommits, long committedIndex) implements Restart {
+        @Override
+        public Restart after(Consensus closed) {
+            // What may be another cluster's log proves nothing about this one's.
+            return new SetAside(afterIndex, mayLoseCommits, closed.isLogUnproved() ? 0 : closed.knownCommitIndex());
+        }
+    }
 
     /** Raft cannot be told that its log has grown, so copied segments are put in place while it is stopped. */
     record SegmentsCopied(
             VerifiedSegments segments,
             @Nullable VerifiedIndex index,
             @Nullable CatchUpPromise promise) implements Restart {
-        SegmentsCopied keeping(@Nullable CatchUpPromise kept) {
-            return new SegmentsCopied(segments, index, kept);
+        @Override
+        public Restart after(Consensus closed) {
+            return new SegmentsCopied(segments, index, closed.promiseToKeep());
         }
     }
 

@@ -8,13 +8,16 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.archive.ArchiveHealth;
+import io.kestrel.node.archive.ArchiveMessages;
 import io.kestrel.node.archive.ArchiveVerdict;
+import io.kestrel.node.archive.LossGuard;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.commit.ClusterClock;
 import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.disk.DiskUpkeep;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.read.Subscriptions;
+import io.kestrel.node.salvage.CutSuffixes;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.CallCounters;
@@ -23,7 +26,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,8 @@ record StatusReport(
         FileCatchUp fileCatchUp,
         @Nullable ArchiveHealth archive,
         ArchiveVerdict verdict,
-        BooleanSupplier awaitsTheArchive,
+        @Nullable LossGuard guard,
+        CutSuffixes cuts,
         DiskUpkeep disk,
         ClusterClock clock,
         ClockSkewMonitor clockSkew) {
@@ -72,12 +75,11 @@ record StatusReport(
     private @Nullable String waitingFor(boolean ready) {
         if (verdict.provesALoss()) return verdict.waitingFor();
         if (healing.whyItKeepsItsLog() instanceof String reason) return reason;
-        if (consensus.history() != null
-                && awaitsTheArchive.getAsBoolean()
-                && verdict.waitingFor() instanceof String reason) return reason;
-        if (consensus.waitingFor() instanceof String reason) return reason;
+        if (guard != null && guard.waitingFor() instanceof String reason) return reason;
+        if (consensus.waitingFor() instanceof String reason)
+            return guard != null && guard.whyOthersMayWait() instanceof String more ? reason + ' ' + more : reason;
         if (healing.waitingFor() instanceof String reason) return reason;
-        if (verdict.waitingFor() instanceof String reason) return reason;
+        if (!verdict.allowsServing()) return ArchiveMessages.COMPARING;
         if (state.indexer().isAuditing()) return "it is auditing its index, as it does once after an upgrade.";
         if (!ready) return "it is indexing its log.";
         return state.log().hasRoom() ? null : "its disk is full; free some space, and it carries on by itself";
@@ -101,7 +103,9 @@ record StatusReport(
             warnings.addAll(archive.warnings());
             details.put("archive", archive.details());
         }
+        warnings.addAll(cuts.warnings());
         details.put("warnings", warnings);
+        details.put("cutSuffixes", cuts.details());
         details.put("timestampAheadMs", clockSkew.aheadMillis());
         details.put("release", Versions.CURRENT.release());
         details.put("entryFormat", consensus.writableFormat());

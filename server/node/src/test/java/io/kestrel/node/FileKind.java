@@ -63,7 +63,7 @@ enum FileKind {
     STAGED(
             Worth.NONE,
             "(log[./]incoming|index\\.(incoming|exports|archiving|deleted)|index/staging)/.*|index/.*\\.dbtmp"),
-    EVIDENCE(Worth.NONE, "(damaged|log/damaged|index\\.damaged)/.*");
+    EVIDENCE(Worth.NONE, "(cut|damaged|log/damaged|index\\.damaged)/.*");
 
     enum Worth {
         /** Damage must be reported, kept and healed, and so must its absence. */

@@ -3,7 +3,6 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static io.kestrel.node.WholeNodes.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.consensus.Consensus;
@@ -22,12 +21,15 @@ import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.ArchiveOptions;
+import io.kestrel.node.salvage.CutFile;
+import io.kestrel.node.salvage.CutName;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +40,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -65,6 +66,9 @@ class RightDiskTest {
     }
 
     private final Set<String> archiving = ConcurrentHashMap.newKeySet();
+    /** These run on another machine than usual, and so leave their seals alone. */
+    private final Set<String> elsewhere = ConcurrentHashMap.newKeySet();
+
     private final Map<String, Path> snapshots = new HashMap<>();
     private final Map<String, Path> rightDisks = new HashMap<>();
 
@@ -77,7 +81,14 @@ class RightDiskTest {
     void prepare() throws IOException {
         var location = new ArchiveLocation.Folder(Files.createDirectory(root.resolve("archive")));
         var archive = new ArchiveOptions(location, Duration.ofMillis(200), Duration.ofHours(1));
-        nodes = new WholeNodes(root, config -> archiving.contains(config.id()) ? config.withArchive(archive) : config);
+        var noSeals = new SealDirectory(Files.createFile(root.resolve("no-seals")));
+        nodes = new WholeNodes(
+                root,
+                config -> config.withArchive(archiving.contains(config.id()) ? archive : null)
+                        .withConsensus(
+                                elsewhere.contains(config.id())
+                                        ? config.consensus().withSeals(noSeals)
+                                        : config.consensus()));
     }
 
     @AfterEach
@@ -111,13 +122,22 @@ class RightDiskTest {
         assertThat(saysThatItKeepsItsLog("n1")).isTrue();
     }
 
-    /** Expected to fail: it holds and hears what a voter does that has followed a leader of old disks, and that one must heal. */
+    /** It holds and hears what a voter does that has followed a leader of old disks, and that one must heal. */
     @Test
-    void alsoIfItsOwnLeaderWasTheLaterOne() throws IOException {
+    void ifItsOwnLeaderWasTheLaterOneItGivesWayButKeepsTheSalesAndSaysSoUntilThatIsCleared() throws IOException {
         sellAndRollBack(Later.RIGHT_DISKS);
         goOnWithoutN1(1);
 
-        assumeFalse(givesWayOnItsRightDisk("n1"), "expected failure: with no archive, it passes for the fork (L9)");
+        assertThat(givesWayOnItsRightDisk("n1")).isTrue();
+
+        await(() -> raisesTheAlarm("n1"));
+        CutName copy = assertACopyHoldsEverySale(CutName.State.LOST);
+        nodes.stop("n1");
+        SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+        nodes.start("n1");
+        assertThat(raisesTheAlarm("n1")).isTrue();
+        copy.moveTo(CutName.State.CLEARED, CutName.folderIn(rightDisk("n1")));
+        await(() -> !raisesTheAlarm("n1"));
     }
 
     @Test
@@ -195,15 +215,18 @@ class RightDiskTest {
         assertHoldsEverySale("n1");
     }
 
-    /** Expected to fail: it holds and hears what a voter does whose last entries were never committed. */
+    /** It holds and hears what a voter does whose last entries were never committed, so Raft cuts them. */
     @Test
-    void alsoIfItHasRebootedSince() throws IOException {
+    void ifItHasRebootedSinceItKeepsACopyOfThem() throws IOException {
         sellAndRollBack(Later.WRONG_DISKS);
         setCheckpointBack("n1");
         SealDirectory.usual().removeSealsOf(rightDisk("n1"));
         goOnWithoutN1(1);
 
-        assumeFalse(givesWayOnItsRightDisk("n1"), "expected failure: nothing on it says that they were committed (L9)");
+        assertThat(givesWayOnItsRightDisk("n1")).isTrue();
+
+        assertACopyHoldsEverySale(CutName.State.KEPT);
+        assertThat(raisesTheAlarm("n1")).isFalse();
     }
 
     @ParameterizedTest
@@ -388,12 +411,11 @@ class RightDiskTest {
         awaitEverySale("r1");
         rollBack(Later.WRONG_DISKS);
         SealDirectory.usual().removeSealsOf(rightDisk("n1"));
-        var mayJudge = new AtomicBoolean();
+        Path away = Files.move(root.resolve("archive"), root.resolve("away"));
 
-        VOTERS.forEach(id -> nodes.start(id, judgingOnlyIf(mayJudge)));
-        awaitConfirmed();
+        VOTERS.forEach(nodes::start);
         assertThatTheReplicaIsToldNothing();
-        mayJudge.set(true);
+        Files.move(away, root.resolve("archive"));
         await(() -> VOTERS.stream().allMatch(this::hasTheVerdict));
         assertThatTheReplicaIsToldNothing();
 
@@ -412,19 +434,6 @@ class RightDiskTest {
             assertThat(hasGivenWay("r1")).isFalse();
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
         }
-    }
-
-    private static KestrelNode.Ordering judgingOnlyIf(AtomicBoolean mayJudge) {
-        return (options, log, network, onFatal) -> {
-            Consensus real = Consensus.open(options, log, network, onFatal);
-            InvocationHandler hiding = (_, method, arguments) -> {
-                boolean judges = Thread.currentThread().getName().contains("loss-guard");
-                if (judges && method.getName().equals("confirmed") && !mayJudge.get()) return false;
-                return method.invoke(real, arguments);
-            };
-            return (Consensus)
-                    Proxy.newProxyInstance(Consensus.class.getClassLoader(), new Class<?>[] {Consensus.class}, hiding);
-        };
     }
 
     /**
@@ -464,9 +473,11 @@ class RightDiskTest {
         VOTERS.forEach(nodes::start);
     }
 
-    /** All start while the archive is away, and so commit barriers. Only those that are named are still up when it is back. */
+    /** All commit barriers before they meet the archive. Only those that are named are still up when it is back. */
     private void goOnUntilTheVerdict(List<String> judged) throws IOException {
         SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+        runWithoutAnArchive(VOTERS);
+        VOTERS.forEach(nodes::stop);
         Path away = Files.move(root.resolve("archive"), root.resolve("away"));
         VOTERS.forEach(nodes::start);
         awaitConfirmed();
@@ -524,12 +535,21 @@ class RightDiskTest {
         }
     }
 
+    /** With an archive, disks that have gone back would elect nobody. */
+    private void runWithoutAnArchive(List<String> voters) {
+        List<String> before = voters.stream().filter(archiving::remove).toList();
+        VOTERS.forEach(nodes::start);
+        await(() -> VOTERS.stream().allMatch(id -> nodes.status(id).ready()));
+        archiving.addAll(before);
+    }
+
+    /** The three snapshots elect a leader in the same history, and then n1's machine is given up. */
     private void goOnWithoutN1(int appends) {
-        WRONG.forEach(nodes::start);
-        await(() -> {
-            WRONG.forEach(id -> vouch(id, false));
-            return WRONG.stream().allMatch(id -> nodes.status(id).ready());
-        });
+        elsewhere.add("n1");
+        runWithoutAnArchive(List.of("n1"));
+        nodes.stop("n1");
+        elsewhere.clear();
+        await(() -> WRONG.contains(String.valueOf(nodes.status("n2").leader())));
         for (int seat = 1; seat <= appends; seat++) nodes.sellThrough("n2", "seat:B" + seat);
     }
 
@@ -586,6 +606,24 @@ class RightDiskTest {
 
     private boolean saysThatItKeepsItsLog(String id) {
         return String.valueOf(nodes.status(id).waitingFor()).contains("which a majority of the voters lacks");
+    }
+
+    private boolean raisesTheAlarm(String id) {
+        return String.valueOf(nodes.status(id).details().get("warnings")).contains("kestrel salvage " + rightDisk(id));
+    }
+
+    private CutName assertACopyHoldsEverySale(CutName.State state) throws IOException {
+        Path folder = CutName.folderIn(rightDisk("n1"));
+        List<CutName> copies = CutName.allIn(folder);
+        assertThat(copies).extracting(CutName::state).containsExactly(state);
+        List<String> seats = new ArrayList<>();
+        assertThat(CutFile.read(
+                        copies.getFirst().in(folder),
+                        batch -> seats.addAll(
+                                batch.event(batch.firstPosition()).event().tags())))
+                .isEmpty();
+        assertThat(seats).containsExactly("seat:A1", "seat:A2", "seat:A3", "seat:A4");
+        return copies.getFirst();
     }
 
     private boolean hasTheVerdict(String id) {

@@ -205,10 +205,16 @@ class ArchiveTest extends ArchiveFixture {
         Files.move(place, share);
         Files.createDirectories(place);
         fill(100);
-        awaitWarning(node, "delete " + note);
-        Files.delete(note);
+        awaitWarning(node, "choose another folder or prefix");
+        Path another = Files.createDirectory(dir.resolve("another"));
+        node.stop();
+        node.reconfigure(spec -> spec.withArguments(spec.arguments().stream()
+                .map(word -> word.equals(place.toString()) ? another.toString() : word)
+                .toList()));
+        node.start();
         awaitArchived();
-        assertThat(restore(place.toString(), "restored", "--nodes", "1")
+        assertThat(place).isEmptyDirectory();
+        assertThat(restore(another.toString(), "restored", "--nodes", "1")
                         .get("head")
                         .asInt())
                 .isEqualTo(300);

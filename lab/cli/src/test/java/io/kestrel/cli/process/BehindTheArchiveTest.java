@@ -1,10 +1,10 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.model.NodeStatus;
@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -108,7 +109,7 @@ class BehindTheArchiveTest extends ArchiveFixture {
         node.awaitReady();
     }
 
-    /** Expected to fail: its disk and all that it hears are those of a healthy voter whose archive is down. */
+    /** Its disk and all that it hears are those of a healthy voter whose archive is down. */
     @Test
     void aVoterThatCannotReachItsArchiveDoesNotSellTheSeatAgain() throws IOException {
         start(archivingTo(archiveFolder().toString(), options(1)));
@@ -117,12 +118,18 @@ class BehindTheArchiveTest extends ArchiveFixture {
         committed(client().append(sale("A1", "ada")));
         awaitArchived();
         rollBack();
-        Files.move(archiveFolder(), dir.resolve("away"));
+        Path away = Files.move(archiveFolder(), dir.resolve("away"));
 
         cluster.startAll();
 
-        NodeStatus status = node.await("it to serve or withdraw", seen -> seen.ready() || hasWithdrawn(seen));
-        assumeFalse(status.ready(), "expected failure: a voter that was rolled back serves while its archive is away");
+        NodeStatus status = node.await(
+                "it to serve or wait",
+                seen -> seen.ready() || String.valueOf(seen.waitingFor()).contains("needs an answer from its archive"));
+        assertThat(status.ready()).isFalse();
+        assertThat(status.waitingFor()).contains("There is no such folder", "kestrel member vouch --all");
+        assertThat(at(node).tryOnce(sale("A1", "bo"))).matches(answer -> !Direct.isFinal(answer));
+        Files.move(away, dir.resolve("archive"));
+        node.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
     }
 
     @Test
@@ -311,7 +318,7 @@ class BehindTheArchiveTest extends ArchiveFixture {
                     .isZero();
     }
 
-    /** The archive is away, so the wrong disks elect a leader and commit barriers of a later term. Returns the history. */
+    /** The wrong disks run without the archive, and so elect a leader and commit barriers of a later term. Returns the history. */
     private UUID sellAndGoBackToSnapshots(int voters) throws IOException {
         return sellAndGoBackToSnapshots(voters, _ -> {});
     }
@@ -336,6 +343,7 @@ class BehindTheArchiveTest extends ArchiveFixture {
         cluster.stopAll();
         cluster.nodes().forEach(node -> Folders.copy(node.dataDir(), rightDiskOf(node)));
         rollBack();
+        runWithoutAnArchive();
         // Each polite stop of a leader may have begun another term.
         do {
             cluster.stopAll();
@@ -343,6 +351,21 @@ class BehindTheArchiveTest extends ArchiveFixture {
             cluster.awaitReady();
         } while (cluster.leader().awaitReady().term() <= lastTerm + voters - 1);
         return Objects.requireNonNull(cluster.leader().awaitReady().history());
+    }
+
+    /** They then have seals, and go on after a restart although the archive is away. */
+    private void runWithoutAnArchive() {
+        List<NodeSpec> specs = cluster.nodes().stream().map(LocalNode::spec).toList();
+        for (LocalNode node : cluster.nodes()) {
+            List<String> words = new ArrayList<>(node.spec().arguments());
+            // Each of the archive's three settings has a value.
+            words.subList(words.indexOf("--archive"), words.indexOf("--archive") + 6)
+                    .clear();
+            node.reconfigure(spec -> spec.withArguments(words));
+        }
+        cluster.startAll();
+        cluster.awaitReady();
+        for (NodeSpec spec : specs) cluster.node(spec.id()).reconfigure(_ -> spec);
     }
 
     private void acceptTheLoss() {
@@ -417,6 +440,7 @@ class BehindTheArchiveTest extends ArchiveFixture {
     private LocalNode goOnWithoutTheOnlyVoterThatReachesTheArchive() {
         start(3);
         LocalNode witness = cluster.node("n3");
+        NodeSpec plain = witness.spec();
         witness.reconfigure(
                 spec -> spec.plusArguments("--archive", archiveFolder().toString(), "--archive-interval-ms", "200"));
         takeSnapshots();
@@ -424,11 +448,12 @@ class BehindTheArchiveTest extends ArchiveFixture {
         await("the sale to be archived", () -> archiveAt(witness, "position").equals("1"));
         rollBack();
 
-        for (LocalNode node : cluster.allBut(witness)) node.start();
-        for (LocalNode node : cluster.allBut(witness)) {
-            node.await("its history", status -> status.history() != null);
-            CommandRun.of("member", "vouch", "--connect", node.spec().grpc()).succeeded();
-        }
+        NodeSpec archiving = witness.spec();
+        witness.reconfigure(_ -> plain);
+        cluster.startAll();
+        cluster.awaitReady();
+        witness.stop();
+        witness.reconfigure(_ -> archiving);
         fill(2_000);
         return witness;
     }

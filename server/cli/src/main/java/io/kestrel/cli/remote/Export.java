@@ -58,7 +58,7 @@ record Export(ConnectOptions connection, Output output) {
                             "the batch at %d does not follow position %d",
                             batch.firstPosition(),
                             reached.position());
-                    print(batch, after, head);
+                    print(batch, after, head, output);
                     reached = batch.head();
                 }
             }
@@ -66,7 +66,8 @@ record Export(ConnectOptions connection, Output output) {
         output.note("head " + head);
     }
 
-    private void print(Batch batch, long after, long head) {
+    /** The events of that batch that lie after {@code after}, and not beyond {@code head}. */
+    static void print(Batch batch, long after, long head, Output output) {
         Map<Long, AppendKey> keys = AppendKey.allIn(batch).stream()
                 .collect(Collectors.toMap(AppendKey::firstPosition, Function.identity()));
         var lines = new StringBuilder(2 * batch.bytes().length);

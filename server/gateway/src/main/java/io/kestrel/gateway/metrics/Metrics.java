@@ -134,6 +134,10 @@ public final class Metrics {
                 "divergences",
                 "Times that this node's log differed from the majority's",
                 detail("healing.suffixesSetAside"));
+        gauge(
+                "lost_suffixes",
+                "Suffixes with committed entries that this node has cut, and that no operator has cleared",
+                detail("cutSuffixes.lost"));
         counter("index_rebuilds", "Times that the index was thrown away", detail("indexRebuilds"));
         counter("scrubbed_bytes", "Bytes read by the scrubber", detail("healing.scrubbedBytes"));
     }

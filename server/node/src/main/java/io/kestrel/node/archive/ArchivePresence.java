@@ -16,14 +16,18 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells an archive that has vanished from one that has yet to begin. A share that is not mounted looks like an empty folder, and
- * beginning again there would put the archive on this machine's own disk while the status said that all was well. So a voter
- * notes in its data folder where it has seen the archive of its history. For the archiver's thread.
+ * Tells an archive that has vanished from one that has yet to begin. A share that is not mounted looks like an empty folder. Taking
+ * that for a new archive would let rolled-back disks serve, and put the archive on this machine's own disk while the status said that
+ * all was well.
+ *
+ * <p>An archive's identity is its history and its place. The leader notes it in the log once it has seen the archive there. Each voter
+ * keeps it in its file {@code archive-seen}, since a start does not read the log from its beginning.
  */
 final class ArchivePresence {
     private static final Logger LOG = LoggerFactory.getLogger(ArchivePresence.class);
@@ -31,14 +35,56 @@ final class ArchivePresence {
     private final Path note;
     private final ArchiveLocation location;
     private final Consumer<Throwable> onFatal;
+    private final @Nullable String atStart;
+    private volatile @Nullable String seen;
+    private volatile @Nullable String inTheLog;
+    private @Nullable String keptFromTheLog;
 
     ArchivePresence(Path dataFolder, ArchiveLocation location, Consumer<Throwable> onFatal) {
         this.onFatal = onFatal;
         this.note = SightingNote.fileIn(dataFolder);
         this.location = location;
+        try {
+            atStart = identityIn(SightingNote.read(note));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + note, e);
+        }
     }
 
-    /** Null if there is none. This is all that protects a voter which has never seen the archive. */
+    ArchiveLocation location() {
+        return location;
+    }
+
+    /** What this voter has seen for itself, or else what it has heard. It does not block. */
+    @Nullable
+    String identity() {
+        if (seen instanceof String own) return own;
+        return inTheLog instanceof String heard ? heard : atStart;
+    }
+
+    boolean isNotedInTheLog() {
+        return Objects.equals(identity(), inTheLog);
+    }
+
+    void onNotedInTheLog(String identity) {
+        inTheLog = identity;
+    }
+
+    /** Blocks. What the file says of this voter's own place matters more, and so may a damaged one. */
+    synchronized void keepTheLogsNote(UUID history) {
+        if (!(inTheLog instanceof String heard) || heard.equals(keptFromTheLog) || !isOf(history, heard)) return;
+        try {
+            String noted = SightingNote.read(note);
+            String kept = identityIn(noted);
+            if (noted == null || (kept != null && !kept.equals(heard) && !kept.equals(identityOf(history))))
+                change(() -> save(SightingNote.of(heard + "\n")));
+            keptFromTheLog = heard;
+        } catch (IOException e) {
+            LOG.warn("Cannot note in {} where the archive is: {}", note, e.toString());
+        }
+    }
+
+    /** Null if there is none. This is all that protects a cluster which has never seen its archive. */
     @Nullable
     String objectionToTheFolder() {
         return location instanceof ArchiveLocation.Folder(Path folder) && !Files.isDirectory(folder)
@@ -46,36 +92,65 @@ final class ArchivePresence {
                 : null;
     }
 
+    /** Null unless that history may have an archive, here or elsewhere. Then a place without it is no answer to where it ends. */
+    @Nullable
+    synchronized String objectionToFindingNone(UUID history) throws IOException {
+        String noted = SightingNote.read(note);
+        if (noted != null && identityIn(noted) == null)
+            return note + " is damaged, and may have said where the archive is.";
+        return Stream.of(identityIn(noted), inTheLog)
+                .filter(identity -> identity != null && isOf(history, identity))
+                .map(identity -> "It is not there, and was last seen in %s."
+                        .formatted(placeOf(Objects.requireNonNull(identity))))
+                .findFirst()
+                .orElse(null);
+    }
+
     /**
-     * Null unless this voter may have seen the archive there, and it is gone. An archive that lacks only its first segment has
-     * no end either, and is to be mended. It still has the mark of its end, which is why that mark is what counts.
+     * Null unless the archive may have been there, and is gone. An archive that lacks only its first segment has no end either, and
+     * is to be mended. It still has the mark of its end, which is why that mark is what counts.
      *
      * @param end what a listing has just found
      */
     @Nullable
-    String objectionTo(UUID history, Fingerprint end, long markedIndex) throws IOException {
-        String sighting = history + " " + location + "\n";
+    synchronized String objectionTo(UUID history, Fingerprint end, long markedIndex) throws IOException {
+        String own = identityOf(history);
         String noted = SightingNote.read(note);
-        boolean upToDate = SightingNote.of(sighting).equals(noted);
-        boolean seenBefore = upToDate || sighting.equals(noted);
-        boolean damaged = noted != null && !SightingNote.isIntact(noted);
+        boolean damaged = noted != null && identityIn(noted) == null;
         boolean empty = end.index() == 0 && markedIndex == 0;
-        if (empty && seenBefore) {
-            return ("This cluster's archive was there, and is gone. Nothing is written until it is back. If it is lost for good, "
-                            + "choose another folder or prefix, or delete %s to begin it again.")
-                    .formatted(note);
+        if (empty && (own.equals(identityIn(noted)) || own.equals(inTheLog))) {
+            return "This cluster's archive was there, and is gone. Nothing is written until it is back. If it is lost for good, "
+                    + "choose another folder or prefix.";
         }
         // Even a damaged note shows that there was an archive, so it stays until a new one can take its place.
         if (empty && damaged) {
             return ("%s is damaged, and may have said that this cluster's archive was there. Nothing is written until the "
-                            + "archive is back. If it is new or lost for good, delete that file to begin it.")
+                            + "archive is back. If it is new, delete that file to begin it.")
                     .formatted(note);
         }
-        if (!upToDate && markedIndex > 0) {
-            if (damaged) change(this::setAside);
-            change(() -> save(SightingNote.of(sighting)));
-        }
+        if (markedIndex == 0) return null;
+        seen = own;
+        String text = SightingNote.of(own + "\n");
+        if (damaged) change(this::setAside);
+        if (!text.equals(noted)) change(() -> save(text));
         return null;
+    }
+
+    private String identityOf(UUID history) {
+        return history + " " + location;
+    }
+
+    private static boolean isOf(UUID history, String identity) {
+        return identity.startsWith(history + " ");
+    }
+
+    private static String placeOf(String identity) {
+        return identity.substring(identity.indexOf(' ') + 1);
+    }
+
+    /** Null if there is no note, or it is damaged. */
+    private static @Nullable String identityIn(@Nullable String noted) {
+        return noted != null && SightingNote.isIntact(noted) ? SightingNote.sightingIn(noted) : null;
     }
 
     private void setAside() throws IOException {

@@ -18,7 +18,6 @@ import io.kestrel.node.state.AppliedBatches;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Loop;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
@@ -35,8 +34,6 @@ public final class Archiver implements AutoCloseable {
 
     /** Enough for a read of the log to end. A call to the archive is not waited for, and does no harm if it ends later. */
     static final Duration TIME_TO_STOP = Duration.ofMillis(100);
-
-    private static final Duration BETWEEN_FIRST_LOOKS = Duration.ofMillis(50);
 
     /** @param reached the entry up to which the archive has no gap */
     private record Sighting(Fingerprint reached, ArchiveEnd end) {}
@@ -59,6 +56,7 @@ public final class Archiver implements AutoCloseable {
 
     private @Nullable LogUploader uploader;
     private long listedAllNanos;
+    private long nextLookAtTheEndNanos = System.nanoTime();
 
     public Archiver(
             NodeConfig config,
@@ -74,7 +72,7 @@ public final class Archiver implements AutoCloseable {
         this.consensus = consensus;
         this.guard = guard;
         health = new ArchiveHealth(options, config.clock(), state.applied()::head);
-        presence = new ArchivePresence(config.folder(), options.location(), config.onFatal());
+        presence = Objects.requireNonNull(guard.presence);
         duty = new UploadDuty(options.interval());
         checkpoints = new CheckpointUploader(config, options, state, health, () -> archive);
         loop = new Loop("archiver", this::turn, error -> health.onFailure(ArchiveHealth.Part.LOG, error));
@@ -99,19 +97,10 @@ public final class Archiver implements AutoCloseable {
     private long turn() {
         long intervalNanos = options.interval().toNanos();
         long startNanos = System.nanoTime();
-        if (guard.awaitsFirstLook()) return lookAtTheEnd();
-        if (guard.hasLostItsProof()) return Math.max(lookAtTheEnd(), intervalNanos);
-        if (guard.takeRequestToLook() && !state.readiness().hasSoundLog()) {
-            health.setUploads(false);
-            lookAtTheEnd();
-            guard.showWhatWasListed();
-            return intervalNanos;
-        }
+        if (!(consensus.history() instanceof UUID history)) return restWhileUnsound();
+        if (!state.readiness().hasSoundLog() || consensus.leader() == null) lookAtTheEnd(history);
         // Its entries must be the cluster's. But commits count on a voter that lacks its index, so uploads must too.
-        if (!state.readiness().hasSoundLog() || !(consensus.history() instanceof UUID history)) {
-            health.setUploads(false);
-            return intervalNanos / 10;
-        }
+        if (!state.readiness().hasSoundLog()) return restWhileUnsound();
         try {
             if (presence.objectionToTheFolder() instanceof String objection) throw vanished(objection);
             catchUp(uploaderFor(history));
@@ -125,20 +114,36 @@ public final class Archiver implements AutoCloseable {
         return Math.max(Loop.AGAIN, duty.nanosBetweenLooks() - (System.nanoTime() - startNanos));
     }
 
-    /** The node serves nothing until this is done, so it only looks at the end, and does not wait for the node to catch up. */
-    private long lookAtTheEnd() {
-        if (!(consensus.history() instanceof UUID history)) return BETWEEN_FIRST_LOOKS.toNanos();
+    private long restWhileUnsound() {
+        health.setUploads(false);
+        return Math.min(options.interval().toNanos() / 10, LossGuard.BETWEEN_TELLINGS.toNanos());
+    }
+
+    /** An election may wait for this, so it only looks at the end, and does not wait for the node to catch up. */
+    private void lookAtTheEnd(UUID history) {
+        if (System.nanoTime() - nextLookAtTheEndNanos < 0) return;
         try {
-            guard.onListed(Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ZERO)
-                    .log()
-                    .end());
-        } catch (AccessDeniedException | RuntimeException _) {
-            // The next turn meets it again, and reports it.
-            guard.onNothingToCompare();
-        } catch (IOException _) {
-            return BETWEEN_FIRST_LOOKS.toNanos();
+            if (presence.objectionToTheFolder() instanceof String objection) throw new IOException(objection);
+            lookIntoThePlace(history);
+        } catch (IOException | RuntimeException failure) {
+            guard.onNoAnswer(ArchiveException.explain(failure));
         }
-        return Loop.AGAIN;
+        nextLookAtTheEndNanos = System.nanoTime() + LossGuard.BETWEEN_TELLINGS.toNanos();
+    }
+
+    private void lookIntoThePlace(UUID history) throws IOException {
+        Archive found;
+        try {
+            found = Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ZERO);
+        } catch (ArchiveException foreign) {
+            if (presence.objectionToFindingNone(history) != null) throw foreign;
+            guard.onNothingToCompare();
+            return;
+        }
+        ArchiveEnd end = found.log().end();
+        if (end.index() == 0 && presence.objectionToFindingNone(history) instanceof String objection)
+            throw new ArchiveException(objection);
+        guard.onListedForAll(history, end);
     }
 
     private LogUploader uploaderFor(UUID history) throws IOException {

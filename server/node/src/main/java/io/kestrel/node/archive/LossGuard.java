@@ -4,11 +4,12 @@ import io.kestrel.archive.ArchiveEnd;
 import io.kestrel.archive.LogComparison;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.raft.ArchiveGate;
 import io.kestrel.log.SegmentLog;
-import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.archive.LossJudge.Finding;
+import io.kestrel.node.config.ArchiveOptions;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.heal.EndSurvey;
 import io.kestrel.node.read.ReadIndex;
@@ -31,30 +32,31 @@ import org.slf4j.LoggerFactory;
  */
 public final class LossGuard implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LossGuard.class);
-    /** For so long a voter that starts waits for an archive that does not answer. The first call also loads the library. */
-    private static final Duration FIRST_LOOK_LIMIT = Duration.ofSeconds(10);
-
     private static final Duration SOON = Duration.ofMillis(10);
-    private static final Duration BETWEEN_TELLINGS = Duration.ofMillis(500);
+    static final Duration BETWEEN_TELLINGS = Duration.ofMillis(500);
 
     /** Ends a telling whose sender has found that end to be lost. One with a damaged note has only listed it. */
     private static final byte IS_A_VERDICT = 1;
 
+    /** Null if this voter has no archive. It still judges what the others show it. */
+    final @Nullable ArchivePresence presence;
+
     private final String self;
+    private final String commandAddress;
+    private final FirstLook firstLook;
+    private final ArchiveGate gate;
     private final ArchiveVerdict verdict;
     private final Consensus consensus;
     private final PeerNetwork network;
     private final BooleanSupplier chainAgreed;
     private final Runnable restart;
     private final LossJudge judge;
-    private final Candidacy candidacy;
+    private final KnownEnd knownEnd;
     private final Loop loop;
     private final boolean startedWithProof;
     private final AtomicReference<@Nullable ArchiveEnd> listed = new AtomicReference<>();
     private final AtomicReference<@Nullable ArchiveEnd> told = new AtomicReference<>();
     private final AtomicReference<@Nullable ArchiveEnd> othersVerdict = new AtomicReference<>();
-    private long withoutHistoryNanos = System.nanoTime();
-    private long nextShowingNanos = System.nanoTime();
 
     /** @param restart asks for a new runtime, which votes or not by the verdict that it finds */
     public LossGuard(
@@ -65,9 +67,10 @@ public final class LossGuard implements AutoCloseable {
             PeerNetwork network,
             ReadIndex readIndex,
             BooleanSupplier chainAgreed,
-            Function<Fingerprint, EndSurvey> survey,
+            Function<ArchiveEnd, EndSurvey> survey,
             Runnable restart) {
         this.self = config.id();
+        commandAddress = network.self().grpcAddress();
         this.verdict = verdict;
         this.consensus = consensus;
         this.network = network;
@@ -75,13 +78,18 @@ public final class LossGuard implements AutoCloseable {
         this.restart = restart;
         startedWithProof = verdict.provesALoss();
         judge = new LossJudge(new LogComparison(new CommittedLog(log, consensus, () -> {})), log, consensus, readIndex);
-        candidacy = new Candidacy(judge, consensus, survey);
+        knownEnd = new KnownEnd(judge, consensus, survey);
         loop = new Loop("loss-guard", this::turn, config.onFatal());
+        firstLook = verdict.firstLook;
+        presence = config.archive() instanceof ArchiveOptions archive
+                ? new ArchivePresence(config.folder(), archive.location(), config.onFatal())
+                : null;
+        gate = presence == null ? ArchiveGate.OPEN : new VoterGate(verdict, presence, loop::signal);
     }
 
     public void start() {
         if (verdict.proof() instanceof ArchiveEnd proof)
-            LOG.error("{} is waiting: {}", self, ArchiveVerdict.describe(proof));
+            LOG.error("{} is waiting: {}", self, ArchiveMessages.verdict(proof));
         network.serve(PeerServices.ARCHIVE_END, this::onTold);
         loop.start();
     }
@@ -91,14 +99,18 @@ public final class LossGuard implements AutoCloseable {
         loop.closeWithin(Archiver.TIME_TO_STOP);
     }
 
-    /** Does not block. See {@link Candidacy}. */
-    public boolean mayStand() {
-        return !awaitsTheEnd() && candidacy.mayStand();
+    public ArchiveGate gate() {
+        return gate;
     }
 
-    /** Whether its disk brought a log along, and it has yet to hear where the archive ends. It then chooses no log for others. */
+    /** Does not block. See {@link KnownEnd}. */
+    public boolean mayStand() {
+        return knownEnd.mayStand();
+    }
+
+    /** Whether the archive may say in a moment where it ends. Until then this voter chooses no log for others. */
     public boolean awaitsTheEnd() {
-        return awaitsFirstLook() && !candidacy.knowsTheEnd() && !consensus.confirmed() && consensus.bootIndex() > 0;
+        return firstLook.isUnderWay() && !verdict.provesALoss();
     }
 
     /**
@@ -106,45 +118,55 @@ public final class LossGuard implements AutoCloseable {
      * elected.
      */
     public boolean mayYetGiveAVerdict() {
-        return !verdict.provesALoss() && (awaitsTheEnd() || candidacy.isForked());
+        return !verdict.provesALoss() && (awaitsTheEnd() || knownEnd.provesALoss());
+    }
+
+    /** Null unless the archive keeps this voter from voting, or keeps a cluster with no leader from electing one. */
+    public @Nullable String waitingFor() {
+        if (verdict.provesALoss()) return verdict.waitingFor();
+        if (consensus.leader() != null) return null;
+        if (knownEnd.endNotFound() instanceof ArchiveEnd end) return ArchiveMessages.endNotFound(end);
+        if (firstLook.isOver() || presence == null) return null;
+        return firstLook.whySilent() instanceof String why && !firstLook.hasHeardEnough()
+                ? ArchiveMessages.silent(presence.location(), why, commandAddress)
+                : ArchiveMessages.COMPARING;
+    }
+
+    /** Null unless this voter's own wait is over, and other voters may be waiting for an archive that it cannot reach either. */
+    public @Nullable String whyOthersMayWait() {
+        return consensus.leader() == null && firstLook.isOver() && firstLook.whySilent() != null
+                ? ArchiveMessages.OTHERS_MAY_WAIT
+                : null;
     }
 
     /** The archive's last entry, if this log lacks that. It may only lag. */
     public @Nullable ArchiveEnd lackedEnd() {
-        return candidacy.lackedEnd();
-    }
-
-    boolean awaitsFirstLook() {
-        return verdict.awaitsFirstLook() && listed.get() == null && !verdict.provesALoss();
-    }
-
-    /** If so, only the archive can say what the note did, and it may be away at any one look. */
-    boolean hasLostItsProof() {
-        return verdict.hasLostItsProof();
-    }
-
-    /** Whether healing has asked for the archive's end since the last call, because a majority contradicts this log. */
-    boolean takeRequestToLook() {
-        return verdict.takeRequestToLook();
-    }
-
-    /** This may be the only voter that reaches the archive, and the others judge what they are shown for themselves. */
-    void showWhatWasListed() {
-        if (consensus.history() instanceof UUID history && listed.get() instanceof ArchiveEnd end)
-            showToTheOthers(history, end, false);
+        return knownEnd.lackedEnd();
     }
 
     /** This voter has listed the archive. */
     void onListed(ArchiveEnd end) {
         verdict.onListed(end.lastListed());
-        candidacy.onEnd(end.lastListed());
+        knownEnd.onEnd(end);
         listed.set(end);
+        // Last, so that the wait does not end before that end is known.
+        firstLook.onAnswered();
         loop.signal();
     }
 
-    /** What is in the archive's place can prove nothing about this history, and asking again will not help. */
+    /** The same, where it may be the only voter that reaches the archive. The others judge what they are shown for themselves. */
+    void onListedForAll(UUID history, ArchiveEnd end) {
+        onListed(end);
+        showToTheOthers(history, end, false);
+    }
+
+    /** What is in the archive's place can prove nothing about this history, which has never had one. */
     void onNothingToCompare() {
-        verdict.endFirstLook();
+        firstLook.onAnswered();
+    }
+
+    void onNoAnswer(String why) {
+        firstLook.onFailed(why);
     }
 
     private CompletableFuture<byte[]> onTold(byte[] request) {
@@ -152,9 +174,11 @@ public final class LossGuard implements AutoCloseable {
         if (LossNote.fills(request, request.length - 1)
                 && new UUID(in.getLong(), in.getLong()).equals(consensus.history())) {
             ArchiveEnd end = ArchiveEnd.readFrom(in);
-            candidacy.onEnd(end.lastListed());
+            knownEnd.onEnd(end);
             told.set(end);
+            // A verdict may be from long ago. And a voter that finds the place empty may not know that it was not.
             if (in.get() == IS_A_VERDICT) othersVerdict.set(end);
+            else if (end.index() > 0) firstLook.onShown();
             loop.signal();
         }
         return CompletableFuture.completedFuture(new byte[0]);
@@ -162,9 +186,9 @@ public final class LossGuard implements AutoCloseable {
 
     private long turn() {
         if (!(consensus.history() instanceof UUID history)) {
-            withoutHistoryNanos = System.nanoTime();
-            return verdict.awaitsFirstLook() ? SOON.toNanos() : Loop.UNTIL_SIGNALLED;
+            return Loop.UNTIL_SIGNALLED;
         }
+        if (presence != null) presence.keepTheLogsNote(history);
         if (verdict.proof() instanceof ArchiveEnd proof) {
             actOn(history, proof);
             return BETWEEN_TELLINGS.toNanos();
@@ -176,35 +200,24 @@ public final class LossGuard implements AutoCloseable {
             onLossProved(history, lost);
             return Loop.AGAIN;
         }
-        if (candidacy.review() instanceof ArchiveEnd lost) onLossProved(history, lost);
+        if (knownEnd.review() instanceof ArchiveEnd lost) onLossProved(history, lost);
         if (verdict.provesALoss()) return Loop.AGAIN;
-        if (!consensus.confirmed() && listed.get() != null && System.nanoTime() - nextShowingNanos >= 0) {
-            showWhatWasListed();
-            nextShowingNanos = System.nanoTime() + BETWEEN_TELLINGS.toNanos();
-        }
+        if (firstLook.hasHeardEnough() && knownEnd.isHeldByAVoter()) firstLook.end();
         // Until then, this log may hold entries that are not the cluster's, or lack some that are.
         if (consensus.confirmed() && chainAgreed.getAsBoolean()) {
-            if (clears(listed, history)) verdict.endFirstLook();
-            if (!verdict.provesALoss()) clears(told, history);
+            judge(listed, history);
+            if (!verdict.provesALoss()) judge(told, history);
             if (verdict.provesALoss()) return Loop.AGAIN;
         }
-        if (awaitsFirstLook() && System.nanoTime() - withoutHistoryNanos > FIRST_LOOK_LIMIT.toNanos()) {
-            LOG.warn("The archive does not answer, so {} goes on, and compares its log with it later.", self);
-            verdict.endFirstLook();
-        }
-        boolean isIdle =
-                !verdict.awaitsFirstLook() && listed.get() == null && told.get() == null && candidacy.isSettled();
+        boolean isIdle = firstLook.isOver() && listed.get() == null && told.get() == null && knownEnd.isSettled();
         return isIdle ? Loop.UNTIL_SIGNALLED : SOON.toNanos();
     }
 
-    /** Whether there was an end to judge, and it proves no loss. */
-    private boolean clears(AtomicReference<@Nullable ArchiveEnd> pending, UUID history) {
-        if (!(pending.get() instanceof ArchiveEnd end)) return false;
+    private void judge(AtomicReference<@Nullable ArchiveEnd> pending, UUID history) {
+        if (!(pending.get() instanceof ArchiveEnd end)) return;
         Finding finding = judge.judge(end);
         if (finding == Finding.LOST) onLossProved(history, end);
-        if (finding != Finding.NO_PROOF) return false;
-        pending.compareAndSet(end, null);
-        return true;
+        if (finding == Finding.NO_PROOF) pending.compareAndSet(end, null);
     }
 
     private void onLossProved(UUID history, ArchiveEnd lost) {
@@ -214,8 +227,7 @@ public final class LossGuard implements AutoCloseable {
     }
 
     private void actOn(UUID history, ArchiveEnd proof) {
-        if (verdict.hasLostItsProof()) showWhatWasListed();
-        else showToTheOthers(history, proof, true);
+        if (!verdict.hasLostItsProof()) showToTheOthers(history, proof, true);
         if (!startedWithProof) {
             restart.run();
         } else if (verdict.hasLostItsProof() ? holdsAllThatIsArchived() : judge.isMadeGood(proof)) {

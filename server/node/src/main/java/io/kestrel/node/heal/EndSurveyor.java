@@ -1,12 +1,15 @@
 package io.kestrel.node.heal;
 
+import io.kestrel.archive.ArchiveEnd;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Fingerprint;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Asks the other voters for an archived entry that this log lacks. Calls block. */
@@ -14,7 +17,8 @@ record EndSurveyor(SegmentLog log, Consensus consensus, RepairPeers voters) {
     private static final Comparator<Fingerprint> BY_RAFT =
             Comparator.comparingLong(Fingerprint::term).thenComparingLong(Fingerprint::index);
 
-    EndSurvey survey(Fingerprint end) {
+    EndSurvey survey(ArchiveEnd archived) {
+        Fingerprint end = archived.lastListed();
         RepairPeers.Roll roll = voters.roll();
         boolean hasALeader = consensus.leader() != null;
         // Then the cluster has lost nothing, and will heal this log like any other.
@@ -23,18 +27,33 @@ record EndSurveyor(SegmentLog log, Consensus consensus, RepairPeers voters) {
                         .count()
                 > (hasALeader ? 0 : roll.size() / 2);
         Map<String, ChainReport> heard = voters.askAnyLog(voters.withCallers(), end.index(), servesWithIt);
-        if (servesWithIt.test(heard.values())) return EndSurvey.OTHERS_MAY_HAVE_IT;
-        List<String> holders = heard.entrySet().stream()
-                .filter(other -> other.getValue().confirms(end))
+        boolean isServed = servesWithIt.test(heard.values());
+        List<String> holders = those(heard, other -> other.confirms(end));
+        // A damaged entry may be that one.
+        Set<String> lacking = new HashSet<>(those(heard, other -> other.fingerprint() != null && !other.confirms(end)));
+        if (archived.index() > end.index()) {
+            // Its last segments are missing, and only its mark shows how far they reached.
+            Map<String, ChainReport> atTheMark = voters.askAnyLog(holders, archived.index());
+            holders = those(
+                    atTheMark,
+                    other -> other.fingerprint() instanceof Fingerprint last && last.index() == archived.index());
+            lacking.addAll(those(
+                    atTheMark,
+                    other -> other.fingerprint() instanceof Fingerprint last && last.index() < archived.index()));
+        }
+        if (!holders.isEmpty())
+            return !isServed && (outranks(holders) || hasCommittedOtherwise(holders, end))
+                    ? EndSurvey.LOST
+                    : EndSurvey.HELD;
+        // A majority would not do: an empty disk and a laggard are one, beside a holder that is only down.
+        return roll.includesSelf() && lacking.containsAll(roll.others().values()) ? EndSurvey.LOST : EndSurvey.UNKNOWN;
+    }
+
+    private static List<String> those(Map<String, ChainReport> heard, Predicate<ChainReport> test) {
+        return heard.entrySet().stream()
+                .filter(voter -> test.test(voter.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
-        if (!holders.isEmpty() && (outranks(holders) || hasCommittedOtherwise(holders, end))) return EndSurvey.FORKED;
-        long lacking = roll.others().values().stream()
-                .filter(voter -> heard.containsKey(voter) && !holders.contains(voter))
-                .count();
-        return lacking + (roll.includesSelf() ? 1 : 0) > roll.size() / 2
-                ? EndSurvey.MAJORITY_LACKS_IT
-                : EndSurvey.OTHERS_MAY_HAVE_IT;
     }
 
     private boolean outranks(List<String> holders) {

@@ -39,16 +39,22 @@ public record FolderCheck(int segments, Fingerprint last, List<String> problems,
             "log/redo",
             "log/lost");
 
-    /** @throws StartupException if it is no data folder, or is in use */
-    public static FolderCheck of(Path folder, LongConsumer onBytesRead) throws IOException {
+    /**
+     * @param remedy for a folder that is in use
+     * @throws StartupException if it is no data folder, or is in use
+     */
+    public static void requireStopped(Path folder, String remedy) throws IOException {
         if (!Files.isDirectory(folder.resolve("log"))) {
             throw new StartupException(
                     folder + " has no log in it. Give the folder that a node was started on with --data.");
         }
-        if (isInUse(folder.resolve("lock"))) {
-            throw new StartupException(
-                    "A node is running on " + folder + ". Stop it, or check it as it runs with --connect.");
-        }
+        if (isInUse(folder.resolve("lock")))
+            throw new StartupException("A node is running on " + folder + ". " + remedy);
+    }
+
+    /** @throws StartupException if it is no data folder, or is in use */
+    public static FolderCheck of(Path folder, LongConsumer onBytesRead) throws IOException {
+        requireStopped(folder, "Stop it, or check it as it runs with --connect.");
         var index = new ClosedIndexCheck(folder.resolve("index"));
         LogCheck log = LogCheck.of(folder.resolve("log"), ChainHead.EMPTY, onBytesRead, index::add);
         List<String> problems = new ArrayList<>(log.problems());

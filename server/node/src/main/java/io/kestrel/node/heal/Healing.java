@@ -174,10 +174,10 @@ public final class Healing implements AutoCloseable {
     }
 
     /** Blocks. For an archived entry that this log lacks. */
-    public EndSurvey survey(Fingerprint end) {
+    public EndSurvey survey(ArchiveEnd end) {
         return watchers instanceof Watchers started
                 ? new EndSurveyor(log, started.consensus(), voters).survey(end)
-                : EndSurvey.OTHERS_MAY_HAVE_IT;
+                : EndSurvey.UNKNOWN;
     }
 
     /** Whether this replica's chain is known to be the majority's. Until it is, the node serves nothing. */

@@ -38,6 +38,11 @@ public final class SightingNote {
                 || (noted.length() > PREFIX_CHARS && noted.equals(of(noted.substring(PREFIX_CHARS))));
     }
 
+    /** Of a note that is intact, without its line's end. */
+    public static String sightingIn(String noted) {
+        return noted.substring(SIGHTING.matcher(noted).matches() ? 0 : PREFIX_CHARS, noted.length() - 1);
+    }
+
     /** Null if there is none, and empty if it cannot be read. */
     public static @Nullable String read(Path note) throws IOException {
         if (!Files.exists(note)) return null;

@@ -1,0 +1,41 @@
+package io.kestrel.node.archive;
+
+import io.kestrel.archive.ArchiveEnd;
+import io.kestrel.archive.store.ArchiveLocation;
+
+/** What a voter's status says while the archive holds it up. */
+public final class ArchiveMessages {
+    public static final String COMPARING = "it is comparing its log with the archive. No action is needed.";
+
+    static final String OTHERS_MAY_WAIT =
+            "But its archive does not answer, and a voter that has restarted with no seal does not vote until it does: see each voter's status.";
+
+    private ArchiveMessages() {}
+
+    static String silent(ArchiveLocation location, String why, String address) {
+        return ("it needs an answer from its archive in %s before it votes. It has restarted with no seal, as after a reboot, and only the "
+                        + "archive could show that every disk has gone back. %s It goes on by itself once the archive answers any voter. "
+                        + "If that cannot be, and each node has the very disk that it last ran on, run "
+                        + "`kestrel member vouch --all --connect %s`, which begins a new history.")
+                .formatted(location, why, address);
+    }
+
+    static String endNotFound(ArchiveEnd end) {
+        return ("its archive reaches position %d, in entry %d, which none of the voters that answer holds. Start the other voters. "
+                        + "If they are gone, restore from the archive, or give that up with `kestrel member vouch --accept-loss`. "
+                        + "See docs/archive.md.")
+                .formatted(end.lastListed().chain().position(), end.index());
+    }
+
+    static String verdict(ArchiveEnd lost) {
+        if (lost.equals(LossNote.UNREADABLE)) {
+            return "its file behind-archive is damaged, so it neither serves nor votes. It goes on by itself once the other voters serve "
+                    + "and its log holds all that the archive does. If that cannot be, see docs/archive.md.";
+        }
+        long position = lost.lastListed().chain().position();
+        return ("its archive shows that this cluster has lost what it had committed%s, as when every disk is rolled back. "
+                        + "It neither serves nor votes. Restore from the archive, or give that up with "
+                        + "`kestrel member vouch --accept-loss` on each voter. See docs/archive.md.")
+                .formatted(position == 0 ? "" : ", up to position " + position);
+    }
+}

@@ -1,0 +1,191 @@
+package io.kestrel.node.salvage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.disks.DiskHealth;
+import io.kestrel.disks.FaultyDisk;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.model.Event;
+import io.kestrel.node.salvage.CutName.State;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A log holds a barrier, the sales of A1 to A3, and another barrier. It is cut after A1. */
+class CutSuffixesTest {
+    private static final long KEPT_INDEX = 2;
+
+    private final AtomicInteger writesThatFindNoRoom = new AtomicInteger();
+    private final Path folder;
+    private final SegmentLog log;
+    private final CutSuffixes cuts;
+    private volatile boolean syncsFail;
+
+    CutSuffixesTest(@TempDir Path root) throws IOException {
+        var health = new DiskHealth() {
+            @Override
+            public void beforeWrite(boolean needsSpace) throws IOException {
+                if (writesThatFindNoRoom.getAndUpdate(left -> Math.max(0, left - 1)) > 0)
+                    throw new IOException("No space left on device");
+            }
+
+            @Override
+            public void beforeSync() throws IOException {
+                if (syncsFail) throw new IOException("Input/output error");
+            }
+        };
+        Path data = Files.createDirectory(root.resolve("data"));
+        folder = CutName.folderIn(data);
+        log = SegmentLog.open(root.resolve("log"), LogOptions.tiny());
+        cuts = new CutSuffixes(
+                new FaultyDisk(root.resolve("undo"), health, _ -> false).wrap(data), log, Assertions::fail);
+        addAnEntryWithoutABatch();
+        sell("A1", "A2", "A3");
+        addAnEntryWithoutABatch();
+    }
+
+    @AfterEach
+    void close() {
+        cuts.close();
+        log.close();
+    }
+
+    @Test
+    void aSuffixWithoutABatchLeavesNothing() {
+        cuts.keepAfter(4, 5);
+
+        assertThat(folder).doesNotExist();
+    }
+
+    @Test
+    void whatWasNotKnownToBeCommittedIsKeptWithNoAlarm() throws IOException {
+        cut(KEPT_INDEX);
+
+        assertThat(settled().state()).isEqualTo(State.KEPT);
+        assertThat(seatsInTheCopy()).containsExactly("A2", "A3");
+    }
+
+    @Test
+    void oneCommittedBatchThatIsGoneRaisesTheAlarm() throws IOException {
+        cut(KEPT_INDEX + 1);
+        sell("B2", "B3");
+
+        assertThat(settled().state()).isEqualTo(State.LOST);
+        assertThat(seatsInTheCopy()).containsExactly("A2", "A3");
+    }
+
+    @Test
+    void alsoIfTheLogIsShorterNow() throws IOException {
+        cut(5);
+
+        assertThat(settled().state()).isEqualTo(State.LOST);
+    }
+
+    @Test
+    void committedBatchesThatCameBackRaiseNone() throws IOException {
+        cut(KEPT_INDEX + 1);
+        sell("A2", "B3");
+
+        assertThat(settled().state()).isEqualTo(State.KEPT);
+    }
+
+    @Test
+    void aCutThatIsBegunAgainAfterACrashLeavesOneCopy() throws IOException {
+        cuts.keepAfter(KEPT_INDEX, 5);
+        cuts.keepAfter(KEPT_INDEX, 5);
+
+        assertThat(folder.toFile().list()).hasSize(1);
+    }
+
+    @Test
+    void aFullDiskIsWaitedOut() throws IOException {
+        writesThatFindNoRoom.set(2);
+
+        cuts.keepAfter(KEPT_INDEX, 0);
+
+        assertThat(writesThatFindNoRoom).hasValue(0);
+        assertThat(seatsInTheCopy()).containsExactly("A2", "A3");
+    }
+
+    @Test
+    void aCopyThatCannotBeSyncedStopsTheCut() throws IOException {
+        Files.createDirectory(folder);
+        syncsFail = true;
+
+        assertThatThrownBy(() -> cuts.keepAfter(KEPT_INDEX, 0)).matches(Disk::hasFailed);
+
+        assertThat(CutName.allIn(folder)).isEmpty();
+    }
+
+    @Test
+    void noDamageToACopyGoesUnnoticed() throws IOException {
+        cuts.keepAfter(KEPT_INDEX, 0);
+        Path file = CutName.allIn(folder).getFirst().in(folder);
+        byte[] whole = Files.readAllBytes(file);
+
+        for (int at = 0; at < whole.length; at++) {
+            byte[] changed = whole.clone();
+            changed[at] ^= 1;
+            for (byte[] damaged : List.of(changed, Arrays.copyOf(whole, at))) {
+                Files.write(file, damaged);
+                assertThat(CutFile.read(file, _ -> {})).as("at byte %d", at).isNotEmpty();
+            }
+        }
+    }
+
+    private void cut(long committedIndex) {
+        cuts.keepAfter(KEPT_INDEX, committedIndex);
+        log.truncateAfter(KEPT_INDEX);
+    }
+
+    private CutName settled() throws IOException {
+        cuts.watch(() -> true);
+        long endNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        while (!Long.valueOf(0).equals(cuts.details().get("unchecked")) && System.nanoTime() - endNanos < 0)
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+        CutName name = CutName.allIn(folder).getFirst();
+        assertThat(cuts.warnings()).hasSize(name.state() == State.LOST ? 1 : 0);
+        return name;
+    }
+
+    private List<String> seatsInTheCopy() throws IOException {
+        List<String> seats = new ArrayList<>();
+        Path file = CutName.allIn(folder).getFirst().in(folder);
+        assertThat(CutFile.read(
+                        file,
+                        batch -> seats.addAll(
+                                batch.event(batch.firstPosition()).event().tags())))
+                .isEmpty();
+        return seats;
+    }
+
+    private void addAnEntryWithoutABatch() {
+        log.append(List.of(new LogEntry(log.lastIndex() + 1, 1, LogEntry.Kind.NO_OP, new byte[0])));
+    }
+
+    private void sell(String... seats) {
+        for (String seat : seats) {
+            ChainHead head = log.head();
+            var sale = EncodedAppend.of(seat, List.of(Event.of("Sold", seat)));
+            Batch batch = Batch.seal(head, 1, head.timestampMillis() + 1, List.of(sale));
+            log.append(List.of(new LogEntry(log.lastIndex() + 1, 1, LogEntry.Kind.BATCH, batch.bytes())));
+        }
+    }
+}
