@@ -94,7 +94,7 @@ async def Y2(r):
     postgres = lambda tool, *words: shell(*PLAIN, "runuser", "-u", "postgres", "--", f"{tools}/{tool}", *words)
     control = lambda *words: postgres("pg_ctl", "-D", folder, "-l", f"{folder}/out", "-o", f"-k {folder}", *words)
     java = await compiled(r, [f"{HERE}/programs/Viewer.java", *glob.glob(f"{SOURCES}/integrations/views/src/main/java/io/kestrel/views/*.java")],
-                          ["com/h2database/h2", "org/postgresql/postgresql", "com/zaxxer/HikariCP", "org/jspecify/jspecify"])
+                          ["org/postgresql/postgresql", "com/zaxxer/HikariCP", "org/jspecify/jspecify"])
     start = lambda i: launch(r, f"view{i}", [*java, "Viewer"], "jdbc:postgresql://127.0.0.1/postgres?user=postgres&socketTimeout=10")
     shutil.chown(folder, "postgres")
     try:

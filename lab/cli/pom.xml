@@ -27,8 +27,8 @@
     </dependency>
     <dependency>
       <!-- Tests use it too, but a test scope here would take it away from 'kestrel tickets'. -->
-      <groupId>com.h2database</groupId>
-      <artifactId>h2</artifactId>
+      <groupId>org.xerial</groupId>
+      <artifactId>sqlite-jdbc</artifactId>
       <scope>runtime</scope>
     </dependency>
     <dependency>

@@ -17,6 +17,7 @@
 
   <properties>
     <maven.install.skip>true</maven.install.skip>
+    <sqlite-jdbc.version>3.54.1.0</sqlite-jdbc.version>
   </properties>
 
   <dependencies>
@@ -44,8 +45,8 @@
       <version>3.25.8</version>
     </dependency>
     <dependency>
-      <groupId>com.h2database</groupId>
-      <artifactId>h2</artifactId>
+      <groupId>org.xerial</groupId>
+      <artifactId>sqlite-jdbc</artifactId>
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>

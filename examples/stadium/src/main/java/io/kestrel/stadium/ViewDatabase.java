@@ -1,6 +1,7 @@
 package io.kestrel.stadium;
 
 import com.zaxxer.hikari.HikariDataSource;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -9,25 +10,27 @@ import java.util.UUID;
 import javax.sql.DataSource;
 
 /**
- * A pool on H2 or PostgreSQL. A view's rows belong to one log, and this example is often started on a new one, so each log
- * gets a schema of its own. An application with one cluster needs only the pool.
+ * A pool on SQLite or PostgreSQL. A view's rows belong to one log, and this example is often started on a new one, so each log
+ * gets a file or a schema of its own. An application with one cluster needs only the pool.
  */
 public final class ViewDatabase implements AutoCloseable {
-    /** In memory, so the view is built from the log at each start. */
-    public static final String EMBEDDED = "jdbc:h2:mem:tickets;DB_CLOSE_DELAY=-1;DB_CLOSE_ON_EXIT=FALSE";
-
-    private final String url;
-    private final String schema;
     private final HikariDataSource pool = new HikariDataSource();
 
-    /** @param history the log's id */
-    public ViewDatabase(String url, UUID history) throws SQLException {
-        this.url = url;
-        schema = "tickets_" + history.toString().substring(0, 8);
-        execute("CREATE SCHEMA IF NOT EXISTS \"" + schema + "\"");
+    private ViewDatabase(String url) {
         pool.setJdbcUrl(url);
-        pool.setSchema(schema);
         pool.setConnectionTimeout(5_000);
+    }
+
+    public static ViewDatabase inFolder(Path folder) {
+        return new ViewDatabase("jdbc:sqlite:" + folder.resolve("tickets.db"));
+    }
+
+    /** @param history the log's id */
+    public static ViewDatabase onPostgres(String url, UUID history) throws SQLException {
+        ViewDatabase database = new ViewDatabase(url);
+        database.pool.setSchema("tickets_" + history.toString().substring(0, 8));
+        database.execute("CREATE SCHEMA IF NOT EXISTS \"" + database.schema() + "\"");
+        return database;
     }
 
     public DataSource pool() {
@@ -35,12 +38,12 @@ public final class ViewDatabase implements AutoCloseable {
     }
 
     public String schema() {
-        return schema;
+        return pool.getSchema();
     }
 
     /** For when the log is deleted too. */
     public void dropSchema() throws SQLException {
-        execute("DROP SCHEMA \"" + schema + "\" CASCADE");
+        execute("DROP SCHEMA \"" + schema() + "\" CASCADE");
     }
 
     @Override
@@ -49,7 +52,7 @@ public final class ViewDatabase implements AutoCloseable {
     }
 
     private void execute(String sql) throws SQLException {
-        try (Connection connection = DriverManager.getConnection(url);
+        try (Connection connection = DriverManager.getConnection(pool.getJdbcUrl());
                 Statement statement = connection.createStatement()) {
             statement.execute(sql);
         }

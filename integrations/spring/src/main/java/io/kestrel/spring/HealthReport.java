@@ -29,10 +29,12 @@ record HealthReport(String status, Map<String, Object> details) {
     /** Down only if a view needs a person. One that lags or retries is up, and says so in its details. */
     static HealthReport ofViews(KestrelViews views) {
         boolean stopped = false;
+        boolean starting = false;
         Map<String, Object> all = new LinkedHashMap<>();
         for (RunningView view : views.all()) {
             ViewStatus status = view.status();
             stopped |= status.state() == ViewStatus.State.STOPPED;
+            starting |= status.state() == ViewStatus.State.STARTING;
             Map<String, Object> details = new LinkedHashMap<>();
             details.put("state", status.state().name());
             details.put("lagEvents", status.lagEvents());
@@ -40,6 +42,6 @@ record HealthReport(String status, Map<String, Object> details) {
             if (status.problem() != null) details.put("problem", status.problem());
             all.put(status.name() + "/" + status.version(), details);
         }
-        return new HealthReport(stopped ? "DOWN" : "UP", all);
+        return new HealthReport(stopped ? "DOWN" : starting ? "UNKNOWN" : "UP", all);
     }
 }

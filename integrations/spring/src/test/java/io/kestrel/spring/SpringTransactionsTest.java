@@ -14,7 +14,6 @@ import io.kestrel.views.RunningView;
 import io.kestrel.views.View;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.UUID;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -28,13 +27,11 @@ import org.springframework.transaction.support.TransactionTemplate;
 class SpringTransactionsTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-    private final DataSource database =
-            new DriverManagerDataSource("jdbc:h2:mem:" + UUID.randomUUID() + ";DB_CLOSE_DELAY=-1");
-    private final JdbcTemplate jdbc = new JdbcTemplate(database);
-
     @Test
-    void aRetryInATransactionalMethodAppliesGoodEventsWhateverBecomesOfThatTransaction(@TempDir Path dir)
-            throws Exception {
+    void aRetryInATransactionalMethodAppliesGoodEventsWhateverBecomesOfThatTransaction(
+            @TempDir Path dir, @TempDir Path folder) throws Exception {
+        DataSource database = new DriverManagerDataSource("jdbc:sqlite:" + folder.resolve("views.db"));
+        JdbcTemplate jdbc = new JdbcTemplate(database);
         View seats = View.named("seats", Query.ofTypes("SeatSold"))
                 .table("seats", "seat VARCHAR")
                 .partitionedBy("show:", 1)

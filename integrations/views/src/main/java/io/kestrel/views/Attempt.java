@@ -19,6 +19,12 @@ final class Attempt {
     /** Set only while the handler runs. Before and after, a rollback could hit a commit, or the connection's next user. */
     private @Nullable Connection connection;
 
+    private final Dialect dialect;
+
+    Attempt(Dialect dialect) {
+        this.dialect = dialect;
+    }
+
     /** Throws if it was abandoned meanwhile, and as an outage, since no event is to blame. */
     <T> T run(Sql sql, Database.Work<T> work) throws Exception {
         try {
@@ -54,7 +60,7 @@ final class Attempt {
     private synchronized void rollBack() {
         try {
             while (connection != null) {
-                connection.rollback();
+                dialect.rollBack(connection);
                 wait(ROLL_BACK_EVERY_MILLIS);
             }
         } catch (SQLException | InterruptedException e) {

@@ -3,7 +3,6 @@ package io.kestrel.views;
 import io.kestrel.model.Position;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLTransactionRollbackException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -16,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * expected, and moves it last. So two instances that both believe they own a partition cannot both apply an event, whatever
  * their leases and clocks say.
  *
- * <p>That takes the transaction to be one, but it can end under a handler: H2 rolls all of it back after a deadlock, and commits it
- * for DDL. So it {@linkplain #mark marks} the row, and advances only from its own mark. A rollback takes the mark away, and
- * a commit leaves it there for all to see.
+ * <p>That takes the transaction to be one. {@link CommitGuard} keeps the handler from ending it, but SQLite can roll it back, and
+ * a handler may have a connection that the view did not give it. So the transaction {@linkplain #mark marks} the row, and
+ * advances only from its own mark. A rollback takes the mark away, and a commit leaves it there for all to see. Between a
+ * rollback and a commit, {@link Dialect#fence} refuses each write.
  */
 record Checkpoints(String view, int version) {
     private static final String SELECT = """
@@ -26,12 +26,15 @@ record Checkpoints(String view, int version) {
             WHERE view_name = ? AND view_version = ?""";
     private static final String ONE = " WHERE view_name = ? AND view_version = ? AND partition_number = ?";
 
-    /** It is kept as the partition's failure, which it is if it ever commits. The id of the transaction follows. */
-    private static final String MARK =
-            "The handler has committed a part of its transaction, as DDL does on H2, so events"
-                    + " could take effect twice. Correct the handler, and raise the version to rebuild the view. Transaction ";
+    /** The marks of earlier releases begin like this too. */
+    private static final String MARK_BEGINS = "The handler has committed a part of its transaction";
 
-    private static final String UNMARKED = " AND (failure IS NULL OR failure NOT LIKE '" + MARK + "%')";
+    /** It is kept as the partition's failure, which it is if it ever commits. The id of the transaction follows. */
+    private static final String MARK = MARK_BEGINS
+            + ", so events could take effect twice. Correct the handler, and raise the version to rebuild the view."
+            + " Transaction ";
+
+    private static final String UNMARKED = " AND (failure IS NULL OR failure NOT LIKE '" + MARK_BEGINS + "%')";
 
     /** @param history null until the partition is first claimed, and never changed after that */
     record Row(
@@ -67,25 +70,34 @@ record Checkpoints(String view, int version) {
 
     /** A query for the lowest position, with no parameters. It ends in its {@code WHERE}, and gives NULL if there are no rows. */
     String selectLowest() {
-        return "SELECT MIN(log_position) FROM kestrel_view_checkpoints WHERE view_name = '" + view.replace("'", "''")
-                + "' AND view_version = " + version;
+        return "SELECT MIN(log_position)" + fromOwnRows();
+    }
+
+    /** A query for the rows that have a {@link #mark}, with no parameters. */
+    String selectMarked() {
+        return "SELECT 1" + fromOwnRows() + " AND failure LIKE '" + MARK_BEGINS + "%'";
+    }
+
+    private String fromOwnRows() {
+        return " FROM kestrel_view_checkpoints WHERE view_name = '" + view.replace("'", "''") + "' AND view_version = "
+                + version;
     }
 
     /** Nothing of this version is applied until the caller's transaction ends. */
-    List<Row> lockAll(Sql sql) throws SQLException {
-        return sql.query(SELECT + " ORDER BY partition_number FOR UPDATE", Checkpoints::row, view, version);
+    List<Row> lockAll(Sql sql, Dialect dialect) throws SQLException {
+        return sql.query(SELECT + " ORDER BY partition_number" + dialect.forUpdate(), Checkpoints::row, view, version);
     }
 
     /** Empty once the version is retired. */
-    Optional<Row> lock(Sql sql, int partition) throws SQLException {
-        String text = SELECT + " AND partition_number = ? AND NOT retired FOR UPDATE";
+    Optional<Row> lock(Sql sql, Dialect dialect, int partition) throws SQLException {
+        String text = SELECT + " AND partition_number = ? AND NOT retired" + dialect.forUpdate();
         return sql.query(text, Checkpoints::row, view, version, partition).stream()
                 .findFirst();
     }
 
     /** Fences off the previous owner. Empty if the version is retired, or its positions belong to another history. */
-    Optional<Row> claim(Sql sql, int partition, String owner, UUID history) throws SQLException {
-        Optional<Row> row = lock(sql, partition).filter(found -> !found.isOfAnotherHistoryThan(history));
+    Optional<Row> claim(Sql sql, Dialect dialect, int partition, String owner, UUID history) throws SQLException {
+        Optional<Row> row = lock(sql, dialect, partition).filter(found -> !found.isOfAnotherHistoryThan(history));
         if (row.isPresent()) {
             String text = "UPDATE kestrel_view_checkpoints SET owner_id = ?, history_id = ?" + ONE;
             sql.update(text, owner, history.toString(), view, version, partition);
@@ -105,28 +117,16 @@ record Checkpoints(String view, int version) {
      * which PostgreSQL would otherwise roll back without a word.
      */
     void advance(Sql sql, Dialect dialect, int partition, Position to) throws SQLException {
+        dialect.requireSameTransaction(sql);
         String text = "UPDATE kestrel_view_checkpoints SET log_position = ?, failure = NULL" + ONE + " AND failure = "
                 + markOf(dialect);
-        if (sql.update(text, to.value(), view, version, partition) == 0) throw ended();
+        if (sql.update(text, to.value(), view, version, partition) == 0) throw new TransactionEndedException();
     }
 
-    /** For the handler of the transaction that has just made its {@link #mark}. */
-    CommitGuard guard(Sql sql, Dialect dialect, int partition) throws SQLException {
-        // This names no table, which the handler could hide by changing its schema.
-        Optional<String> marked = dialect.currentTransaction(sql);
-        if (marked.isPresent()) {
-            return new CommitGuard(dialect, () -> {
-                if (!dialect.currentTransaction(sql).equals(marked)) throw new TransactionEndedException();
-            });
-        }
-        return new CommitGuard(dialect, () -> {
-            String text = "SELECT 1 FROM kestrel_view_checkpoints" + ONE + " AND failure = " + markOf(dialect);
-            if (sql.query(text, row -> true, view, version, partition).isEmpty()) throw new TransactionEndedException();
-        });
-    }
-
-    private static SQLException ended() {
-        return new SQLTransactionRollbackException("the transaction has ended under its handler", "40000");
+    /** Throws unless the transaction still has its {@link #mark}. */
+    void requireMark(Sql sql, Dialect dialect, int partition) throws SQLException {
+        String text = "SELECT 1 FROM kestrel_view_checkpoints" + ONE + " AND failure = " + markOf(dialect);
+        if (sql.query(text, row -> true, view, version, partition).isEmpty()) throw new TransactionEndedException();
     }
 
     void recordFailure(Sql sql, int partition, String owner, String failure) throws SQLException {

@@ -1,80 +1,136 @@
 package io.kestrel.views;
 
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
+import java.sql.Wrapper;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a handler's statement that might commit run only in the transaction that has marked the checkpoint. A commit there
- * stops the view. After a rollback it would leave no trace, and what it had committed would be made again.
+ * Keeps a handler from ending its transaction, by a call or a statement. Whatever JDBC object it can reach is a proxy, and
+ * each way back to a connection leads to the guarded one. This protects every table, also those that {@link Dialect#fence}
+ * does not know of.
  */
-record CommitGuard(Dialect dialect, Check stillMarked) {
-    /** For work that is safe to repeat. */
-    static final CommitGuard NONE = new CommitGuard(Dialect.STANDARD, () -> {});
-
+final class CommitGuard {
     /** Of the whole transaction, and not to a savepoint. */
-    private static final Pattern ROLLS_BACK =
-            Pattern.compile("(?i)(ROLLBACK|ABORT)\\b(?!(\\s++(WORK|TRANSACTION))?\\s++TO\\b)");
+    private static final Pattern ENDS = Pattern.compile(
+            "(?i)(COMMIT|END|PREPARE\\s++TRANSACTION|ABORT|ROLLBACK(?!(\\s++(WORK|TRANSACTION))?\\s++TO\\b))\\b");
+
+    private static final List<Class<?>> LEAD_TO_A_CONNECTION =
+            List.of(Statement.class, ResultSet.class, DatabaseMetaData.class);
 
     @FunctionalInterface
-    interface Check {
+    interface Step {
         void run() throws SQLException;
     }
 
-    /** Whether {@link #before} has anything to do. */
-    boolean watches(String text) {
-        List<String> statements = SqlScript.statements(text);
-        return statements.size() > 1 || statements.stream().anyMatch(dialect::mightCommit);
+    private final Connection real;
+    private final Step beforeUse;
+    private final Step beforeStatement;
+    private final Connection guarded;
+
+    /** @param beforeUse comes before each call of the guarded connection */
+    CommitGuard(Connection real, Step beforeUse, Step beforeStatement) {
+        this.real = real;
+        this.beforeUse = beforeUse;
+        this.beforeStatement = beforeStatement;
+        this.guarded = (Connection) proxy(Connection.class, real, null);
     }
 
-    void before(String text) throws SQLException {
+    Connection connection() {
+        return guarded;
+    }
+
+    ResultSet around(ResultSet rows) {
+        return (ResultSet) proxy(ResultSet.class, rows, null);
+    }
+
+    /** Returns how many statements the text has. */
+    static int requireNoEnd(String text) throws SQLException {
         List<String> statements = SqlScript.statements(text);
-        // There would be no moment for the check.
-        for (int i = 0; i < statements.size() - 1; i++) {
-            if (ROLLS_BACK.matcher(statements.get(i)).lookingAt())
-                throw new SQLException(
-                        "a handler may not roll back and go on: the view commits with its checkpoint", "2D000");
+        for (String statement : statements) {
+            if (ENDS.matcher(statement).lookingAt()) throw refusal("run " + statement);
         }
-        if (statements.stream().anyMatch(dialect::mightCommit)) stillMarked.run();
+        return statements.size();
     }
 
-    /** @param prepared its text, or null for a plain statement */
-    Object around(Class<?> type, Statement statement, @Nullable String prepared, Connection owner) {
-        List<String> batch = new ArrayList<>();
-        return Proxy.newProxyInstance(
-                CommitGuard.class.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
-                    String name = method.getName();
-                    if (name.equals("getConnection")) return owner;
-                    if (name.equals("equals")) return isSame(proxy, arguments[0]);
-                    String given = arguments != null && arguments[0] instanceof String text ? text : null;
-                    if (name.equals("addBatch") && given != null) batch.add(given);
-                    if (name.equals("clearBatch")) batch.clear();
-                    if (name.startsWith("execute")) {
-                        String text = given != null ? given : prepared != null ? prepared : String.join("\n;", batch);
-                        if (name.endsWith("Batch")) batch.clear();
-                        before(text);
-                    }
-                    return invoke(method, statement, arguments);
-                });
+    private static SQLException refusal(String what) {
+        return new SQLException("a handler may not " + what + ": the view commits with its checkpoint", "2D000");
     }
 
-    static @Nullable Object invoke(Method method, Object target, Object @Nullable [] arguments) throws Throwable {
+    /** @param parent the proxy whose call gave the target */
+    @SuppressWarnings("ReferenceEquality")
+    private Object proxy(Class<?> type, Object target, @Nullable Object parent) {
+        InvocationHandler handler = (proxy, method, given) -> {
+            Object[] arguments = given == null ? new Object[0] : given;
+            String name = method.getName();
+            if (name.equals("equals")) return proxy == arguments[0];
+            if (method.getDeclaringClass().equals(Object.class)) return invoke(method, target, arguments);
+            if (name.equals("getStatement") && parent instanceof Statement) return parent;
+            if (target instanceof Connection) {
+                if (isWithoutEffect(name, arguments)) return null;
+                beforeCallOfConnection(name, arguments);
+            } else if (target instanceof Statement) beforeCallOfStatement(name, arguments);
+            if (name.equals("unwrap")) return unwrap(proxy, (Wrapper) target, (Class<?>) arguments[0]);
+            if (name.equals("isWrapperFor") && !((Class<?>) arguments[0]).isInterface()) return false;
+            return guard(invoke(method, target, arguments), method.getReturnType(), proxy);
+        };
+        ClassLoader loader = type.getClassLoader();
+        return Proxy.newProxyInstance(loader, new Class<?>[] {type}, handler);
+    }
+
+    private boolean isWithoutEffect(String name, Object[] arguments) throws SQLException {
+        return name.equals("close")
+                || (name.equals("setTransactionIsolation") && arguments[0].equals(real.getTransactionIsolation()));
+    }
+
+    private void beforeCallOfConnection(String name, Object[] arguments) throws SQLException {
+        boolean ends = name.equals("commit")
+                || name.equals("setTransactionIsolation")
+                || (name.equals("rollback") && arguments.length == 0)
+                || (name.equals("setAutoCommit") && arguments[0].equals(true));
+        if (ends) throw refusal("call " + name);
+        if (name.startsWith("prepare") && arguments[0] instanceof String text) requireNoEnd(text);
+        beforeUse.run();
+    }
+
+    private void beforeCallOfStatement(String name, Object[] arguments) throws SQLException {
+        boolean executes = name.startsWith("execute");
+        if ((executes || name.equals("addBatch")) && arguments.length > 0 && arguments[0] instanceof String text)
+            requireNoEnd(text);
+        if (executes) beforeStatement.run();
+    }
+
+    private Object unwrap(Object proxy, Wrapper target, Class<?> type) throws SQLException {
+        if (type.isInstance(proxy)) return proxy;
+        if (type.isInterface()) return proxy(type, target.unwrap(type), null);
+        throw new BlockedException(
+                "a handler may not unwrap " + type.getName() + ", which could commit behind the view's"
+                        + " back. Unwrap an interface, such as org.postgresql.PGConnection.");
+    }
+
+    private @Nullable Object guard(@Nullable Object result, Class<?> declared, Object parent) {
+        if (result instanceof Connection) return guarded;
+        for (Class<?> type : LEAD_TO_A_CONNECTION) {
+            // SQLite's result set is its own metadata too, so the declared type decides.
+            if (type.isAssignableFrom(declared) && result != null) return proxy(declared, result, parent);
+        }
+        return result;
+    }
+
+    private static @Nullable Object invoke(Method method, Object target, Object[] arguments) throws Throwable {
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException e) {
             throw e.getCause();
         }
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private static boolean isSame(Object one, Object other) {
-        return one == other;
     }
 }

@@ -54,13 +54,13 @@ final class Coordinator {
 
     /**
      * Renews the lease, and starts and stops workers to match those who hold one. While a handler hangs it gives the lease up
-     * instead, unless no other instance could take over.
+     * instead, unless no other instance could take over and no other writer is kept waiting.
      */
     void renew(UUID history) {
         String found = null;
         try {
             List<Leases.Holder> live = database.autoCommitted(sql -> {
-                boolean standsAside = hasOverdueWork() && hasPeers(sql);
+                boolean standsAside = hasOverdueWork() && (database.dialect().hasOneWriter() || hasPeers(sql));
                 if (standsAside) abandonOverdueWork();
                 synchronized (leaseLock) {
                     if (standsAside) leases.release(sql);
@@ -70,7 +70,7 @@ final class Coordinator {
             });
             stopWorkersWhoseCheckpointsHaveChanged();
             found = assign(leases.peers(live), history);
-            database.autoCommitted(sql -> endTransactionsOfTheSilent(sql, live));
+            database.reading(sql -> endTransactionsOfTheSilent(sql, live));
             int lost = database.endLostTransactions();
             if (lost > 0) LOG.warn("{} has ended {} transactions whose connections it had lost", view, lost);
         } catch (Exception e) {
@@ -140,7 +140,7 @@ final class Coordinator {
         workers.forEach((partition, worker) -> {
             if (worker.hasClaimed()) committed.put(partition, worker.position());
         });
-        for (Checkpoints.Row row : database.autoCommitted(Checkpoints.of(view)::all)) {
+        for (Checkpoints.Row row : database.reading(Checkpoints.of(view)::all)) {
             PartitionWorker worker = workers.get(row.partition());
             Position reached = committed.get(row.partition());
             if (worker == null || reached == null) continue;

@@ -5,15 +5,10 @@ import java.sql.SQLException;
 import java.sql.SQLRecoverableException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import javax.sql.DataSource;
 
 /** The user's database, as one instance of one view uses it. A connection is borrowed for each piece of work. */
 final class Database {
-    /** An embedded database has one process, so this serves where the dialect has no lock of its own. */
-    private static final Lock LOCAL_SCHEMA_LOCK = new ReentrantLock();
-
     private static final int VALIDATION_SECONDS = 5;
 
     @FunctionalInterface
@@ -43,9 +38,14 @@ final class Database {
         return dialect;
     }
 
-    /** Each statement commits by itself, so a process that freezes here holds no lock. */
-    <T> T autoCommitted(Work<T> work) throws Exception {
+    /** For work that writes nothing. */
+    <T> T reading(Work<T> work) throws Exception {
         return borrowing(true, work);
+    }
+
+    /** Each statement commits by itself, so a process that freezes here holds no row lock. */
+    <T> T autoCommitted(Work<T> work) throws Exception {
+        return borrowing(true, sql -> dialect.inTurn(sql, work));
     }
 
     /** If this throws, the transaction may still have committed. */
@@ -63,7 +63,7 @@ final class Database {
 
     /** Ends this instance's transactions whose connections it has lost, and returns how many there were. */
     int endLostTransactions() throws Exception {
-        return autoCommitted(sql -> dialect.endLostTransactions(sql, view, instance, sessionsInUse::containsValue));
+        return reading(sql -> dialect.endLostTransactions(sql, view, instance, sessionsInUse::containsValue));
     }
 
     /**
@@ -71,24 +71,19 @@ final class Database {
      * instance's label, since one that is starting has no lease yet and would be taken for dead.
      */
     <T> T schemaChange(Work<T> work) throws Exception {
-        boolean local = !dialect.hasSchemaLock();
-        if (local) LOCAL_SCHEMA_LOCK.lock();
-        try {
-            return committing(sql -> {
-                dialect.lockSchema(sql);
-                return work.run(sql);
-            });
-        } finally {
-            if (local) LOCAL_SCHEMA_LOCK.unlock();
-        }
+        return committing(sql -> {
+            dialect.beginSchemaChange(sql);
+            return work.run(sql);
+        });
     }
 
     private <T> T committing(Work<T> work) throws Exception {
-        return borrowing(false, sql -> {
+        Work<T> whole = sql -> {
             T result = work.run(sql);
             sql.connection().commit();
             return result;
-        });
+        };
+        return borrowing(false, sql -> dialect.inTurn(sql, whole));
     }
 
     private <T> T borrowing(boolean autoCommit, Work<T> work) throws Exception {
@@ -97,9 +92,10 @@ final class Database {
             T result;
             try {
                 before = connection.getAutoCommit();
-                connection.setAutoCommit(autoCommit);
+                connection.setAutoCommit(true);
                 Sql sql = new Sql(connection);
-                dialect.requireSound(sql);
+                dialect.prepare(sql);
+                connection.setAutoCommit(autoCommit);
                 result = work.run(sql);
             } catch (Exception | Error failure) {
                 if (recover(connection, before)) throw failure;
@@ -119,9 +115,9 @@ final class Database {
     }
 
     /** Returns whether the connection still works. Turning auto-commit back on would commit, so the rollback comes first. */
-    private static boolean recover(Connection connection, boolean autoCommit) {
+    private boolean recover(Connection connection, boolean autoCommit) {
         try {
-            if (!connection.getAutoCommit()) connection.rollback();
+            if (!connection.getAutoCommit()) dialect.rollBack(connection);
             connection.setAutoCommit(autoCommit);
             return connection.isValid(VALIDATION_SECONDS);
         } catch (SQLException e) {

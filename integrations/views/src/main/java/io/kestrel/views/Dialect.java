@@ -2,58 +2,81 @@ package io.kestrel.views;
 
 import io.kestrel.model.Position;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.regex.Pattern;
 
-/** The little that standard SQL cannot do. Exactly-once updates need none of it, if handlers leave their transactions open. */
-interface Dialect {
-    Dialect STANDARD = new Dialect() {};
-
-    String SNAPSHOT_TOO_OLD = "This transaction began before the view was rebuilt. Try it again.";
-
-    Pattern NEVER_COMMITS =
-            Pattern.compile("(?i)(SELECT|INSERT|UPDATE|DELETE|MERGE|WITH|VALUES|ROLLBACK|SAVEPOINT|RELEASE)\\b");
-
+/** What PostgreSQL and SQLite do differently. Each instance of a view has its own. */
+sealed interface Dialect permits PostgresDialect, SqliteDialect {
+    /** Refuses any other database, since exactly once rests on how each of these two fails. */
     static Dialect of(Connection connection) throws SQLException {
-        return switch (connection.getMetaData().getDatabaseProductName()) {
+        String product = connection.getMetaData().getDatabaseProductName();
+        return switch (product) {
             case "PostgreSQL" -> new PostgresDialect();
-            case "H2" -> H2File.isFile(connection) ? new H2File() : new H2Dialect();
-            default -> STANDARD;
+            case "SQLite" -> SqliteDialect.of(connection);
+            case "H2" ->
+                throw new ViewException("Views no longer run on H2, which can lose its file and apply an event twice."
+                        + " Nothing was changed. Start the view on a new SQLite file (org.xerial:sqlite-jdbc, with a URL"
+                        + " such as jdbc:sqlite:views.db) or on PostgreSQL, where it rebuilds itself from the log.");
+            default ->
+                throw new ViewException("Views run on PostgreSQL and SQLite, but this database is " + product + ".");
         };
     }
 
-    /** Comes before each piece of work, and throws if the instance must no longer touch the database. */
-    default void requireSound(Sql sql) throws SQLException {}
+    /** Whether a transaction that writes keeps all others from writing, and not only from its own rows. */
+    boolean hasOneWriter();
 
-    /** Returns once all that has committed would outlive a crash. */
-    default void saveCommits(Sql sql) throws SQLException {}
+    /** Whether a failed statement can roll its whole transaction back, after which each statement commits by itself. */
+    boolean rollsBackByItself();
 
-    /** An expression of text that differs between the transactions of a session, once they have locked a row. */
-    default String transactionId() {
-        return "'unknown'";
-    }
+    /** Comes before each piece of work, while the connection commits each statement by itself. */
+    void prepare(Sql sql) throws SQLException;
 
-    /** The value of {@link #transactionId}, or nothing if it would cost each transaction a round trip to ask. */
-    default Optional<String> currentTransaction(Sql sql) throws SQLException {
-        return Optional.empty();
-    }
-
-    /** For one of {@link SqlScript#statements}. It errs towards yes, which costs one query. */
-    default boolean mightCommit(String statement) {
-        return !NEVER_COMMITS.matcher(statement).lookingAt();
+    /** Runs work that writes. */
+    default <T> T inTurn(Sql sql, Database.Work<T> work) throws Exception {
+        return work.run(sql);
     }
 
     /**
-     * Labels the current transaction as this instance's, for {@link #endTransactionsExcept}, and limits its waits for locks.
-     * Otherwise workers that wait for a frozen instance could hold every connection, and leave none with which to end it.
-     * Returns the number of the session, or 0 if the database gives none.
+     * Comes first in a transaction of this instance, and limits its waits for locks. Returns the number of the session, or 0
+     * if the database has none.
      */
-    default int begin(Sql sql, String view, String instance) throws SQLException {
-        return 0;
+    int begin(Sql sql, String view, String instance) throws SQLException;
+
+    /** Comes first in a transaction that changes tables, and keeps out any other such until it ends. */
+    void beginSchemaChange(Sql sql) throws SQLException;
+
+    /** Frees the transaction's locks, from any thread. What runs on the connection next is in a new one. */
+    default void rollBack(Connection connection) throws SQLException {
+        connection.rollback();
     }
+
+    /** An expression of text, for {@link Checkpoints#mark}. */
+    String transactionId();
+
+    /** Throws if the transaction has ended since {@link #begin} in a way that {@link #transactionId} would not show. */
+    default void requireSameTransaction(Sql sql) throws SQLException {}
+
+    /** Ends a query that locks its rows. */
+    String forUpdate();
+
+    /** By a clock that all instances share. */
+    long nowMillis(Sql sql) throws SQLException;
+
+    /**
+     * Makes the database refuse each change of a version's table that is not in a view's transaction, if it does not yet. So
+     * whatever a handler commits behind the view's back, through any connection, holds no such change.
+     */
+    void fence(Sql sql, String copy, Checkpoints version) throws SQLException;
+
+    /** Runs every statement of the text. */
+    default void runScript(Sql sql, String text) throws SQLException {
+        sql.execute(text);
+    }
+
+    /** Throws for a handler's statement of which the driver would silently run only a part, or fill in missing arguments. */
+    default void requireWhole(PreparedStatement statement, int statements, int arguments) throws SQLException {}
 
     /**
      * A connection can break without the database's noticing, and its session then keeps its row locks for hours. Ends the
@@ -68,33 +91,17 @@ interface Dialect {
         return 0;
     }
 
-    /** Names the other transactions that hold a snapshot now, and could read a view's tables through it. */
+    /** Names the other transactions that hold a snapshot now, and could read a later version's tables through it. */
     default Set<String> snapshots(Sql sql) throws SQLException {
         return Set.of();
     }
-
-    /** Comes first in the schema change with which a view starts. */
-    default void beforeRegistering(Sql sql, View view) throws SQLException {}
-
-    default boolean hasSchemaLock() {
-        return false;
-    }
-
-    /** Until the current transaction ends. */
-    default void lockSchema(Sql sql) throws SQLException {}
 
     /** Makes later statements of this transaction fail rather than wait long for a lock. */
     default void limitLockWaits(Sql sql) throws SQLException {}
 
     /**
-     * The query through which readers see a version's copy of a table. It fails for one whose snapshot has that version before
-     * {@code floor}, which {@link #snapshots} may not have seen, and who would otherwise go back in time.
+     * Points the SQL view {@code name} at a version's copy of that table. No reader may see the copy as it was before the
+     * version had reached {@code floor}, since that would be to go back in time.
      */
-    default String forReaders(String copy, Checkpoints version, Position floor) {
-        return "SELECT * FROM " + copy;
-    }
-
-    default void replaceSqlView(Sql sql, String name, String query) throws SQLException {
-        sql.execute("CREATE OR REPLACE VIEW " + name + " AS " + query);
-    }
+    void showToReaders(Sql sql, String name, String copy, Checkpoints version, Position floor) throws SQLException;
 }

@@ -1,15 +1,13 @@
 package io.kestrel.views;
 
 import io.kestrel.model.UnavailableException;
-import java.io.IOException;
-import java.nio.file.FileSystemException;
-import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.sql.SQLRecoverableException;
 import java.sql.SQLTransientException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Tells an event that cannot be applied from a database that is in trouble. Only the first may be parked. */
 final class Failures {
@@ -21,20 +19,19 @@ final class Failures {
         EVENT
     }
 
-    /** SQLSTATEs: connection, read-only standby, rollback, resources, lock, shutdown, I/O, and H2's lock timeout. */
-    private static final List<String> PASSING = List.of("08", "25006", "25P03", "40", "53", "55P03", "57", "58", "HYT");
+    /** SQLSTATEs: connection, read-only standby, rollback, resources, lock, shutdown and I/O. */
+    private static final List<String> PASSING = List.of("08", "25006", "25P03", "40", "53", "55P03", "57", "58");
 
-    /** H2's own states: a damaged file, a lost connection, no memory, and a read-only, closed or locked database. */
-    private static final List<String> PASSING_ON_H2 =
-            List.of("90030", "90067", "90108", "90097", "90098", "90121", "90135");
+    /** Syntax errors, unknown names, missing rights, an unknown schema, a spent sequence. */
+    private static final List<String> MISSING = List.of("42", "3F", "2200H");
 
-    /** Syntax errors, unknown names, missing rights, an unknown schema, a wrong number of columns, a spent sequence. */
-    private static final List<String> MISSING = List.of("42", "3F", "21S", "2200H");
+    /** SQLite has result codes in place of states. These are for a value that is too big, breaks a constraint or is no row id. */
+    private static final Set<Integer> SQLITE_BAD_VALUE = Set.of(18, 19, 20);
 
-    /** H2's own states: a missing right, schema, function, sequence, domain or class, an invalid view, a spent sequence. */
-    private static final List<String> MISSING_ON_H2 = List.of(
-            "90096", "90040", "90134", "90079", "90022", "90077", "90132", "90036", "90120", "90043", "90086", "90139",
-            "90109", "90006");
+    /** For a wrong statement, but also for a function that is given a wrong value. Each other code is of the file or its lock. */
+    private static final int SQLITE_ERROR = 1;
+
+    private static final Pattern SQLITE_BAD_ARGUMENT = Pattern.compile("malformed JSON|integer overflow");
 
     private static final int MOST_CAUSES = 20;
 
@@ -45,25 +42,29 @@ final class Failures {
         for (Throwable cause : causes(failure)) {
             if (cause instanceof UnavailableException || cause instanceof TransactionEndedException)
                 return Blame.OUTAGE;
-            if (isOfH2sFiles(cause)) return Blame.OUTAGE;
             if (cause instanceof Error || cause instanceof BlockedException) blame = Blame.DEPLOYMENT;
             if (!(cause instanceof SQLException sql)) continue;
+            // By name, as that driver may be absent.
+            if (sql.getClass().getName().equals("org.sqlite.SQLiteException")) {
+                Blame own = blameOnSqlite(sql);
+                if (own == Blame.OUTAGE) return own;
+                if (own == Blame.DEPLOYMENT) blame = own;
+            }
             String state = sql.getSQLState() == null ? "" : sql.getSQLState();
             if (sql instanceof SQLTransientException
-                    // H2 could not create a file.
-                    || sql.getCause() instanceof FileSystemException
                     || sql instanceof SQLRecoverableException
-                    || PASSING.stream().anyMatch(state::startsWith)
-                    || PASSING_ON_H2.contains(state)) return Blame.OUTAGE;
-            if (MISSING.stream().anyMatch(state::startsWith) || MISSING_ON_H2.contains(state)) blame = Blame.DEPLOYMENT;
+                    || PASSING.stream().anyMatch(state::startsWith)) return Blame.OUTAGE;
+            if (MISSING.stream().anyMatch(state::startsWith)) blame = Blame.DEPLOYMENT;
         }
         return blame;
     }
 
-    /** H2 gives these its general state. A parameter's broken stream is not wrapped so. By name, as H2 may be absent. */
-    private static boolean isOfH2sFiles(Throwable failure) {
-        return failure.getClass().getName().equals("org.h2.mvstore.MVStoreException")
-                && failure.getCause() instanceof IOException;
+    private static Blame blameOnSqlite(SQLException failure) {
+        String message = String.valueOf(failure.getMessage());
+        if (message.contains(Tables.FENCE_REFUSAL)) return Blame.DEPLOYMENT;
+        if (SQLITE_BAD_VALUE.contains(failure.getErrorCode())) return Blame.EVENT;
+        if (failure.getErrorCode() != SQLITE_ERROR) return Blame.OUTAGE;
+        return SQLITE_BAD_ARGUMENT.matcher(message).find() ? Blame.EVENT : Blame.DEPLOYMENT;
     }
 
     /** The first line of the innermost cause, which is where drivers put the database's own words. */
@@ -74,15 +75,8 @@ final class Failures {
 
     private static List<Throwable> causes(Throwable failure) {
         List<Throwable> causes = new ArrayList<>();
-        for (Throwable next = failure; next != null && causes.size() < MOST_CAUSES; next = causeOf(next))
+        for (Throwable next = failure; next != null && causes.size() < MOST_CAUSES; next = next.getCause())
             causes.add(next);
         return causes;
-    }
-
-    /** H2 gives the failure of a batch no cause. */
-    private static @Nullable Throwable causeOf(Throwable failure) {
-        if (failure.getCause() == null && failure instanceof BatchUpdateException batch)
-            return batch.getNextException();
-        return failure.getCause();
     }
 }

@@ -1,15 +1,14 @@
 package io.kestrel.views;
 
 import java.sql.SQLException;
-import java.time.OffsetDateTime;
 import java.util.List;
 
 /** Which instances of a view are alive, by the database's clock. Leases only decide who should work; checkpoints keep it safe. */
-record Leases(View view, String instance) {
+record Leases(View view, Dialect dialect, String instance) {
     record Holder(String instance, int version) {}
 
     void renew(Sql sql) throws SQLException {
-        long nowMillis = nowMillis(sql);
+        long nowMillis = dialect.nowMillis(sql);
         long expires = nowMillis + view.lease().toMillis();
         String renew = "UPDATE kestrel_view_leases SET expires_millis = ? WHERE view_name = ? AND instance_id = ?";
         if (sql.update(renew, expires, view.name(), instance) > 0) return;
@@ -30,7 +29,7 @@ record Leases(View view, String instance) {
                 "SELECT instance_id, view_version FROM kestrel_view_leases WHERE view_name = ? AND expires_millis >= ?",
                 row -> new Holder(row.getString(1), row.getInt(2)),
                 view.name(),
-                nowMillis(sql));
+                dialect.nowMillis(sql));
     }
 
     /** The instances that share this version's partitions, in an order on which they all agree. */
@@ -40,12 +39,5 @@ record Leases(View view, String instance) {
                 .map(Holder::instance)
                 .sorted()
                 .toList();
-    }
-
-    private static long nowMillis(Sql sql) throws SQLException {
-        return sql.query("SELECT CURRENT_TIMESTAMP", row -> row.getObject(1, OffsetDateTime.class))
-                .get(0)
-                .toInstant()
-                .toEpochMilli();
     }
 }

@@ -41,13 +41,13 @@ final class Monitor {
         this.client = client.withTimeout(view.lease());
         this.database = database;
         this.leases = leases;
-        this.stored = database.autoCommitted(this::load);
+        this.stored = database.reading(this::load);
     }
 
     void refresh() {
         String found = null;
         try {
-            stored = database.autoCommitted(this::load);
+            stored = database.reading(this::load);
         } catch (Exception e) {
             found = "The database cannot be read: " + Failures.describe(e);
         }
@@ -58,7 +58,8 @@ final class Monitor {
             log = new Log(result.head(), due.isEmpty() ? null : due.get(0).timestampMillis(), System.nanoTime());
             clusterHasAnotherHistory = false;
         } catch (RuntimeException e) {
-            clusterHasAnotherHistory =
+            // Silence after that answer does not take it back.
+            clusterHasAnotherHistory |=
                     e instanceof InvalidRequestException bad && bad.answer().kind() == Invalid.Kind.OTHER_HISTORY;
             found = "Kestrel cannot be read: " + Failures.describe(e);
         }
@@ -91,7 +92,7 @@ final class Monitor {
         Optional<String> stop = now.stage() == Stage.RETIRED ? Optional.empty() : whyStopped(now);
         State state = switch (now.stage()) {
             case BUILDING, SWITCHING -> State.BUILDING;
-            case LIVE -> State.LIVE;
+            case LIVE -> last == null ? State.STARTING : State.LIVE;
             case RETIRED -> State.RETIRED;
         };
         Position position = Checkpoints.lowest(now.checkpoints());

@@ -7,6 +7,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +21,7 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
     /** Returns how many were applied. */
     int retryAll() throws Exception {
         Parking parking = new Parking(view);
-        List<ParkedEvent> listed = database.autoCommitted(parking::all);
+        List<ParkedEvent> listed = database.reading(parking::all);
         Set<String> stillHeldUp = new HashSet<>();
         int applied = retryEach(listed, stillHeldUp);
 
@@ -29,7 +30,7 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
         for (ParkedEvent parked : listed) {
             if (parked.tag() != null && !stillHeldUp.contains(parked.tag())) freed.add(parked.tag());
         }
-        for (ParkedEvent late : database.autoCommitted(parking::all)) {
+        for (ParkedEvent late : database.reading(parking::all)) {
             if (freed.remove(late.tag())) applied += retryRestOfTag(late);
         }
         return applied;
@@ -44,7 +45,7 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
         return database.transaction(sql -> {
             Optional<ParkedEvent> parked = parking.at(sql, position);
             if (parked.isEmpty()) return false;
-            Checkpoints.of(view).lock(sql, parked.get().partition());
+            Checkpoints.of(view).lock(sql, database.dialect(), parked.get().partition());
             return parking.remove(sql, position);
         });
     }
@@ -78,7 +79,7 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
             return apply(first.partition(), rest);
         } catch (Exception failure) {
             if (Failures.blame(failure) != Failures.Blame.EVENT) throw failure;
-            return retryEach(database.autoCommitted(rest), new HashSet<>());
+            return retryEach(database.reading(rest), new HashSet<>());
         }
     }
 
@@ -87,19 +88,19 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
         UUID history = history();
         return database.transaction(sql -> {
             Checkpoints.Row checkpoint = Checkpoints.of(view)
-                    .lock(sql, partition)
+                    .lock(sql, database.dialect(), partition)
                     .filter(row -> history.equals(row.history()))
                     .orElseThrow(() -> new BlockedException(view + " is retired, or belongs to another history"));
             Checkpoints.of(view).mark(sql, database.dialect(), partition);
-            CommitGuard commits = Checkpoints.of(view).guard(sql, database.dialect(), partition);
-            int applied = 0;
+            List<ParkedEvent> due = new ArrayList<>();
+            // All before the first handler, under which the transaction could end.
             for (ParkedEvent parked : which.run(sql)) {
-                if (!new Parking(view).remove(sql, parked.position())) continue;
-                PartitionWriter.handle(view, sql, commits, List.of(read(parked.position())));
-                applied++;
+                if (new Parking(view).remove(sql, parked.position())) due.add(parked);
             }
+            for (ParkedEvent parked : due)
+                PartitionWriter.handle(view, sql, database.dialect(), partition, List.of(read(parked.position())));
             Checkpoints.of(view).advance(sql, database.dialect(), partition, checkpoint.position());
-            return applied;
+            return due.size();
         });
     }
 

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A thread that claims one partition and applies its events, until it is stopped or finds the checkpoint changed. It is never
- * interrupted, since that would close an embedded database's file.
+ * interrupted, since that would close any file or socket that its handler is using.
  */
 final class PartitionWorker {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionWorker.class);
@@ -167,7 +167,8 @@ final class PartitionWorker {
     }
 
     private boolean apply(List<StoredEvent> batch, Position to) throws Exception {
-        Attempt begun = new Attempt();
+        writer.yieldToASuccessor();
+        Attempt begun = writer.newAttempt();
         attempt = begun;
         try {
             return writer.apply(position, batch, to, begun);

@@ -36,8 +36,16 @@ final class PartitionWriter {
     /** Returns the position to resume after, or nothing if this version may not go on. */
     Optional<Position> claim() throws Exception {
         mayHaveParked = true;
-        return database.transaction(sql -> checkpoints.claim(sql, partition, instance, history))
+        return database.transaction(sql -> checkpoints.claim(sql, database.dialect(), partition, instance, history))
                 .map(Checkpoints.Row::position);
+    }
+
+    Attempt newAttempt() {
+        return new Attempt(database.dialect());
+    }
+
+    void yieldToASuccessor() throws Exception {
+        if (database.dialect().hasOneWriter()) new Hold(view, database).awaitEnd();
     }
 
     /**
@@ -49,7 +57,7 @@ final class PartitionWriter {
             if (!holdsCheckpointAt(sql, from)) return false;
             checkpoints.mark(sql, database.dialect(), partition);
             List<StoredEvent> due = mayHaveParked && !events.isEmpty() ? parkThoseHeldUp(sql, events) : events;
-            handle(view, sql, checkpoints.guard(sql, database.dialect(), partition), due);
+            handle(view, sql, database.dialect(), partition, due);
             checkpoints.advance(sql, database.dialect(), partition, to);
             return true;
         };
@@ -77,16 +85,17 @@ final class PartitionWriter {
         });
     }
 
-    static void handle(View view, Sql sql, CommitGuard commits, List<StoredEvent> events) throws Exception {
+    static void handle(View view, Sql sql, Dialect dialect, int partition, List<StoredEvent> events) throws Exception {
         if (events.isEmpty()) return;
         for (StoredEvent event : events) view.partitioning().requireOneTagAtMost(event.event());
+        CommitGuard.Step stillOpen = () -> Checkpoints.of(view).requireMark(sql, dialect, partition);
         ViewTransaction.run(
-                view, sql.connection(), commits, transaction -> view.handler().handle(events, transaction));
+                view, sql, dialect, stillOpen, transaction -> view.handler().handle(events, transaction));
     }
 
     private boolean holdsCheckpointAt(Sql sql, Position position) throws SQLException {
         return checkpoints
-                .lock(sql, partition)
+                .lock(sql, database.dialect(), partition)
                 .filter(row -> instance.equals(row.owner()) && history.equals(row.history()))
                 .filter(row -> row.position().equals(position))
                 .isPresent();

@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Position;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -96,19 +94,14 @@ final class PositionWatcher {
     private void answerThoseReached() throws Exception {
         Optional<UUID> history = client.history();
         if (history.isEmpty()) return;
-        List<Waiter> due = new ArrayList<>();
-        Position reached = database.autoCommitted(sql -> {
-            Position live = sql.query(
-                            LIVE_POSITION,
-                            row -> Position.of(row.getLong(1)),
-                            history.get().toString(),
-                            view.name())
-                    .get(0);
-            for (Waiter waiter : waiting) if (!waiter.wanted().isAfter(live)) due.add(waiter);
-            if (!due.isEmpty()) database.dialect().saveCommits(sql);
-            return live;
-        });
-        for (Waiter waiter : due) waiter.future().complete(reached);
+        Position reached = database.reading(sql -> sql.query(
+                        LIVE_POSITION,
+                        row -> Position.of(row.getLong(1)),
+                        history.get().toString(),
+                        view.name())
+                .get(0));
+        for (Waiter waiter : waiting)
+            if (!waiter.wanted().isAfter(reached)) waiter.future().complete(reached);
     }
 
     private void cancelAll() {

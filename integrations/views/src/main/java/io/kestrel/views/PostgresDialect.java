@@ -5,14 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.kestrel.model.Position;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
-/** PostgreSQL. Every setting here lasts for one transaction, so a pooled connection goes back as it came. */
+/** PostgreSQL. Every setting and lock here lasts for one transaction, since the next may be in another session. */
 final class PostgresDialect implements Dialect {
     /** "KestrelV" in ASCII. */
     private static final long SCHEMA_LOCK = 0x4b65737472656c56L;
@@ -30,26 +30,95 @@ final class PostgresDialect implements Dialect {
             FROM pg_stat_activity WHERE datname = current_database() AND starts_with(application_name, %s)
             AND xact_start < clock_timestamp() - interval '1 second'""".formatted(LABEL_OF_VIEW);
 
-    private static final Pattern COMMITS = Pattern.compile("(?i)(COMMIT|END|PREPARE\\s++TRANSACTION)\\b");
+    private static final String SNAPSHOT_TOO_OLD = "This transaction began before the view was rebuilt. Try it again.";
+
+    /** Its state is that of a missing right, so the view parks no event for it. */
+    private static final String REFUSE = """
+            CREATE FUNCTION kestrel_view_refuse() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN RAISE insufficient_privilege USING MESSAGE = '%s'; END $$""".formatted(Tables.FENCE_REFUSAL);
 
     private record Session(int number, String instance) {}
+
+    private final PostgresSessions sessions = new PostgresSessions();
+
+    @Override
+    public boolean hasOneWriter() {
+        return false;
+    }
+
+    /** After a failure it refuses every statement until the client rolls back. */
+    @Override
+    public boolean rollsBackByItself() {
+        return false;
+    }
+
+    @Override
+    public void prepare(Sql sql) throws SQLException {
+        sessions.examine(sql);
+    }
 
     @Override
     public String transactionId() {
         return "txid_current()";
     }
 
-    /** No other can, within a transaction. A check would fail there after an error, or under another role or search path. */
     @Override
-    public boolean mightCommit(String statement) {
-        return COMMITS.matcher(statement).lookingAt();
+    public String forUpdate() {
+        return " FOR UPDATE";
     }
 
     @Override
+    public long nowMillis(Sql sql) throws SQLException {
+        return sql.query("SELECT CURRENT_TIMESTAMP", row -> row.getObject(1, OffsetDateTime.class))
+                .get(0)
+                .toInstant()
+                .toEpochMilli();
+    }
+
+    /**
+     * Labels the transaction, for {@link #endTransactionsExcept} and {@link #fence}. Without the timeout, workers that wait for a
+     * frozen instance could hold every connection, and leave none with which to end it.
+     */
+    @Override
     public int begin(Sql sql, String view, String instance) throws SQLException {
-        String settings = "SELECT pg_backend_pid(), set_config('application_name', " + LABEL_OF_VIEW
-                + " || ?, true), set_config('lock_timeout', '2s', true)";
-        return sql.query(settings, row -> row.getInt(1), hash(view), instance).get(0);
+        return label(sql, "2s", LABEL_OF_VIEW + " || ?", hash(view), instance);
+    }
+
+    /** The idle timeout frees the lock if its holder freezes. The label is no instance's, so nobody ends the transaction. */
+    @Override
+    public void beginSchemaChange(Sql sql) throws SQLException {
+        sql.execute("SET LOCAL idle_in_transaction_session_timeout = '5s'");
+        label(sql, "0", "?", LABEL + "schema");
+        sql.query("SELECT pg_advisory_xact_lock(?)", row -> true, SCHEMA_LOCK);
+    }
+
+    private int label(Sql sql, String lockTimeout, String label, Object... arguments) throws SQLException {
+        String text = """
+                SELECT pg_backend_pid(), current_setting('search_path'), set_config('application_name', %s, true),
+                set_config('lock_timeout', '%s', true)""".formatted(label, lockTimeout);
+        ViewTransaction.RowMapper<Integer> session = row -> {
+            sessions.requireSameSearchPath(row.getString(2));
+            return row.getInt(1);
+        };
+        return sql.query(text, session, arguments).get(0);
+    }
+
+    /**
+     * The label ends with its transaction, whatever ends that. Instances of earlier releases set it too, so they can run
+     * beside this one. It looks first, because only a table's owner may give it a trigger, and that waits for its writers.
+     */
+    @Override
+    public void fence(Sql sql, String copy, Checkpoints version) throws SQLException {
+        String fenced = "SELECT 1 FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgname = 'kestrel_fence'";
+        if (!sql.query(fenced, row -> true, copy).isEmpty()) return;
+        if (sql.query("SELECT 1 WHERE to_regprocedure('kestrel_view_refuse()') IS NULL", row -> true)
+                        .size()
+                == 1) sql.execute(REFUSE);
+        sql.execute("SET LOCAL lock_timeout = '30s'");
+        sql.execute("""
+                CREATE TRIGGER kestrel_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s FOR EACH STATEMENT
+                WHEN (NOT starts_with(current_setting('application_name'), '%s'))
+                EXECUTE FUNCTION kestrel_view_refuse()""".formatted(copy, LABEL));
     }
 
     /** An idle-in-transaction timeout would not do: a client that freezes while it sends a batch leaves its session active. */
@@ -93,45 +162,34 @@ final class PostgresDialect implements Dialect {
     }
 
     @Override
-    public boolean hasSchemaLock() {
-        return true;
-    }
-
-    /** The timeout frees the lock if its holder freezes. The label is no instance's, so nobody ends the transaction. */
-    @Override
-    public void lockSchema(Sql sql) throws SQLException {
-        sql.execute("SET LOCAL idle_in_transaction_session_timeout = '5s'");
-        sql.query("SELECT set_config('application_name', ?, true)", row -> true, LABEL + "schema");
-        sql.query("SELECT pg_advisory_xact_lock(?)", row -> true, SCHEMA_LOCK);
-    }
-
-    @Override
     public void limitLockWaits(Sql sql) throws SQLException {
         sql.execute("SET LOCAL lock_timeout = '1s'");
     }
 
-    /** Plain SQL cannot raise an error, but a cast can. It is tried once, before any row is read. */
-    @Override
-    public String forReaders(String copy, Checkpoints version, Position floor) {
-        String all = Dialect.super.forReaders(copy, version, floor);
-        if (floor.equals(Position.START)) return all;
-        return all
-                + " WHERE CAST(CASE WHEN (%s) >= %s THEN 'true' ELSE '%s' END AS BOOLEAN)"
-                        .formatted(version.selectLowest(), floor.value(), SNAPSHOT_TOO_OLD);
-    }
-
     /** Replacing keeps the grants and whatever depends on the view, but can only add columns. */
     @Override
-    public void replaceSqlView(Sql sql, String name, String query) throws SQLException {
+    public void showToReaders(Sql sql, String name, String copy, Checkpoints version, Position floor)
+            throws SQLException {
+        String replace = "CREATE OR REPLACE VIEW " + name + " AS SELECT * FROM " + copy + notBefore(version, floor);
         Savepoint before = sql.connection().setSavepoint();
         try {
-            Dialect.super.replaceSqlView(sql, name, query);
+            sql.execute(replace);
         } catch (SQLException e) {
             if (!COLUMNS_DIFFER.equals(e.getSQLState())) throw e;
             sql.connection().rollback(before);
             sql.execute("DROP VIEW " + name);
-            Dialect.super.replaceSqlView(sql, name, query);
+            sql.execute(replace);
         }
+    }
+
+    /**
+     * Fails a reader whose snapshot {@link #snapshots} has not seen. Plain SQL cannot raise an error, but a cast can. It is tried
+     * once, before any row is read.
+     */
+    private static String notBefore(Checkpoints version, Position floor) {
+        if (floor.equals(Position.START)) return "";
+        return " WHERE CAST(CASE WHEN (%s) >= %s THEN 'true' ELSE '%s' END AS BOOLEAN)"
+                .formatted(version.selectLowest(), floor.value(), SNAPSHOT_TOO_OLD);
     }
 
     /** A label holds 63 bytes, so the view's name is hashed. */

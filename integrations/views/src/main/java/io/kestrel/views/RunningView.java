@@ -40,7 +40,7 @@ public final class RunningView implements AutoCloseable {
     private final View view;
     private final KestrelClient client;
     private final String instance =
-            UUID.randomUUID().toString().replace("-", "").substring(0, 11) + H2File.ATOMIC;
+            UUID.randomUUID().toString().replace("-", "").substring(0, 12);
     private final Database database;
     private final Monitor monitor;
     private final Coordinator coordinator;
@@ -54,13 +54,13 @@ public final class RunningView implements AutoCloseable {
         this.view = view;
         this.client = client;
         database = new Database(source, view.name(), instance);
-        Leases leases = new Leases(view, instance);
+        Leases leases = new Leases(view, database.dialect(), instance);
         Schema.ensure(database);
         database.schemaChange(sql -> {
-            database.dialect().beforeRegistering(sql, view);
             new Versions(view, database.dialect()).register(sql);
             return true;
         });
+        Tables.mendFences(view, database);
         monitor = new Monitor(view, client, database, leases);
         watcher = new PositionWatcher(view, client, database);
         coordinator = new Coordinator(view, client, database, leases, watcher::committed);
@@ -130,7 +130,7 @@ public final class RunningView implements AutoCloseable {
 
     /** This version's parked events, oldest first. */
     public List<ParkedEvent> parked() {
-        return attempt("list the parked events of " + view, () -> database.autoCommitted(new Parking(view)::all));
+        return attempt("list the parked events of " + view, () -> database.reading(new Parking(view)::all));
     }
 
     /**
@@ -186,8 +186,7 @@ public final class RunningView implements AutoCloseable {
     @Override
     public void close() {
         if (closed) return;
-        // A thread that was told to stop often closes things next. Its interrupt would cut the waits short, and close
-        // H2's file.
+        // A thread that was told to stop often closes things next. Its interrupt would cut the waits short.
         boolean interrupted = Thread.interrupted();
         long deadlineNanos = System.nanoTime() + LONGEST_CLOSE.toNanos();
         timers.shutdown();
@@ -214,7 +213,7 @@ public final class RunningView implements AutoCloseable {
     private void observe() {
         monitor.refresh();
         ViewStatus status = status();
-        if (status.state() == ViewStatus.State.RETIRED) return;
+        if (status.state() == ViewStatus.State.RETIRED || status.state() == ViewStatus.State.STARTING) return;
         if (!coordinator.ownsFirstPartition() && status.instances() > 0) return;
         client.withTimeout(view.lease())
                 .admin()
@@ -240,11 +239,9 @@ public final class RunningView implements AutoCloseable {
 
     /** Returns what prevents it, unless that is only a matter of catching up. */
     private @Nullable String tryToGoLive(ViewStatus status, Position goal) {
-        if (monitor.stage() != Stage.SWITCHING) {
-            if (!view.switchesByItself()) return null;
-            if (status.parked() > 0)
-                return "It will not go live by itself while it has parked events. Retry or discard them.";
-        }
+        if (!view.switchesByItself()) return null;
+        if (status.parked() > 0)
+            return "It will not go live by itself while it has parked events. Retry or discard them.";
         if (!coordinator.ownsFirstPartition()) return null;
         try {
             return switch (new SwitchOver(view, database)

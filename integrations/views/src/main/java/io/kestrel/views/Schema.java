@@ -12,6 +12,7 @@ final class Schema {
                 stage VARCHAR(16) NOT NULL,
                 fingerprint VARCHAR(64) NOT NULL,
                 table_names VARCHAR(4000) NOT NULL,
+                columns_fingerprint VARCHAR(64),
                 PRIMARY KEY (view_name, view_version))""", """
             CREATE TABLE IF NOT EXISTS kestrel_view_checkpoints (
                 view_name VARCHAR(64) NOT NULL,
@@ -42,13 +43,28 @@ final class Schema {
 
     /** Looks first, because even {@code IF NOT EXISTS} needs the right to create tables. */
     static void ensure(Database database) throws Exception {
-        try {
-            database.autoCommitted(sql -> sql.query("SELECT 1 FROM kestrel_view_parked WHERE 1 = 0", row -> true));
-        } catch (SQLException missing) {
+        if (!canSelect(database, "1 FROM kestrel_view_parked")) {
             database.schemaChange(sql -> {
                 for (String statement : STATEMENTS) sql.execute(statement);
                 return true;
             });
+        }
+        // Only PostgreSQL can have the tables of an earlier release.
+        if (!canSelect(database, "columns_fingerprint FROM kestrel_view_versions")) {
+            database.schemaChange(sql -> {
+                sql.execute(
+                        "ALTER TABLE kestrel_view_versions ADD COLUMN IF NOT EXISTS columns_fingerprint VARCHAR(64)");
+                return true;
+            });
+        }
+    }
+
+    private static boolean canSelect(Database database, String what) throws Exception {
+        try {
+            database.reading(sql -> sql.query("SELECT " + what + " WHERE 1 = 0", row -> true));
+            return true;
+        } catch (SQLException missing) {
+            return false;
         }
     }
 }

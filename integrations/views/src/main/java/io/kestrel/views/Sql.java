@@ -28,12 +28,17 @@ record Sql(Connection connection) {
     <T> List<T> query(String text, ViewTransaction.RowMapper<T> mapper, @Nullable Object... arguments)
             throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(text)) {
-            bind(statement, arguments);
-            try (ResultSet rows = statement.executeQuery()) {
-                List<T> all = new ArrayList<>();
-                while (rows.next()) all.add(mapper.map(rows));
-                return all;
-            }
+            return rows(statement, mapper, arguments);
+        }
+    }
+
+    static <T> List<T> rows(PreparedStatement query, ViewTransaction.RowMapper<T> mapper, @Nullable Object[] arguments)
+            throws SQLException {
+        bind(query, arguments);
+        try (ResultSet rows = query.executeQuery()) {
+            List<T> all = new ArrayList<>();
+            while (rows.next()) all.add(mapper.map(rows));
+            return all;
         }
     }
 

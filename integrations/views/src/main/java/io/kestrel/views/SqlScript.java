@@ -5,20 +5,24 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Finds the statements in a text, as PostgreSQL and H2 do. */
+/** Finds the statements in a text, as PostgreSQL and SQLite do. */
 final class SqlScript {
     private static final Pattern TOKEN = Pattern.compile(
             String.join(
                     "|",
                     ";",
                     "/\\*",
-                    "(?:--|//)[^\\r\\n]*+",
+                    "--[^\\r\\n]*+",
                     "'[^']*+'",
                     "\"[^\"]*+\"",
                     "`[^`]*+`",
                     "(?<![\\w$])[eE]'(?:[^'\\\\]++|\\\\.|'')*+'",
                     "(?<![\\w$])(\\$\\w*+\\$).*?\\1"),
             Pattern.DOTALL);
+
+    /** The statements in the body of a trigger or function belong to the one that creates it, up to their {@code END}. */
+    private static final Pattern OPENS_A_BODY =
+            Pattern.compile("(?is)CREATE\\b.*?(\\bTRIGGER\\b.*\\bBEGIN\\b|\\bBEGIN\\s++ATOMIC\\b)");
 
     private SqlScript() {}
 
@@ -32,8 +36,14 @@ final class SqlScript {
             at = token.group().equals("/*") ? endOfComment(text, token.end()) : token.end();
         }
         List<String> statements = new ArrayList<>();
+        boolean inABody = false;
         for (String each : bare.append(text, at, text.length()).toString().split(";", -1)) {
-            if (!each.isBlank()) statements.add(each.strip());
+            String statement = each.strip();
+            if (inABody) inABody = !statement.equalsIgnoreCase("END");
+            else if (!statement.isEmpty()) {
+                statements.add(statement);
+                inABody = OPENS_A_BODY.matcher(statement).lookingAt();
+            }
         }
         return statements;
     }

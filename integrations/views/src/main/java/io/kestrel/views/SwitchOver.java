@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 record SwitchOver(View view, Database database) {
     private static final Logger LOG = LoggerFactory.getLogger(SwitchOver.class);
-    private static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
+    static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(5);
 
     enum Result {
@@ -35,51 +36,71 @@ record SwitchOver(View view, Database database) {
     /** @param head a recent end of the log, which it must have reached */
     Result attempt(UUID history, Position head, boolean despiteParked) throws Exception {
         Versions versions = new Versions(view, database.dialect());
+        if (!database.dialect().hasOneWriter()) return goLive(versions, history, head, despiteParked);
+        // The lock that would hold the live version would hold this one too, so the passing comes first.
+        if (database.reading(sql -> versions.stage(sql) == Stage.BUILDING && !hasReached(sql, history, head)))
+            return Result.BEHIND;
+        Hold hold = new Hold(view, database);
+        hold.begin();
+        try {
+            within(
+                    LONGEST_HOLD,
+                    () -> database.reading(sql -> hasReached(sql, history, furthest(sql, versions, history))));
+            return goLive(versions, history, head, despiteParked);
+        } finally {
+            hold.end();
+        }
+    }
+
+    private Result goLive(Versions versions, UUID history, Position head, boolean despiteParked) throws Exception {
         return database.schemaChange(sql -> {
             Stage stage = versions.stage(sql);
             if (stage == Stage.LIVE) return Result.LIVE;
             if (stage == Stage.RETIRED) throw new ViewException("A later version has replaced " + view + ".");
             database.dialect().limitLockWaits(sql);
-            if (stage == Stage.BUILDING) {
-                if (!hasReached(sql, history, head)) return Result.BEHIND;
-                // This first wait only spares the live version a hold that is bound to be in vain.
-                if (!outlastsSnapshots(sql)) return Result.OLDER_SNAPSHOT;
-                if (!passes(sql, versions, history)) return Result.BEHIND;
-                if (!outlastsSnapshots(sql)) return Result.OLDER_SNAPSHOT;
-                // Counted last, since catching up may be what parks them.
-                if (!despiteParked && new Parking(view).count(sql) > 0) return Result.BEHIND;
-            }
+            if (!hasReached(sql, history, head)) return Result.BEHIND;
+            // This first wait only spares the live version a hold that is bound to be in vain.
+            if (!outlastsSnapshots(sql)) return Result.OLDER_SNAPSHOT;
+            Position furthest = furthest(sql, versions, history);
+            Duration patience = database.dialect().hasOneWriter() ? Duration.ZERO : LONGEST_HOLD;
+            if (!within(patience, () -> hasReached(sql, history, furthest))) return Result.BEHIND;
+            if (!outlastsSnapshots(sql)) return Result.OLDER_SNAPSHOT;
+            // Counted last, since catching up may be what parks them.
+            if (!despiteParked && new Parking(view).count(sql) > 0) return Result.BEHIND;
             versions.goLive(sql);
             LOG.info("{} goes live", view);
             return Result.LIVE;
         });
     }
 
-    private boolean passes(Sql sql, Versions versions, UUID history) throws SQLException {
+    /** How far the live version has come. Within a transaction, it stays there. */
+    private Position furthest(Sql sql, Versions versions, UUID history) throws SQLException {
         Position furthest = Position.START;
         for (Versions.Row version : versions.all(sql)) {
             if (version.stage() != Stage.LIVE) continue;
-            for (Checkpoints.Row row : new Checkpoints(view.name(), version.version()).lockAll(sql)) {
+            for (Checkpoints.Row row :
+                    new Checkpoints(view.name(), version.version()).lockAll(sql, database.dialect())) {
                 // After a restore, the old version's positions say nothing about this log.
                 if (history.equals(row.history()) && row.position().isAfter(furthest)) furthest = row.position();
             }
         }
-        long deadlineNanos = System.nanoTime() + LONGEST_HOLD.toNanos();
-        while (!hasReached(sql, history, furthest)) {
-            if (System.nanoTime() - deadlineNanos > 0) return false;
-            LockSupport.parkNanos(POLL.toNanos());
-        }
-        return true;
+        return furthest;
     }
 
     /** Returns whether every snapshot that is held now has ended in time. */
-    private boolean outlastsSnapshots(Sql sql) throws SQLException {
+    private boolean outlastsSnapshots(Sql sql) throws Exception {
         Set<String> older = new HashSet<>(database.dialect().snapshots(sql));
-        long deadlineNanos = System.nanoTime() + LONGEST_HOLD.toNanos();
-        while (!older.isEmpty()) {
+        return within(LONGEST_HOLD, () -> {
+            if (!older.isEmpty()) older.retainAll(database.dialect().snapshots(sql));
+            return older.isEmpty();
+        });
+    }
+
+    static boolean within(Duration patience, Callable<Boolean> condition) throws Exception {
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        while (!condition.call()) {
             if (System.nanoTime() - deadlineNanos > 0) return false;
             LockSupport.parkNanos(POLL.toNanos());
-            older.retainAll(database.dialect().snapshots(sql));
         }
         return true;
     }

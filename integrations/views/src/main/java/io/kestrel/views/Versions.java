@@ -12,21 +12,29 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The versions of a view, and which of them readers see. Every change here is made in a {@link Database#schemaChange}. */
 record Versions(View view, Dialect dialect) {
     private static final String SELECT =
-            "SELECT view_name, view_version, stage, fingerprint, table_names FROM kestrel_view_versions";
+            "SELECT view_name, view_version, stage, fingerprint, table_names, columns_fingerprint FROM kestrel_view_versions";
 
     enum Stage {
         BUILDING,
-        /** Earlier versions are retired, but readers may still see one. Others find this only where DDL commits by itself. */
+        /** Within the transaction that makes it live. */
         SWITCHING,
         LIVE,
         RETIRED
     }
 
-    record Row(String view, int version, Stage stage, String fingerprint, List<String> tables) {}
+    /** @param columns their fingerprint, which earlier releases did not keep */
+    record Row(
+            String view,
+            int version,
+            Stage stage,
+            String fingerprint,
+            List<String> tables,
+            @Nullable String columns) {}
 
     /** Oldest first. */
     List<Row> all(Sql sql) throws SQLException {
@@ -47,26 +55,39 @@ record Versions(View view, Dialect dialect) {
                 throw new ViewException("The query, the partitioning or the list of tables of " + view
                         + " has changed. Raise its version to rebuild it, or undo the change.");
             }
-            if (own.get().stage() == Stage.SWITCHING) goLive(sql);
+            if (own.get().stage() != Stage.RETIRED) requireSameColumns(sql, own.get());
             return;
         }
         if (known.stream().anyMatch(row -> row.version() > view.version() && row.stage() != Stage.BUILDING)) return;
 
-        requireOwnTables(sql, "kestrel_view_versions", view);
-        Tables.create(sql, view);
+        requireOwnTables(sql);
+        Tables.create(sql, dialect, view);
         Checkpoints.of(view).create(sql, view.partitioning().count());
         sql.update(
                 """
-                INSERT INTO kestrel_view_versions (view_name, view_version, stage, fingerprint, table_names)
-                VALUES (?, ?, 'BUILDING', ?, ?)""",
+                INSERT INTO kestrel_view_versions (view_name, view_version, stage, fingerprint, table_names, columns_fingerprint)
+                VALUES (?, ?, 'BUILDING', ?, ?, ?)""",
                 view.name(),
                 view.version(),
                 fingerprint(),
-                String.join(",", view.tables().keySet()));
+                String.join(",", view.tables().keySet()),
+                Columns.fingerprint(view));
         if (known.isEmpty()) goLive(sql);
     }
 
-    /** Retires every earlier version, and points readers at this one. It can be repeated if it was cut short. */
+    private void requireSameColumns(Sql sql, Row own) throws SQLException {
+        String declared = Columns.fingerprint(view);
+        if (declared.equals(own.columns())) return;
+        if (own.columns() != null || !Columns.areInTheTables(sql, view)) {
+            throw new ViewException(
+                    "The columns of " + view + " have changed. Raise its version to rebuild it, or undo the change.");
+        }
+        String text =
+                "UPDATE kestrel_view_versions SET columns_fingerprint = ? WHERE view_name = ? AND view_version = ?";
+        sql.update(text, declared, view.name(), view.version());
+    }
+
+    /** Retires every earlier version, and points readers at this one. */
     void goLive(Sql sql) throws Exception {
         for (Row earlier : all(sql)) {
             if (earlier.version() >= view.version() || earlier.stage() == Stage.RETIRED) continue;
@@ -77,9 +98,13 @@ record Versions(View view, Dialect dialect) {
         Position floor = floor(sql);
         for (String table : view.tables().keySet()) {
             String copy = Tables.copyName(table, view.version());
-            dialect.replaceSqlView(sql, table, dialect.forReaders(copy, Checkpoints.of(view), floor));
+            dialect.showToReaders(sql, table, copy, Checkpoints.of(view), floor);
         }
-        ViewTransaction.run(view, sql.connection(), CommitGuard.NONE, view.onSwitch());
+        CommitGuard.Step stillOpen = () -> {
+            if (stage(sql) != Stage.SWITCHING) throw new TransactionEndedException();
+        };
+        ViewTransaction.run(view, sql, dialect, stillOpen, view.onSwitch());
+        stillOpen.run();
         setStage(sql, view.version(), Stage.LIVE);
     }
 
@@ -110,39 +135,18 @@ record Versions(View view, Dialect dialect) {
         return retired.stream().map(Row::version).toList();
     }
 
-    static List<Row> ofAllViews(Sql sql) throws SQLException {
-        return sql.query(SELECT, Versions::row);
-    }
-
-    /** A view's versions in another table that has the same columns. */
-    static List<Row> listedIn(Sql sql, String table, String view) throws SQLException {
-        return sql.query("SELECT * FROM " + table + " WHERE view_name = ?", Versions::row, view);
-    }
-
-    /** Leaves the four tables of {@link Schema} as they are. */
-    static void dropWithSqlViews(Sql sql, List<Row> known) throws SQLException {
-        for (Row row : known) {
-            for (String table : row.tables()) sql.execute("DROP VIEW IF EXISTS " + table);
-        }
-        for (Row row : known) dropTables(sql, row);
-    }
-
-    private static void dropTables(Sql sql, Row row) throws SQLException {
+    private void drop(Sql sql, Row row) throws SQLException {
         // Backwards, since a table may refer to one that was made before it.
         for (int i = row.tables().size() - 1; i >= 0; i--)
             sql.execute("DROP TABLE IF EXISTS " + Tables.copyName(row.tables().get(i), row.version()));
-    }
-
-    private void drop(Sql sql, Row row) throws SQLException {
-        dropTables(sql, row);
         for (String table : List.of("kestrel_view_parked", "kestrel_view_checkpoints", "kestrel_view_versions"))
             sql.update(
                     "DELETE FROM " + table + " WHERE view_name = ? AND view_version = ?", view.name(), row.version());
     }
 
-    /** No other view that this table of versions lists may have a table of the same name. */
-    static void requireOwnTables(Sql sql, String table, View view) throws SQLException {
-        for (Row other : sql.query("SELECT * FROM " + table + " WHERE view_name <> ?", Versions::row, view.name())) {
+    /** No other view may have a table of the same name. */
+    private void requireOwnTables(Sql sql) throws SQLException {
+        for (Row other : sql.query(SELECT + " WHERE view_name <> ?", Versions::row, view.name())) {
             if (Collections.disjoint(other.tables(), view.tables().keySet())) continue;
             throw new ViewException("The view " + other.view() + " has the tables " + other.tables() + ", so " + view
                     + " needs other names for its own.");
@@ -185,6 +189,7 @@ record Versions(View view, Dialect dialect) {
                 row.getInt(2),
                 Stage.valueOf(row.getString(3)),
                 row.getString(4),
-                tables.isEmpty() ? List.of() : List.of(tables.split(",")));
+                tables.isEmpty() ? List.of() : List.of(tables.split(",")),
+                row.getString(6));
     }
 }

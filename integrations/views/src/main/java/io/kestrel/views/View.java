@@ -63,8 +63,8 @@ public final class View {
      * same view on the same database takes a share of its partitions. Kestrel need not be reachable yet.
      *
      * @param database should be a pool, with a connection for each partition and three more
-     * @throws ViewException if the database cannot be reached, knows this version with another definition, or is an H2
-     *     file on which the view would not be exactly once
+     * @throws ViewException if the database cannot be reached, is neither PostgreSQL nor an SQLite file, or knows this
+     *     version with another definition
      */
     public RunningView start(KestrelClient client, DataSource database) {
         return RunningView.start(this, client, database);
@@ -120,10 +120,6 @@ public final class View {
         return settings.switchesByItself;
     }
 
-    boolean mayBeRebuilt() {
-        return settings.mayBeRebuilt;
-    }
-
     SwitchHandler onSwitch() {
         return settings.onSwitch;
     }
@@ -149,7 +145,6 @@ public final class View {
         private FailurePolicy onFailure = FailurePolicy.stop();
         private Duration lease = Duration.ofSeconds(5);
         private boolean switchesByItself = true;
-        private boolean mayBeRebuilt;
         private SwitchHandler onSwitch = sql -> {};
 
         private Builder(String name, Query query) {
@@ -159,7 +154,8 @@ public final class View {
 
         /**
          * A table of which each version has its own copy. The handler writes to it as <code>{table}</code>. Readers select
-         * from {@code table}, an SQL view of the live version's copy.
+         * from {@code table}, an SQL view of the live version's copy. A trigger refuses each change of it
+         * that is not in the view's transaction.
          *
          * @param columns what stands between the brackets of {@code CREATE TABLE}
          */
@@ -231,20 +227,6 @@ public final class View {
             return this;
         }
 
-        /**
-         * For an H2 file that a build up to {@code a69ddc4f} has left unclosed, and which may hold a part of a transaction.
-         * Without this, {@code start} then refuses the view. With it, {@code start} empties the view's {@linkplain #table tables}
-         * and applies the log again, so the handler must write to no others. Later crashes need no rebuild.
-         *
-         * <p>The gain is a start with no operator, and was not measured. Off because a rebuild would repeat what the
-         * handler has written to other tables. Turn it on if it writes to none. See
-         * journal/bugs/W10-view-on-h2-is-not-exactly-once-after-a-crash.md.
-         */
-        public Builder rebuildAfterACrash() {
-            mayBeRebuilt = true;
-            return this;
-        }
-
         /** For tables that you manage yourself: point their readers at this version. It must be safe to repeat. */
         public Builder onSwitch(SwitchHandler step) {
             onSwitch = step;
@@ -272,7 +254,6 @@ public final class View {
             copy.onFailure = onFailure;
             copy.lease = lease;
             copy.switchesByItself = switchesByItself;
-            copy.mayBeRebuilt = mayBeRebuilt;
             copy.onSwitch = onSwitch;
             return copy;
         }

@@ -26,6 +26,8 @@ public record ViewStatus(
         List<Partition> partitions,
         @Nullable String problem) {
     public enum State {
+        /** Readers see this version, but the cluster has yet to answer, and may have been restored to before its position. */
+        STARTING,
         /** It is catching up, while readers still see an earlier version. */
         BUILDING,
         /** Readers see this version. */

@@ -1,12 +1,9 @@
 package io.kestrel.views;
 
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +20,14 @@ public final class ViewTransaction {
         T map(ResultSet row) throws SQLException;
     }
 
+    private record Prepared(PreparedStatement statement, int statements) {}
+
     private final View view;
     private final Connection connection;
-    private final CommitGuard commits;
-    private final Map<String, PreparedStatement> prepared = new HashMap<>();
+    private final Dialect dialect;
+    private final CommitGuard.Step stillOpen;
+    private final CommitGuard guard;
+    private final Map<String, Prepared> prepared = new HashMap<>();
     private @Nullable PreparedStatement unsent;
     private @Nullable SQLException failedBatch;
     private boolean over;
@@ -34,15 +35,22 @@ public final class ViewTransaction {
     /** The handler may hold statements of its own, which nothing here could keep behind an unsent update. */
     private boolean connectionWasUsed;
 
-    private ViewTransaction(View view, Connection connection, CommitGuard commits) {
+    private ViewTransaction(View view, Connection connection, Dialect dialect, CommitGuard.Step stillOpen) {
         this.view = view;
         this.connection = connection;
-        this.commits = commits;
+        this.dialect = dialect;
+        this.stillOpen = stillOpen;
+        this.guard = new CommitGuard(connection, this::beforeUseOfConnection, this::beforeStatement);
     }
 
-    /** Runs {@code work} and sends what it has left unsent. The caller commits. */
-    static void run(View view, Connection connection, CommitGuard commits, View.SwitchHandler work) throws Exception {
-        ViewTransaction transaction = new ViewTransaction(view, connection, commits);
+    /**
+     * Runs {@code work} and sends what it has left unsent. The caller commits.
+     *
+     * @param stillOpen throws if the transaction has been rolled back
+     */
+    static void run(View view, Sql sql, Dialect dialect, CommitGuard.Step stillOpen, View.SwitchHandler work)
+            throws Exception {
+        ViewTransaction transaction = new ViewTransaction(view, sql.connection(), dialect, stillOpen);
         try {
             work.handle(transaction);
             transaction.flush();
@@ -57,13 +65,13 @@ public final class ViewTransaction {
      */
     public void update(String statement, @Nullable Object... arguments) throws SQLException {
         requireUsable();
-        PreparedStatement next = prepared.get(statement);
-        if (next == null) {
-            next = connection.prepareStatement(Tables.resolve(view, statement));
-            if (commits.watches(statement))
-                next = (PreparedStatement) commits.around(PreparedStatement.class, next, statement, connection());
-            prepared.put(statement, next);
+        Prepared known = prepared.get(statement);
+        if (known == null) {
+            known = prepare(statement);
+            prepared.put(statement, known);
         }
+        PreparedStatement next = known.statement();
+        dialect.requireWhole(next, known.statements(), arguments.length);
         if (!next.equals(unsent)) flush();
         Sql.bind(next, arguments);
         next.addBatch();
@@ -74,8 +82,12 @@ public final class ViewTransaction {
     /** It sees all earlier updates. */
     public <T> List<T> query(String statement, RowMapper<T> mapper, @Nullable Object... arguments) throws SQLException {
         flush();
-        commits.before(statement);
-        return new Sql(connection).query(Tables.resolve(view, statement), mapper, arguments);
+        beforeStatement();
+        Prepared query = prepare(statement);
+        try (PreparedStatement select = query.statement()) {
+            dialect.requireWhole(select, query.statements(), arguments.length);
+            return Sql.rows(select, row -> mapper.map(guard.around(row)), arguments);
+        }
     }
 
     /** The real name of this version's copy of a table, for statements that go through {@link #connection()}. */
@@ -89,46 +101,37 @@ public final class ViewTransaction {
     }
 
     /**
-     * For any JDBC library. Closing it does nothing, and it refuses to commit, roll back or change the isolation level. Once it has been
-     * used, each {@link #update} of this transaction is sent at once.
+     * For any JDBC library. Closing it does nothing, and it refuses to commit, roll back or change the isolation level. It
+     * unwraps to a driver's interfaces, but not to its classes. Once it has been used, each {@link #update} of this transaction
+     * is sent at once.
      */
     public Connection connection() {
-        return (Connection) Proxy.newProxyInstance(
-                ViewTransaction.class.getClassLoader(), new Class<?>[] {Connection.class}, this::guard);
+        return guard.connection();
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private @Nullable Object guard(Object proxy, Method method, Object @Nullable [] given) throws Throwable {
-        Object[] arguments = given == null ? new Object[0] : given;
-        String name = method.getName();
-        if (name.equals("equals")) return proxy == arguments[0];
-        if (name.equals("close")) return null;
-        // H2 commits there, even if the level stays the same.
-        boolean setsIsolation = name.equals("setTransactionIsolation");
-        if (setsIsolation && arguments[0].equals(connection.getTransactionIsolation())) return null;
-        boolean endsTransaction = name.equals("commit")
-                || setsIsolation
-                || (name.equals("rollback") && arguments.length == 0)
-                || (name.equals("setAutoCommit") && arguments[0].equals(true));
-        if (endsTransaction)
-            throw new SQLException(
-                    "a handler may not call " + name + ": the view commits with its checkpoint", "2D000");
-        if (!method.getDeclaringClass().equals(Object.class)) {
-            connectionWasUsed = true;
-            flush();
-        }
-        Object result = CommitGuard.invoke(method, connection, arguments);
-        if (!(result instanceof Statement statement)) return result;
-        String text = name.startsWith("prepare") ? (String) arguments[0] : null;
-        return commits.around(method.getReturnType(), statement, text, (Connection) proxy);
+    private Prepared prepare(String statement) throws SQLException {
+        int statements = CommitGuard.requireNoEnd(statement);
+        return new Prepared(connection.prepareStatement(Tables.resolve(view, statement)), statements);
+    }
+
+    private void beforeUseOfConnection() throws SQLException {
+        connectionWasUsed = true;
+        flush();
+    }
+
+    /** A handler may have caught the failure that ended its transaction. */
+    private void beforeStatement() throws SQLException {
+        if (dialect.rollsBackByItself()) stillOpen.run();
     }
 
     private void flush() throws SQLException {
         requireUsable();
         PreparedStatement batch = unsent;
         unsent = null;
+        if (batch == null) return;
         try {
-            if (batch != null) batch.executeBatch();
+            beforeStatement();
+            batch.executeBatch();
         } catch (SQLException e) {
             // It held the updates of other events too, so a handler that catches this must not lose them.
             failedBatch = e;
@@ -143,9 +146,9 @@ public final class ViewTransaction {
 
     private void end() {
         over = true;
-        for (PreparedStatement statement : prepared.values()) {
+        for (Prepared each : prepared.values()) {
             try {
-                statement.close();
+                each.statement().close();
             } catch (SQLException e) {
                 // The connection is broken, which the commit or the handler's own failure reports.
             }

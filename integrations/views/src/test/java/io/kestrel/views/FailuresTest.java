@@ -1,161 +1,98 @@
 package io.kestrel.views;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.views.Failures.Blame;
-import java.io.ByteArrayInputStream;
-import java.io.EOFException;
-import java.io.FilterInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.List;
-import org.h2.message.DbException;
-import org.h2.mvstore.DataUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** H2 has states of its own for much that is no event's fault. */
+/** SQLite gives no SQLSTATE by which to tell what is an event's fault. */
 class FailuresTest {
-    private String url;
+    private Path file;
 
     @BeforeEach
     void create(@TempDir Path folder) throws SQLException {
-        url = "jdbc:h2:" + folder.resolve("views");
-        try (Connection admin = DriverManager.getConnection(url)) {
-            new Sql(admin).execute("""
-                    CREATE TABLE seats (seat INT PRIMARY KEY);
-                    CREATE TABLE notes (note INT);
-                    CREATE SEQUENCE spent MAXVALUE 2;
-                    CREATE USER clerk PASSWORD 'pw';
-                    GRANT ALL ON seats TO clerk;
-                    CREATE FORCE VIEW sales AS SELECT * FROM gone""");
-            new Sql(admin).execute("GRANT SELECT ON sales TO clerk");
+        file = folder.resolve("views.db");
+        try (Connection connection = open("")) {
+            new Sql(connection).execute("CREATE TABLE seats (seat INTEGER PRIMARY KEY, price INTEGER NOT NULL) STRICT");
         }
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "INSERT INTO notes VALUES 1",
-                "INSERT INTO shop.lines VALUES 1",
-                "INSERT INTO seats VALUES price_of(1)",
-                "INSERT INTO seats VALUES NEXT VALUE FOR numbers",
-                "INSERT INTO seats VALUES (1, 2)",
-                "INSERT INTO seats VALUES NEXT VALUE FOR spent, NEXT VALUE FOR spent, NEXT VALUE FOR spent",
-                "SELECT * FROM sales",
-                "CHECKPOINT"
+                "INSERT INTO notes VALUES (1)",
+                "INSERT INTO shop.lines VALUES (1)",
+                "INSERT INTO seats VALUES (1, price_of(1))",
+                "INSERT INTO seats VALUES (1, 2, 3)",
+                "UPDATE seats SET fan = 1",
+                "MERGE INTO seats KEY (seat) VALUES (1, 2)"
             })
     void whatIsMissingIsBlamedOnTheDeployment(String statement) throws SQLException {
-        assertThat(blameFor(statement, ";USER=CLERK;PASSWORD=pw")).isEqualTo(Blame.DEPLOYMENT);
+        assertThat(blameFor(statement, "")).isEqualTo(Blame.DEPLOYMENT);
     }
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"INSERT INTO seats VALUES 1, 1", "INSERT INTO seats VALUES 'A'", "INSERT INTO seats VALUES NULL"
+            strings = {
+                "INSERT INTO seats VALUES (1, 1), (1, 1)",
+                "INSERT INTO seats VALUES ('A', 1)",
+                "INSERT INTO seats VALUES (1, 'eighty')",
+                "INSERT INTO seats VALUES (1, NULL)",
+                "INSERT INTO seats VALUES (1, '{' ->> 'price')",
+                "INSERT INTO seats VALUES (1, abs(-9223372036854775808))"
             })
     void badDataIsBlamedOnTheEvent(String statement) throws SQLException {
-        assertThat(blameFor(statement, ";USER=CLERK;PASSWORD=pw")).isEqualTo(Blame.EVENT);
-    }
-
-    /** H2 calls it an I/O error, like one of its own disk. */
-    @Test
-    void soIsDataThatFailsAsAStream() throws SQLException {
-        var cutShort = new InputStream() {
-            @Override
-            public int read() throws IOException {
-                throw new EOFException();
-            }
-
-            @Override
-            public int read(byte[] into, int offset, int length) throws IOException {
-                return read();
-            }
-        };
-        try (Connection connection = DriverManager.getConnection(url);
-                PreparedStatement insert = connection.prepareStatement("INSERT INTO notes VALUES ?")) {
-            Throwable failure = catchThrowable(() -> insert.setBinaryStream(1, cutShort));
-            assertThat(failure).isInstanceOf(SQLException.class);
-            assertThat(Failures.blame(failure)).isEqualTo(Blame.EVENT);
-        }
-    }
-
-    /** H2 has begun to store it by then. */
-    @ParameterizedTest
-    @ValueSource(ints = {100, 100_000, 3 << 20})
-    void alsoIfTheStreamFailsPartWay(int goodBytes) throws SQLException {
-        try (Connection connection = DriverManager.getConnection(url);
-                PreparedStatement insert = connection.prepareStatement("INSERT INTO notes VALUES ?")) {
-            Throwable ofBytes = catchThrowable(() -> insert.setBinaryStream(1, failingAfter(goodBytes)));
-            Throwable ofText = catchThrowable(
-                    () -> insert.setCharacterStream(1, new InputStreamReader(failingAfter(goodBytes), UTF_8)));
-
-            assertThat(List.of(ofBytes, ofText)).allSatisfy(failure -> {
-                assertThat(failure).hasRootCauseInstanceOf(EOFException.class);
-                assertThat(Failures.blame(failure)).isEqualTo(Blame.EVENT);
-            });
-        }
-    }
-
-    private static InputStream failingAfter(int goodBytes) {
-        return new FilterInputStream(new ByteArrayInputStream(new byte[goodBytes])) {
-            @Override
-            public int read(byte[] into, int offset, int length) throws IOException {
-                int count = super.read(into, offset, length);
-                if (count < 0) throw new EOFException();
-                return count;
-            }
-        };
-    }
-
-    @Test
-    void aFileThatH2CannotReadIsAnOutage(@TempDir Path folder) throws IOException {
-        FileChannel file = FileChannel.open(Files.createFile(folder.resolve("unreadable")));
-        file.close();
-
-        Throwable failure =
-                DbException.toSQLException(catchThrowable(() -> DataUtils.readFully(file, 0, ByteBuffer.allocate(1))));
-
-        assertThat(((SQLException) failure).getSQLState()).isEqualTo("HY000");
-        assertThat(Failures.blame(failure)).isEqualTo(Blame.OUTAGE);
-    }
-
-    @Test
-    void aTemporaryFileThatH2CannotCreateIsAnOutage(@TempDir Path folder) throws IOException, SQLException {
-        Path noFolder = Files.createFile(folder.resolve("file")).resolve("temporary");
-        String usual = System.setProperty("java.io.tmpdir", noFolder.toString());
-        try {
-            assertThat(blameFor("SELECT x FROM SYSTEM_RANGE(1, 100) ORDER BY -x", ";MAX_MEMORY_ROWS=10"))
-                    .isEqualTo(Blame.OUTAGE);
-        } finally {
-            System.setProperty("java.io.tmpdir", usual);
-        }
+        assertThat(blameFor(statement, "")).isEqualTo(Blame.EVENT);
     }
 
     @Test
     void aReadOnlyDatabaseIsAnOutage() throws SQLException {
-        assertThat(blameFor("INSERT INTO seats VALUES 1", ";ACCESS_MODE_DATA=r"))
+        assertThat(blameFor("INSERT INTO seats VALUES (1, 1)", "?open_mode=1")).isEqualTo(Blame.OUTAGE);
+    }
+
+    @Test
+    void soIsAFullOne() throws SQLException {
+        assertThat(blameFor("CREATE TABLE notes AS SELECT zeroblob(100000)", "?max_page_count=4"))
                 .isEqualTo(Blame.OUTAGE);
     }
 
+    @Test
+    void soIsALockedOne() throws SQLException {
+        try (Connection writer = open("")) {
+            new Sql(writer).execute("BEGIN IMMEDIATE");
+            assertThat(blameFor("INSERT INTO seats VALUES (1, 1)", "?busy_timeout=1"))
+                    .isEqualTo(Blame.OUTAGE);
+        }
+    }
+
+    @Test
+    void soIsADamagedOne() throws Exception {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[4096] = 77;
+        Files.write(file, bytes);
+
+        assertThat(blameFor("INSERT INTO seats VALUES (1, 1)", "")).isEqualTo(Blame.OUTAGE);
+    }
+
     private Blame blameFor(String statement, String settings) throws SQLException {
-        try (Connection connection = DriverManager.getConnection(url + settings)) {
+        try (Connection connection = open(settings)) {
             Throwable failure = catchThrowable(() -> new Sql(connection).execute(statement));
             assertThat(failure).isInstanceOf(SQLException.class);
             return Failures.blame(failure);
         }
+    }
+
+    private Connection open(String settings) throws SQLException {
+        return DriverManager.getConnection("jdbc:sqlite:" + file + settings);
     }
 }

@@ -25,39 +25,19 @@ class LayeringTest {
                         "org.jspecify..",
                         "java..",
                         "javax.sql",
-                        "org.h2.engine",
-                        "org.h2.jdbc",
-                        "org.h2.mvstore",
-                        "org.h2.mvstore.db",
-                        "org.h2.mvstore.tx",
-                        "org.h2.mvstore.type",
-                        "org.h2.value")
+                        "org.postgresql")
                 .check(views);
     }
 
-    /** Whatever loads that class needs H2, so only the code for an H2 file may. */
+    /** An application on SQLite does not have it. */
     @Test
-    void onlyTheSavesOfAnH2FileNeedH2() {
+    void onlyOneClassNeedsPostgresqlsDriver() {
         noClasses()
                 .that()
-                .haveNameNotMatching(".*\\.H2(Saves|UndoKeys)(\\$.*)?")
+                .doNotHaveSimpleName("PostgresSessions")
                 .should()
                 .dependOnClassesThat()
-                .resideInAPackage("org.h2..")
-                .check(views);
-        noClasses()
-                .that()
-                .haveNameNotMatching(".*\\.H2(File|Saves(\\$.*)?)")
-                .should()
-                .dependOnClassesThat()
-                .haveSimpleName("H2Saves")
-                .check(views);
-        noClasses()
-                .that()
-                .haveNameNotMatching(".*\\.H2(Saves|UndoKeys)(\\$.*)?")
-                .should()
-                .dependOnClassesThat()
-                .haveSimpleName("H2UndoKeys")
+                .resideInAPackage("org.postgresql..")
                 .check(views);
     }
 }

@@ -27,7 +27,7 @@ final class LostCommits {
                 LostCommits.class.getClassLoader(), new Class<?>[] {Connection.class}, (_, method, arguments) -> {
                     Object result = call(real, method, arguments);
                     if (method.getName().equals("prepareStatement")
-                            && arguments[0].toString().startsWith("MERGE")) handled.set(true);
+                            && arguments[0].toString().startsWith("INSERT INTO seats")) handled.set(true);
                     if (method.getName().equals("commit") && handled.get() && toLose.compareAndSet(1, 0))
                         throw new SQLException("the answer to the commit was lost");
                     return result;

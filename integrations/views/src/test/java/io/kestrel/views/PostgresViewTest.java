@@ -1,20 +1,25 @@
 package io.kestrel.views;
 
 import static io.kestrel.views.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.Position;
 import io.kestrel.postgres.PostgresServer;
 import io.kestrel.views.ViewStatus.State;
+import java.io.InputStream;
+import java.io.StringReader;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -22,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 @Tag("slow")
 class PostgresViewTest {
@@ -58,6 +64,14 @@ class PostgresViewTest {
     }
 
     @Nested
+    class Transaction extends ViewTransactionBehaviour {
+        @Override
+        TestDatabase newDatabase() {
+            return onPostgres();
+        }
+    }
+
+    @Nested
     class Version extends ViewVersionBehaviour {
         @Override
         TestDatabase newDatabase() {
@@ -72,15 +86,153 @@ class PostgresViewTest {
             return onPostgres();
         }
 
+        /** With two partitions, the second instance's own share is never the whole, however the two are ordered. */
         @Test
-        void instancesMayStartAtOnceOnAnEmptyDatabase() throws Exception {
-            View view = seats().onEvent(this::apply);
-            List<CompletableFuture<RunningView>> starts = Stream.generate(() -> CompletableFuture.supplyAsync(
-                            () -> view.start(cluster.client(), database.pool()), Thread::startVirtualThread))
-                    .limit(6)
-                    .toList();
-            starts.forEach(start -> started.add(start.join()));
-            awaitRows(started.getFirst(), append("A:1"), "A:1");
+        void anotherInstanceTakesOverFromAHandlerThatHangs() throws Exception {
+            AtomicInteger hanging = new AtomicInteger();
+            CompletableFuture<Void> released = new CompletableFuture<>();
+            RunningView hung = start(seats().partitionedBy("seat:", 2).onEvent((event, sql) -> {
+                apply(event, sql);
+                sql.query("SELECT 1", _ -> true);
+                hanging.incrementAndGet();
+                released.join();
+                // Its checkpoint is no longer locked by now, so nothing but the abandonment keeps this from committing.
+                apply(event, sql);
+            }));
+            try {
+                Position last = append("A:1", "D:2");
+                eventually().until(() -> hanging.get() == 2);
+
+                RunningView healthy = start(seats().partitionedBy("seat:", 2).onEvent(this::apply));
+
+                awaitRows(healthy, last, "A:1", "D:2");
+                eventually()
+                        .untilAsserted(() -> assertThat(hung.status().problem()).contains("handler"));
+            } finally {
+                released.complete(null);
+            }
+            eventually().until(() -> hung.status().instances() == 2);
+            hung.close();
+            assertThat(rows()).containsExactly("A:1", "D:2");
+        }
+
+        @Test
+        void aReaderWhoseSnapshotTheSwitchCannotSeeGetsAnErrorAndNotAHalfBuiltView() throws Exception {
+            Position last = append("A:1");
+            awaitRows(start(seats().onEvent((_, _) -> {})), last);
+            poison.add("1");
+            RunningView rebuilt = start(seats().version(2).onFailure(QUICK_STOP).onEvent(this::apply));
+
+            try (Connection connection =
+                    DriverManager.getConnection(database.pool().getJdbcUrl())) {
+                // With a view's own label it is as unseen as a reader on a standby of PostgreSQL.
+                connection.setClientInfo("ApplicationName", "kestrel-view unseen");
+                connection.setAutoCommit(false);
+                connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+                Sql report = new Sql(connection);
+                report.execute("SELECT * FROM kestrel_view_leases");
+                poison.clear();
+                eventually().until(() -> rebuilt.status().state() == State.LIVE);
+
+                String query = "SELECT steps FROM seats WHERE seat = 'A'";
+                assertThatThrownBy(() -> report.query(query, row -> row.getString(1)))
+                        .hasMessageContaining("began before the view was rebuilt");
+                connection.rollback();
+                assertThat(report.query(query, row -> row.getString(1))).containsExactly("1");
+            }
+        }
+
+        @Test
+        void aHandlerMayVisitAnotherSchema() throws Exception {
+            database.execute("CREATE SCHEMA tenant");
+            RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+                Sql library = new Sql(sql.connection());
+                library.execute("SET LOCAL search_path TO tenant");
+                library.execute("SET LOCAL search_path TO public");
+                apply(event, sql);
+            }));
+            awaitRows(view, append("A:1"), "A:1");
+        }
+
+        @Test
+        void aHandlerMayCopyThroughTheDriversInterface() throws Exception {
+            RunningView view = start(seats().onEvent((event, sql) -> sql.connection()
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY seats_v1 FROM STDIN", new StringReader("A\t" + data(event)))));
+            awaitRows(view, append("A:1"), "A:1");
+        }
+
+        @Test
+        void aHandlerThatWritesOnAnotherConnectionStopsTheViewAndChangesNothing() throws Exception {
+            RunningView view = start(seats().onFailure(QUICK_PARK)
+                    .onEvent((_, _) -> database.execute("INSERT INTO seats_v1 VALUES ('A', '1')")));
+            append("A:1");
+
+            eventually().until(() -> view.status().state() == State.STOPPED);
+            assertThat(view.status().problem()).contains(Tables.FENCE_REFUSAL);
+            assertThat(view.parked()).isEmpty();
+            assertThatThrownBy(() -> database.execute("TRUNCATE seats_v1")).hasMessageContaining(Tables.FENCE_REFUSAL);
+            assertThat(rows()).isEmpty();
+        }
+
+        @Test
+        void anOperatorMayRepairARowAsTheGuideSays() throws Exception {
+            awaitRows(start(seats().onEvent(this::apply)), append("A:1"), "A:1");
+            database.execute("BEGIN; SET LOCAL application_name = 'kestrel-view repair'; DELETE FROM seats_v1; COMMIT");
+            assertThat(rows()).isEmpty();
+        }
+
+        @Test
+        void aViewThatAnEarlierReleaseHasStoredGoesOnAndIsFenced() throws Exception {
+            Position first = append("A:1");
+            storeAsAnEarlierRelease(first, null);
+
+            for (String changed : List.of("seat VARCHAR, steps VARCHAR, fan VARCHAR", "seat VARCHAR, steps INTEGER"))
+                assertThatThrownBy(() -> start(withColumns(changed).onEvent(this::apply)))
+                        .hasMessageContaining("columns");
+            awaitRows(start(seats().onEvent(this::apply)), append("A:2"), "A:12");
+
+            assertThatThrownBy(() -> database.execute("DELETE FROM seats_v1"))
+                    .hasMessageContaining(Tables.FENCE_REFUSAL);
+            assertThatThrownBy(() -> start(withColumns("seat VARCHAR").onEvent(this::apply)))
+                    .hasMessageContaining("columns");
+        }
+
+        @Test
+        void andOneThatItHasStoppedForACommitStaysStopped() throws Exception {
+            Position last = append("A:1");
+            storeAsAnEarlierRelease(
+                    Position.START,
+                    "The handler has committed a part of its transaction, as DDL does on H2, so events could take effect"
+                            + " twice. Correct the handler, and raise the version to rebuild the view. Transaction 731");
+
+            RunningView view = start(seats().onFailure(QUICK_PARK).onEvent(this::apply));
+
+            eventually()
+                    .until(() -> view.instance()
+                            .equals(view.status().partitions().getFirst().owner()));
+            assertThat(view.await(last, MOMENT)).isFalse();
+            assertThat(view.status().state()).isEqualTo(State.STOPPED);
+            assertThat(rows()).containsExactly("A:1");
+        }
+
+        /** The tables of 2f8ca06c and before, with the row A:1. */
+        private void storeAsAnEarlierRelease(Position position, @Nullable String failure) throws Exception {
+            String definition = "[" + (type.length() + 7) + ":[" + type.length() + ":" + type + "][]][5:seats]1 null";
+            try (Connection connection = database.pool().getConnection();
+                    InputStream tables = getClass().getResourceAsStream("earlier-release.sql")) {
+                Sql sql = new Sql(connection);
+                sql.execute(new String(tables.readAllBytes(), UTF_8));
+                sql.update(
+                        "INSERT INTO kestrel_view_versions VALUES ('seats', 1, 'LIVE', ?, 'seats')",
+                        UUID.nameUUIDFromBytes(definition.getBytes(UTF_8)).toString());
+                sql.update(
+                        "INSERT INTO kestrel_view_checkpoints VALUES ('seats', 1, 0, ?, ?, '0123456789ah', FALSE, ?)",
+                        position.value(),
+                        cluster.client().history().orElseThrow().toString(),
+                        failure);
+            }
         }
 
         @Test
@@ -103,7 +255,7 @@ class PostgresViewTest {
                 Position last = append("A:1");
                 frozen.setAutoCommit(false);
                 new PostgresDialect().begin(new Sql(frozen), "seats", "frozen");
-                Checkpoints.of(view).lockAll(new Sql(frozen));
+                Checkpoints.of(view).lockAll(new Sql(frozen), dialect());
 
                 try (RunningView successor = view.start(cluster.client(), small.pool())) {
                     awaitRows(successor, last, "A:1");
@@ -119,7 +271,7 @@ class PostgresViewTest {
             try (Connection lost = DriverManager.getConnection(database.pool().getJdbcUrl())) {
                 lost.setAutoCommit(false);
                 new PostgresDialect().begin(new Sql(lost), "seats", running.instance());
-                Checkpoints.of(view).lockAll(new Sql(lost));
+                Checkpoints.of(view).lockAll(new Sql(lost), dialect());
 
                 awaitRows(running, append("A:2"), "A:12");
             }

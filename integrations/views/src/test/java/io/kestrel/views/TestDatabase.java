@@ -7,21 +7,29 @@ import io.kestrel.postgres.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.UUID;
 
-/** A pool on a database, as an application would have. */
-record TestDatabase(HikariDataSource pool) implements AutoCloseable {
+/**
+ * A pool on a database, as an application would have.
+ *
+ * @param own for the test's own statements
+ */
+record TestDatabase(HikariDataSource pool, HikariDataSource own) implements AutoCloseable {
     static TestDatabase at(String url) {
+        HikariDataSource pool = poolAt(url);
+        return new TestDatabase(pool, pool);
+    }
+
+    static TestDatabase at(String url, String ownUrl) {
+        return new TestDatabase(poolAt(url), poolAt(ownUrl));
+    }
+
+    private static HikariDataSource poolAt(String url) {
         HikariDataSource pool = new HikariDataSource();
         pool.setJdbcUrl(url);
         pool.setMaximumPoolSize(16);
         pool.setMinimumIdle(1);
         pool.setConnectionTimeout(5_000);
-        return new TestDatabase(pool);
-    }
-
-    static TestDatabase embedded() {
-        return at("jdbc:h2:mem:" + UUID.randomUUID());
+        return pool;
     }
 
     static PostgresServer startPostgresOrSkip() {
@@ -34,7 +42,7 @@ record TestDatabase(HikariDataSource pool) implements AutoCloseable {
 
     /** The first column of each row. */
     List<String> select(String query) {
-        try (Connection connection = pool.getConnection()) {
+        try (Connection connection = own.getConnection()) {
             return new Sql(connection).query(query, row -> row.getString(1));
         } catch (SQLException e) {
             throw new IllegalStateException(e);
@@ -46,7 +54,7 @@ record TestDatabase(HikariDataSource pool) implements AutoCloseable {
     }
 
     void execute(String statement) {
-        try (Connection connection = pool.getConnection()) {
+        try (Connection connection = own.getConnection()) {
             new Sql(connection).execute(statement);
         } catch (SQLException e) {
             throw new IllegalStateException(e);
@@ -56,5 +64,6 @@ record TestDatabase(HikariDataSource pool) implements AutoCloseable {
     @Override
     public void close() {
         pool.close();
+        own.close();
     }
 }

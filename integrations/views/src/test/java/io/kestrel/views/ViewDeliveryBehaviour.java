@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,17 @@ abstract class ViewDeliveryBehaviour extends ViewFixture {
         first.close();
         Position last = append("B:2");
         awaitRows(start(seats().onEvent(this::apply)), last, "A:123", "B:12");
+    }
+
+    @Test
+    void instancesMayStartAtOnceOnAnEmptyDatabase() throws Exception {
+        View view = seats().onEvent(this::apply);
+        List<CompletableFuture<RunningView>> starts = Stream.generate(() -> CompletableFuture.supplyAsync(
+                        () -> view.start(cluster.client(), database.pool()), Thread::startVirtualThread))
+                .limit(6)
+                .toList();
+        starts.forEach(start -> started.add(start.join()));
+        awaitRows(started.getFirst(), append("A:1"), "A:1");
     }
 
     @Test
@@ -178,9 +190,9 @@ abstract class ViewDeliveryBehaviour extends ViewFixture {
         List<StoredEvent> batch = List.of(new StoredEvent(to, 0, event("A:1")));
 
         assertThat(next.claim()).contains(from);
-        assertThat(old.apply(from, batch, to, new Attempt())).isFalse();
-        assertThat(next.apply(from, batch, to, new Attempt())).isTrue();
-        assertThat(next.apply(from, batch, to, new Attempt())).isFalse();
+        assertThat(old.apply(from, batch, to, new Attempt(dialect()))).isFalse();
+        assertThat(next.apply(from, batch, to, new Attempt(dialect()))).isTrue();
+        assertThat(next.apply(from, batch, to, new Attempt(dialect()))).isFalse();
         assertThat(rows()).containsExactly("A:1");
     }
 

@@ -4,8 +4,6 @@ import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
@@ -15,20 +13,15 @@ import io.kestrel.views.ViewStatus.State;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** On any database, an event that fails is retried, and then stops its partition or is parked. */
 abstract class ViewFailureBehaviour extends ViewFixture {
@@ -120,7 +113,7 @@ abstract class ViewFailureBehaviour extends ViewFixture {
                     return method.invoke(database.pool(), arguments);
                 });
         // With no lease of its own, its transactions could be ended as those of a dead instance.
-        Leases lease = new Leases(seats().version(2).lease(PATIENCE).onEvent(this::apply), "retrying");
+        Leases lease = new Leases(seats().version(2).lease(PATIENCE).onEvent(this::apply), dialect(), "retrying");
         try (Connection connection = database.pool().getConnection()) {
             lease.renew(new Sql(connection));
         }
@@ -197,183 +190,6 @@ abstract class ViewFailureBehaviour extends ViewFixture {
         }));
         awaitRows(view, append("A:1", "A:2", "B:3"), "A:1", "B:3");
         assertThat(view.parked()).hasSize(1);
-    }
-
-    /** So does H2 to the loser of a deadlock, whose handler may catch the error and go on. */
-    @Test
-    void aTransactionThatIsRolledBackUnderItsHandlerIsMadeAgain() throws Exception {
-        AtomicInteger rollbacks = new AtomicInteger(1);
-        Position last = append("A:1", "A:2", "A:3");
-        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
-            if (data(event).equals("2") && rollbacks.getAndDecrement() > 0) execute(sql, "ROLLBACK");
-            apply(event, sql);
-        }));
-        awaitRows(view, last, "A:123");
-    }
-
-    @Test
-    void aRetryThatIsRolledBackUnderItsHandlerLeavesItsEventParked() throws Exception {
-        AtomicInteger rollbacks = new AtomicInteger();
-        poison.add("1");
-        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
-            if (rollbacks.getAndDecrement() > 0) execute(sql, "ROLLBACK");
-            apply(event, sql);
-        }));
-        awaitRows(view, append("A:1"));
-        poison.clear();
-
-        rollbacks.set(1);
-        assertThatThrownBy(view::retryParked).hasStackTraceContaining("ended under its handler");
-        assertThat(view.retryParked()).isEqualTo(1);
-        assertThat(rows()).containsExactly("A:1");
-    }
-
-    @Test
-    void settingTheIsolationLevelCommitsNothing() throws Exception {
-        AtomicInteger failures = new AtomicInteger(1);
-        Position last = append("A:1", "A:2", "A:3");
-        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
-            sql.connection().setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-            assertThatThrownBy(() -> sql.connection().setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE))
-                    .isInstanceOf(SQLException.class);
-            apply(event, sql);
-            if (data(event).equals("3") && failures.getAndDecrement() > 0) throw new IOException("not yet");
-        }));
-        awaitRows(view, last, "A:123");
-    }
-
-    @Test
-    void aViewWhoseHandlerHasCommittedStopsUntilItIsRebuilt() throws Exception {
-        AtomicInteger commits = new AtomicInteger(1);
-        Position last = append("A:1", "A:2");
-        View committing = seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
-            apply(event, sql);
-            if (commits.getAndDecrement() > 0) execute(sql, "COMMIT");
-        });
-        for (int starts = 0; starts < 2; starts++) {
-            RunningView view = start(committing);
-            eventually().until(() -> view.status().state() == State.STOPPED);
-            assertThat(view.await(last, MOMENT)).isFalse();
-            assertThat(view.status().problem()).contains("has committed", "version");
-            assertThat(view.parked()).isEmpty();
-            assertThat(database.select("SELECT steps FROM seats_v1")).containsExactly("1");
-            view.close();
-        }
-
-        RunningView rebuilt = start(seats().version(2).onEvent(this::apply));
-        eventually().until(() -> rebuilt.status().state() == State.LIVE);
-        awaitRows(rebuilt, last, "A:12");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"statement", "update", "prepared", "batch", "connection", "script"})
-    void aCommitAfterARollbackIsRefusedSoNothingTakesEffectTwice(String way) throws Exception {
-        AtomicInteger commits = new AtomicInteger(1);
-        Position last = append("A:1");
-        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
-            if (commits.getAndDecrement() <= 0) {
-                apply(event, sql);
-                return;
-            }
-            try (Statement plain = sql.connection().createStatement();
-                    PreparedStatement prepared = sql.connection().prepareStatement("COMMIT")) {
-                if (way.equals("script")) plain.execute("ROLLBACK; INSERT INTO seats_v1 VALUES ('A', '1'); COMMIT");
-                plain.execute("ROLLBACK");
-                apply(event, sql);
-                switch (way) {
-                    case "statement" -> plain.execute("/* as DDL does on H2 */ COMMIT");
-                    case "update" -> sql.update("COMMIT");
-                    case "prepared" -> prepared.execute();
-                    case "connection" -> plain.getConnection().commit();
-                    case "batch" -> {
-                        plain.addBatch("COMMIT");
-                        plain.executeBatch();
-                    }
-                    default -> {}
-                }
-            }
-        }));
-        awaitRows(view, last, "A:1");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "/* app=shop; /* nested */ */ ROLLBACK TO SAVEPOINT s",
-                "-- it's there; abort; ignore\nROLLBACK TO SAVEPOINT s",
-                "ROLLBACK TO SAVEPOINT s; SAVEPOINT t",
-                "ROLLBACK TO SAVEPOINT s; SELECT 'retry; abort; ignore', $$; rollback; $$ AS \"; abort; a\""
-            })
-    void aHandlerMayGoBackToASavepointAfterAFailure(String undo) throws Exception {
-        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
-            apply(event, sql);
-            execute(sql, "SAVEPOINT s");
-            try {
-                execute(sql, "INSERT INTO seats_v1 VALUES ('A', 'again')");
-            } catch (SQLException _) {
-                execute(sql, undo);
-            }
-        }));
-        awaitRows(view, append("A:1"), "A:1");
-    }
-
-    @Test
-    void aHandlerMayVisitAnotherSchema() throws Exception {
-        database.execute("CREATE SCHEMA IF NOT EXISTS tenant");
-        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
-            boolean isH2 =
-                    sql.connection().getMetaData().getDatabaseProductName().equals("H2");
-            String enter = isH2 ? "SET SCHEMA " : "SET LOCAL search_path TO ";
-            String home = sql.connection().getSchema();
-            execute(sql, enter + "tenant");
-            execute(sql, enter + home);
-            apply(event, sql);
-        }));
-        awaitRows(view, append("A:1"), "A:1");
-    }
-
-    /** Expected to fail: nothing stands before the driver's own connection. */
-    @Test
-    void aCommitOnTheDriversConnectionAfterARollbackDoesNotTakeEffectTwice() throws Exception {
-        AtomicInteger commits = new AtomicInteger(1);
-        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
-            Connection own = sql.connection().unwrap(Connection.class);
-            if (commits.getAndDecrement() <= 0) {
-                apply(event, sql);
-                return;
-            }
-            own.rollback();
-            new Sql(own).execute("INSERT INTO seats_v1 VALUES ('A', '1')");
-            own.commit();
-        }));
-        assertThat(view.await(append("A:1"), PATIENCE)).isTrue();
-
-        if (rows().equals(List.of("A:11"))) abort("expected failure: a commit behind the view's back leaves no trace");
-        assertThat(rows()).containsExactly("A:1");
-    }
-
-    /** Expected to fail on PostgreSQL, where the view does not check a plain change. */
-    @Test
-    void norDoesOneOfWhatWasWrittenThroughTheView() throws Exception {
-        AtomicInteger commits = new AtomicInteger(1);
-        AtomicBoolean onPostgres = new AtomicBoolean();
-        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
-            Connection own = sql.connection().unwrap(Connection.class);
-            onPostgres.set(own.getMetaData().getDatabaseProductName().equals("PostgreSQL"));
-            boolean first = commits.getAndDecrement() > 0;
-            if (first) own.rollback();
-            apply(event, sql);
-            if (first) own.commit();
-        }));
-        assertThat(view.await(append("A:1"), PATIENCE)).isTrue();
-
-        if (onPostgres.get() && rows().equals(List.of("A:11")))
-            abort("expected failure: on PostgreSQL the commit alone need go behind the view's back");
-        assertThat(rows()).containsExactly("A:1");
-    }
-
-    private static void execute(ViewTransaction sql, String statement) throws SQLException {
-        new Sql(sql.connection()).execute(statement);
     }
 
     @Test
@@ -456,8 +272,13 @@ abstract class ViewFailureBehaviour extends ViewFixture {
 
         try (Connection connection = database.pool().getConnection()) {
             connection.setAutoCommit(false);
-            new Sql(connection).update("UPDATE kestrel_view_checkpoints SET log_position = ?", first.value());
-            new Sql(connection).update("DELETE FROM seats_v1 WHERE seat = 'B'");
+            // Only so does the table let a row go.
+            Sql sql = new Sql(connection);
+            Dialect dialect = dialect();
+            dialect.begin(sql, "restore", "restore");
+            Checkpoints.of(view.view()).mark(sql, dialect, 0);
+            sql.update("DELETE FROM seats_v1 WHERE seat = 'B'");
+            Checkpoints.of(view.view()).advance(sql, dialect, 0, first);
             connection.commit();
         }
 
@@ -478,35 +299,6 @@ abstract class ViewFailureBehaviour extends ViewFixture {
             released.complete(null);
         }
         awaitRows(view, last, "A:1");
-    }
-
-    /** With two partitions, the second instance's own share is never the whole, however the two are ordered. */
-    @Test
-    void anotherInstanceTakesOverFromAHandlerThatHangs() throws Exception {
-        AtomicInteger hanging = new AtomicInteger();
-        CompletableFuture<Void> released = new CompletableFuture<>();
-        RunningView hung = start(seats().partitionedBy("seat:", 2).onEvent((event, sql) -> {
-            apply(event, sql);
-            sql.query("SELECT 1", _ -> true);
-            hanging.incrementAndGet();
-            released.join();
-            // Its checkpoint is no longer locked by now, so nothing but the abandonment keeps this from committing.
-            apply(event, sql);
-        }));
-        try {
-            Position last = append("A:1", "D:2");
-            eventually().until(() -> hanging.get() == 2);
-
-            RunningView healthy = start(seats().partitionedBy("seat:", 2).onEvent(this::apply));
-
-            awaitRows(healthy, last, "A:1", "D:2");
-            eventually().untilAsserted(() -> assertThat(hung.status().problem()).contains("handler"));
-        } finally {
-            released.complete(null);
-        }
-        eventually().until(() -> hung.status().instances() == 2);
-        hung.close();
-        assertThat(rows()).containsExactly("A:1", "D:2");
     }
 
     @Test

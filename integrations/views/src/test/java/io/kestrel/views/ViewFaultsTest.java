@@ -4,6 +4,7 @@ import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.model.Append;
 import io.kestrel.model.Consistency;
@@ -13,6 +14,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.postgres.PostgresServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,16 +97,75 @@ class ViewFaultsTest {
 
     @Test
     void onAnEmbeddedDatabaseWhoseProcessIsKilled(@TempDir Path folder) throws Exception {
-        String url = "jdbc:h2:file:" + folder.resolve("views");
+        String url = "jdbc:sqlite:" + folder.resolve("views.db");
         for (int life = 1; life <= 3; life++) {
             Instance instance = startInstance(url);
             long wanted = cluster.client().lastSeen().value() + 2_000;
             assertThat(instance.reaches(Position.of(wanted))).isTrue();
             instance.close();
+            try (TestDatabase crashed = TestDatabase.at(url)) {
+                assertThat(crashed.number("SELECT MIN(log_position) FROM kestrel_view_checkpoints"))
+                        .as("what await has promised")
+                        .isGreaterThanOrEqualTo(wanted);
+            }
         }
         try (TestDatabase database = TestDatabase.at(url);
-                RunningView _ = Instance.LEDGER.start(cluster.client(), database.pool())) {
+                RunningView _ = Instance.ledger(url).start(cluster.client(), database.pool())) {
             assertThat(database.number("SELECT COUNT(*) FROM applied")).isPositive();
+            requireViewEqualsLog(database);
+        }
+    }
+
+    /** A copy of a frozen process's files is what a kill would leave. Opening one recovers it. */
+    @Test
+    void onSqliteEachOfManyCrashesLeavesExactlyTheEventsUpToTheCheckpoints(@TempDir Path folder) throws Exception {
+        String url = "jdbc:sqlite:" + folder.resolve("views.db");
+        Instance instance = startInstance(url);
+        assertThat(instance.reaches(Position.of(100))).isTrue();
+        Random random = new Random(23);
+        List<StoredEvent> log = new ArrayList<>();
+        for (int crash = 0; crash < 150; crash++) {
+            Thread.sleep(random.nextInt(40));
+            Path image = Files.createDirectory(folder.resolve("image"));
+            instance.freeze();
+            for (String file : List.of("views.db", "views.db-wal"))
+                Files.copy(folder.resolve(file), image.resolve(file));
+            instance.signal("CONT");
+
+            try (TestDatabase recovered = TestDatabase.at("jdbc:sqlite:" + image.resolve("views.db"))) {
+                Position known = log.isEmpty() ? Position.START : log.getLast().position();
+                try (var scan =
+                        cluster.client().scan(Selection.events(Instance.QUERY).after(known), Consistency.FRESH)) {
+                    scan.forEach(log::add);
+                }
+                List<String> reached =
+                        recovered.select("SELECT log_position FROM kestrel_view_checkpoints ORDER BY partition_number");
+                Partitioning partitioning = Instance.ledger(url).partitioning();
+                List<String> expected = log.stream()
+                        .filter(event -> event.position().value()
+                                <= Long.parseLong(reached.get(partitioning.partitionOf(event.event()))))
+                        .map(event -> event.position().toString())
+                        .toList();
+                assertThat(recovered.select("PRAGMA integrity_check")).containsExactly("ok");
+                assertThat(recovered.select("SELECT log_position FROM applied ORDER BY log_position"))
+                        .as("after crash %s", crash)
+                        .isEqualTo(expected);
+            }
+            Folders.delete(image);
+        }
+    }
+
+    @Test
+    void onSqliteWhileTwoInstancesShareTheFileAndOneIsKilled(@TempDir Path folder) throws Exception {
+        String url = "jdbc:sqlite:" + folder.resolve("views.db");
+        try (TestDatabase database = TestDatabase.at(url)) {
+            Instance older = startInstance(url);
+            for (int round = 0; round < 3; round++) {
+                Instance newer = startInstance(url);
+                awaitShare(database, newer);
+                older.close();
+                older = newer;
+            }
             requireViewEqualsLog(database);
         }
     }
@@ -156,7 +217,7 @@ class ViewFaultsTest {
         awaitProgress(database);
 
         List<StoredEvent> log = new ArrayList<>();
-        try (var scan = cluster.client().scan(Selection.events(Instance.LEDGER.query()), Consistency.FRESH)) {
+        try (var scan = cluster.client().scan(Selection.events(Instance.QUERY), Consistency.FRESH)) {
             scan.forEach(log::add);
         }
         List<String> expected = log.stream()

@@ -65,17 +65,22 @@ abstract class ViewFixture {
     }
 
     View.Builder seats() {
-        return View.named("seats", Query.ofTypes(type))
-                .table("seats", "seat VARCHAR PRIMARY KEY, steps VARCHAR")
-                .lease(Duration.ofSeconds(2));
+        return withColumns("seat VARCHAR PRIMARY KEY, steps VARCHAR");
+    }
+
+    View.Builder withColumns(String columns) {
+        return View.named("seats", Query.ofTypes(type)).table("seats", columns).lease(Duration.ofSeconds(2));
+    }
+
+    Dialect dialect() throws SQLException {
+        return new Database(database.pool(), "seats", "test").dialect();
     }
 
     void apply(StoredEvent event, ViewTransaction sql) throws SQLException {
         if (poison.contains(data(event))) throw new IllegalStateException("cannot apply " + data(event));
         sql.update("""
-                MERGE INTO {seats} s USING (VALUES (CAST(? AS VARCHAR), CAST(? AS VARCHAR))) e (seat, step) ON s.seat = e.seat
-                WHEN MATCHED THEN UPDATE SET steps = s.steps || e.step
-                WHEN NOT MATCHED THEN INSERT VALUES (e.seat, e.step)""", event.tagValue("seat:"), data(event));
+                INSERT INTO {seats} AS s VALUES (?, ?)
+                ON CONFLICT (seat) DO UPDATE SET steps = s.steps || excluded.steps""", event.tagValue("seat:"), data(event));
     }
 
     RunningView start(View view) {

@@ -5,14 +5,13 @@ import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.views.ViewStatus.State;
 import java.io.IOException;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -167,32 +166,47 @@ abstract class ViewVersionBehaviour extends ViewFixture {
                 .onEvent((event, sql) -> sql.update("INSERT INTO {codes} VALUES (?)", data(event))));
         eventually().until(() -> rebuilt.status().state() == State.LIVE);
 
-        assertThat(database.select("SELECT code FROM codes ORDER BY code DESC")).containsExactly("2  ", "1  ");
+        String padding = dialect() instanceof PostgresDialect ? "  " : "";
+        assertThat(database.select("SELECT code FROM codes ORDER BY code DESC"))
+                .containsExactly("2" + padding, "1" + padding);
     }
 
     @Test
-    void aReaderWhoseSnapshotTheSwitchCannotSeeGetsAnErrorAndNotAHalfBuiltView() throws Exception {
-        Position last = append("A:1");
-        awaitRows(start(seats().onEvent((_, _) -> {})), last);
-        poison.add("1");
-        RunningView rebuilt = start(seats().version(2).onFailure(QUICK_STOP).onEvent(this::apply));
+    void aChangeOfColumnsIsRefusedButNotOneOfTheirLayout() throws Exception {
+        start(seats().onEvent(this::apply)).close();
 
-        try (Connection connection = DriverManager.getConnection(database.pool().getJdbcUrl())) {
-            // With a view's own label it is as unseen as a reader on a standby of PostgreSQL. H2 shows no snapshots.
-            if (connection.getMetaData().getDatabaseProductName().equals("PostgreSQL"))
-                connection.setClientInfo("ApplicationName", "kestrel-view unseen");
-            connection.setAutoCommit(false);
-            connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
-            Sql report = new Sql(connection);
-            report.execute("SELECT * FROM kestrel_view_leases");
-            poison.clear();
-            eventually().until(() -> rebuilt.status().state() == State.LIVE);
+        for (String changed : List.of(
+                "seat VARCHAR PRIMARY KEY, steps VARCHAR, fan VARCHAR",
+                "seat VARCHAR PRIMARY KEY, steps INTEGER",
+                "seat VARCHAR, steps VARCHAR",
+                "steps VARCHAR, seat VARCHAR PRIMARY KEY")) {
+            assertThatThrownBy(() -> start(withColumns(changed).onEvent(this::apply)))
+                    .hasMessageContainingAll("columns", "Raise its version");
+        }
+        View same = withColumns("\n  seat  varchar primary key ,\n  steps varchar\n")
+                .onEvent(this::apply);
+        awaitRows(start(same), append("A:1"), "A:1");
+    }
 
-            String query = "SELECT steps FROM seats WHERE seat = 'A'";
-            assertThatThrownBy(() -> report.query(query, row -> row.getString(1)))
-                    .hasMessageContaining("began before the view was rebuilt");
-            connection.rollback();
-            assertThat(report.query(query, row -> row.getString(1))).containsExactly("1");
+    @Test
+    void aViewIsNotLiveBeforeItHasHeardThatItsLogIsStillTheClusters() throws Exception {
+        View view = seats().onEvent(this::apply);
+        RunningView before = start(view);
+        awaitRows(before, append("A:1"), "A:1");
+        before.close();
+
+        try (TestCluster restored = TestCluster.start(1)) {
+            LocalNode node = restored.nodes().leader();
+            node.pause();
+            try (RunningView after = view.start(restored.client(), database.pool())) {
+                assertThat(after.status().state()).isEqualTo(State.STARTING);
+                eventually().until(() -> after.status().problem() != null);
+                assertThat(after.status().state()).isEqualTo(State.STARTING);
+
+                node.resume();
+                eventually().until(() -> after.status().state() != State.STARTING);
+                assertThat(after.status().state()).isEqualTo(State.STOPPED);
+            }
         }
     }
 }

@@ -33,6 +33,8 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.test.annotation.DirtiesContext;
 import org.springframework.test.context.DynamicPropertyRegistrar;
+import org.springframework.test.context.DynamicPropertyRegistry;
+import org.springframework.test.context.DynamicPropertySource;
 import org.springframework.transaction.support.TransactionTemplate;
 
 /** A whole application, whose web server runs on its own Netty, against a real node. */
@@ -50,6 +52,13 @@ import org.springframework.transaction.support.TransactionTemplate;
 class TicketsTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final AtomicInteger attempts = new AtomicInteger();
+
+    /** A new file for each context, since each has a new log. */
+    @DynamicPropertySource
+    static void database(DynamicPropertyRegistry properties) throws IOException {
+        Path file = Files.createTempDirectory(Path.of("target"), "views").resolve("views.db");
+        properties.add("spring.datasource.url", () -> "jdbc:sqlite:" + file);
+    }
 
     @TestConfiguration
     static class Node {

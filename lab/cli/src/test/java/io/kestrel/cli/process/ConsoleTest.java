@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.h2.jdbcx.JdbcDataSource;
 import org.junit.jupiter.api.Test;
+import org.sqlite.SQLiteDataSource;
 
 /** The console in a real browser. It leaves screenshots in {@code target/}. */
 class ConsoleTest extends SecureProcessTest {
@@ -62,8 +62,8 @@ class ConsoleTest extends SecureProcessTest {
         Browser browser = closedAfterwards(new Browser());
         start(3);
         KestrelClient client = client();
-        var database = new JdbcDataSource();
-        database.setURL("jdbc:h2:mem:console;DB_CLOSE_DELAY=-1");
+        var database = new SQLiteDataSource();
+        database.setUrl("jdbc:sqlite:" + dir.resolve("views.db"));
         closedAfterwards(View.named("sales", Query.ALL).onEvent((_, _) -> {}).start(client, database));
         closedAfterwards(View.named("seat-map", Query.ALL)
                 .onEvent((event, _) -> event.tagValue("<b>row:"))

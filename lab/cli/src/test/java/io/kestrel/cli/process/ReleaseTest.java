@@ -55,8 +55,8 @@ class ReleaseTest extends RealProcessTest {
 
         assertThat(classesIn(release))
                 .contains("io/kestrel/cli/Main.class")
-                .filteredOn(name ->
-                        name.matches("(io/kestrel/(lab|disks|tickets|stadium)|org/postgresql|org/h2|com/zaxxer)/.*"))
+                .filteredOn(name -> name.matches(
+                        "(io/kestrel/(lab|disks|tickets|stadium)|org/postgresql|org/sqlite|com/zaxxer)/.*"))
                 .isEmpty();
         assertThat(release.resolve("api/kestrel/v1/store.proto")).isNotEmptyFile();
         assertThat(release.resolve("api/kestrel/v1/admin.proto")).isNotEmptyFile();

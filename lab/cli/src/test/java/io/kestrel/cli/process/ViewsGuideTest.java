@@ -18,13 +18,18 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import org.h2.jdbcx.JdbcConnectionPool;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.sqlite.SQLiteDataSource;
 
 /** The examples of {@code docs/views.md}. */
 class ViewsGuideTest extends RealProcessTest {
-    private final JdbcConnectionPool dataSource = JdbcConnectionPool.create("jdbc:h2:mem:" + UUID.randomUUID(), "", "");
+    private final SQLiteDataSource dataSource = new SQLiteDataSource();
+
+    @BeforeEach
+    void chooseAFile() {
+        dataSource.setUrl("jdbc:sqlite:" + dir.resolve("views.db"));
+    }
 
     @Test
     void theExamplesAreThoseOfTheGuide() {

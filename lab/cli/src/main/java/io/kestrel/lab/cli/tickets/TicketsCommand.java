@@ -55,7 +55,7 @@ public final class TicketsCommand implements Callable<Integer> {
             names = "--database",
             paramLabel = "JDBC_URL",
             defaultValue = "${env:KESTREL_TICKETS_DATABASE}",
-            description = "PostgreSQL, for the view. Default: $KESTREL_TICKETS_DATABASE, else H2 in memory.")
+            description = "PostgreSQL, for the view. Default: $KESTREL_TICKETS_DATABASE, else a temporary SQLite file.")
     @Nullable
     String database;
 
@@ -79,23 +79,25 @@ public final class TicketsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        String url = database == null || database.isEmpty() ? ViewDatabase.EMBEDDED : database;
+        String url = database == null || database.isEmpty() ? null : database;
         if (port < 0 || port > 65_535) throw CommandFailure.invalid("--port must be from 0 to 65535.");
         if (port != 0) PortCheck.requireFree(Address.parse("127.0.0.1:" + port), "Choose another with --port.");
         for (String chatty : List.of("com.zaxxer.hikari", "io.kestrel.views"))
             System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log." + chatty, "warn");
-        requireReachable(url);
+        if (url != null) requireReachable(url);
 
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
         KestrelClient client = closedAtExit(connect == null ? startCluster() : connectTo(connect));
         // The client learns the log's id from its first answer.
         client.read(Read.of(Selection.latest(Query.ALL)));
-        ViewDatabase tables = createSchema(url, client.history().orElseThrow());
-        if (connect == null) closedAtExit(tables::dropSchema);
+        ViewDatabase tables = url == null
+                ? inATemporaryFile()
+                : createSchema(url, client.history().orElseThrow());
+        if (url != null && connect == null) closedAtExit(tables::dropSchema);
         closedAtExit(tables);
         TicketsApp app = closedAtExit(new TicketsApp(client, tables.pool(), port));
 
-        if (!url.equals(ViewDatabase.EMBEDDED)) output.note("The view's table is " + tables.schema() + ".tickets.");
+        if (url != null) output.note("The view's table is " + tables.schema() + ".tickets.");
         output.result(
                 () -> "\nOpen " + app.url() + " to buy a seat. Ctrl-C stops it.",
                 () -> JsonNodeFactory.instance.objectNode().put("url", app.url()));
@@ -134,6 +136,8 @@ public final class TicketsCommand implements Callable<Integer> {
     /** Before the nodes are started, so that a mistake costs no wait. The URL is not repeated: it may hold a password. */
     private static void requireReachable(String url) {
         try {
+            // The driver of SQLite would make a file, in which there can be no schema.
+            if (!url.startsWith("jdbc:postgresql:")) throw new SQLException("that URL is not one of PostgreSQL");
             DriverManager.getConnection(url).close();
         } catch (SQLException e) {
             throw new CommandFailure(
@@ -144,9 +148,15 @@ public final class TicketsCommand implements Callable<Integer> {
         }
     }
 
+    private synchronized ViewDatabase inATemporaryFile() throws IOException {
+        Path dir = Files.createTempDirectory("kestrel-tickets-view-");
+        closedAtExit(() -> Folders.delete(dir));
+        return ViewDatabase.inFolder(dir);
+    }
+
     private static ViewDatabase createSchema(String url, UUID history) {
         try {
-            return new ViewDatabase(url, history);
+            return ViewDatabase.onPostgres(url, history);
         } catch (SQLException e) {
             throw new CommandFailure(
                     ExitCode.FAILED,
