@@ -3,6 +3,7 @@
 import { create } from "@bufbuild/protobuf";
 import { randomUUID } from "node:crypto";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
+import { showsAllItHolds, wholeJson } from "./json.js";
 import type { Clause, Limit, NewEvent, Query, ReadOptions } from "./model.js";
 
 /** A Map or a Promise has no fields, and would pass for an empty object. */
@@ -54,23 +55,23 @@ function data(value: unknown): Uint8Array {
   if (value === undefined) return new Uint8Array();
   if (value instanceof Uint8Array) return Buffer.from(value);
   if (typeof value === "string") return Buffer.from(text("data", value));
-  // JSON.stringify would store these as {}.
-  const opaque = [ArrayBuffer, DataView, Blob, Map, Set, Promise].some((type) => value instanceof type);
-  const json = opaque ? undefined : JSON.stringify(value);
-  if (json === undefined) throw new TypeError("data must be a Uint8Array, a string, or a value that JSON can hold");
-  return Buffer.from(json);
+  return Buffer.from(wholeJson(value));
+}
+
+function metadata(value: Readonly<Record<string, string>>): Record<string, string> {
+  if (!showsAllItHolds(value)) throw new TypeError("metadata must be a plain object");
+  return Object.fromEntries(Object.entries(value).map((entry) => texts("metadata", entry)));
 }
 
 /** The result shares nothing with its argument, so a resend is the same whatever the caller changes meanwhile. */
 export function event(value: NewEvent): wire.Event {
   checkFields("an event", value, ["type", "tags", "data", "id", "metadata"]);
-  const metadata = Object.entries(plain("metadata", value.metadata ?? {}));
   return create(wire.EventSchema, {
     type: text("type", value.type),
     tags: texts("tags", value.tags),
     data: data(value.data),
     id: text("id", value.id ?? "").toLowerCase(),
-    metadata: Object.fromEntries(metadata.map((entry) => texts("metadata", entry))),
+    metadata: metadata(value.metadata ?? {}),
   });
 }
 

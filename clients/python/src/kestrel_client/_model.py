@@ -16,11 +16,40 @@ def new_key() -> str:
     return str(UUID(int=millis << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62)))
 
 
+def text(what: str, value: object) -> str:
+    """Protobuf would take None for the empty string, and bytes for the string that they spell."""
+    if not isinstance(value, str):
+        raise TypeError(f"{what} must be a str, and not {type(value).__name__}")
+    try:
+        value.encode()
+    except UnicodeEncodeError:
+        raise ValueError(f"{what} holds half of a surrogate pair, for which UTF-8 has no bytes") from None
+    return value
+
+
+def _data(data: object) -> bytes:
+    if isinstance(data, bytes | bytearray | memoryview):
+        return bytes(data)
+    if isinstance(data, str):
+        return text("data", data).encode()
+    raise TypeError(f"data must be bytes or a str, and not {type(data).__name__}; encode it first, as with json.dumps")
+
+
+def _metadata(metadata: object) -> dict[str, str]:
+    if not isinstance(metadata, Mapping):
+        raise TypeError(f"metadata must be a mapping, and not {type(metadata).__name__}")
+    entries = [(text("a name in metadata", k), text("a value in metadata", v)) for k, v in metadata.items()]
+    if len(dict(entries)) < len(entries):
+        raise ValueError("metadata has a name twice, and can store only one value for it")
+    return dict(entries)
+
+
 def _names(names: str | Iterable[str]) -> tuple[str, ...]:
     if isinstance(names, Mapping):
         raise TypeError('give strings such as "seat:A1", and not a mapping, whose values would be dropped')
     # A string is an iterable of strings too. Split into letters, it would make a condition that guards nothing.
-    return (names,) if isinstance(names, str) else tuple(names)
+    each = (names,) if isinstance(names, str) else names
+    return tuple(text("a type or a tag", name) for name in each)
 
 
 @dataclass(frozen=True, init=False)
@@ -42,9 +71,13 @@ class Event:
         id: UUID | str | None = None,
         metadata: Mapping[str, str] | None = None,
     ) -> None:
-        data = data.encode() if isinstance(data, str) else data
-        id = UUID(id) if isinstance(id, str) else id
-        vars(self).update(type=type, tags=_names(tags), data=data, id=id, metadata=dict(metadata or {}))
+        vars(self).update(
+            type=text("type", type),
+            tags=_names(tags),
+            data=_data(data),
+            id=id if id is None or isinstance(id, UUID) else UUID(text("id", id)),
+            metadata={} if metadata is None else _metadata(metadata),
+        )
 
 
 @dataclass(frozen=True)

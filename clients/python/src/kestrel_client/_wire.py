@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 from uuid import UUID
 
 from ._errors import Declined, Invalid, KeyReused
-from ._model import Clause, Committed, Event, Limit, Query, StoredEvent, new_key
+from ._model import Clause, Committed, Event, Limit, Query, StoredEvent, new_key, text
 from ._proto import store_pb2 as pb
 
 MAX_MESSAGE_BYTES = 32 << 20
@@ -16,7 +16,7 @@ def key(given: str | None) -> str:
     # Given an empty key, a node makes a new one for each attempt, so a resent append would commit twice.
     if given == "":
         raise Invalid("MALFORMED", "key", "must not be empty; leave it out, and the client makes one")
-    return new_key() if given is None else given
+    return new_key() if given is None else text("key", given)
 
 
 def query(query: Query) -> pb.Query:

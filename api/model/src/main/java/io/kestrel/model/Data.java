@@ -14,7 +14,9 @@ public final class Data {
         this.bytes = bytes;
     }
 
+    /** @throws InvalidRequestException if the text holds half of a surrogate pair, for which UTF-8 has no bytes */
     public static Data of(String text) {
+        Limits.utf8Bytes("data", text);
         return new Data(text.getBytes(StandardCharsets.UTF_8));
     }
 

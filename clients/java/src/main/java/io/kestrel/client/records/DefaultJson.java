@@ -2,6 +2,8 @@ package io.kestrel.client.records;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.Version;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -32,8 +34,12 @@ import org.jspecify.annotations.Nullable;
 final class DefaultJson {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .annotationIntrospector(new RefusedAnnotations())
-            .addModules(new Jdk8Module(), new JavaTimeModule())
-            .addModule(new SimpleModule().addDeserializer(Number.class, new AllDigits()))
+            .addModules(new Jdk8Module(), new JavaTimeModule(), SqlTimes.module())
+            .addModule(new SimpleModule()
+                    .addDeserializer(Number.class, new AllDigits())
+                    .setSerializerModifier(new LossGuard()))
+            // Two keys of a map may have the same text.
+            .enable(StreamWriteFeature.STRICT_DUPLICATE_DETECTION)
             .accessorNaming(new OnlyComponents())
             // A repeated decision is recognised by its bytes, so the same record must give the same ones.
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
@@ -52,8 +58,18 @@ final class DefaultJson {
 
     private DefaultJson() {}
 
+    /** An event that cannot be read back would stop every later decision and view that meets it, so it is tried first. */
     static byte[] write(Object record) throws IOException {
-        return MAPPER.writeValueAsBytes(record);
+        byte[] json = MAPPER.writeValueAsBytes(record);
+        try {
+            read(json, record.getClass());
+        } catch (JsonProcessingException unreadable) {
+            throw new IOException(
+                    "it could not be read back. Use records, or give your own mapper to EventTypes.withFormat. "
+                            + unreadable.getMessage(),
+                    unreadable);
+        }
+        return json;
     }
 
     static Object read(byte[] json, Class<?> record) throws IOException {

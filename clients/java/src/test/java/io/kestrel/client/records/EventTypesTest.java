@@ -150,21 +150,6 @@ class EventTypesTest {
         assertThat(one.decode(one.encode(noted))).isEqualTo(noted);
     }
 
-    /** Expected to fail: other bytes for the same record would make a resend a reuse of its key. */
-    @Test
-    void aSqlTimestampKeepsItsNanoseconds() {
-        record Stamped(Timestamp at) {}
-        EventTypes<Stamped> one = EventTypes.of(Stamped.class);
-        Instant at = Instant.parse("2027-01-05T10:00:00.123456789Z");
-
-        Instant back =
-                one.decode(one.encode(new Stamped(Timestamp.from(at)))).at().toInstant();
-
-        if (back.equals(at.truncatedTo(ChronoUnit.MILLIS)))
-            abort("expected failure: a Timestamp is cut to milliseconds");
-        assertThat(back).isEqualTo(at);
-    }
-
     @Test
     void aFieldThatALaterVersionAddedIsSkipped() {
         assertThat(types.decode(Event.of("SeatRefunded").withData("{\"seat\":\"A1\",\"why\":\"rain\"}")))

@@ -1,0 +1,135 @@
+package io.kestrel.client.records;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
+import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.sql.Date;
+import java.sql.Time;
+import java.time.ZoneId;
+import java.util.Calendar;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Refuses the values of which Jackson would silently write only a part. */
+final class LossGuard extends BeanSerializerModifier {
+    private static final long serialVersionUID = 1;
+    private static final int MILLIS_PER_SECOND = 1_000;
+
+    /** Jackson writes what an ordinary class shows through getters and public fields, and skips the rest. */
+    @Override
+    public List<BeanPropertyWriter> changeProperties(
+            SerializationConfig config, BeanDescription bean, List<BeanPropertyWriter> written) {
+        if (written.isEmpty()) return written; // Jackson refuses it, or writes it in some other way.
+        for (Class<?> type = bean.getBeanClass(); type != null; type = type.getSuperclass()) {
+            for (Field field : type.getDeclaredFields()) {
+                if (isState(field) && written.stream().noneMatch(property -> shows(property, field)))
+                    throw new IllegalArgumentException(type.getName() + "." + field.getName()
+                            + " would be left out. Give it a getter, mark it transient, or use a record.");
+            }
+        }
+        return written;
+    }
+
+    private static boolean isState(Field field) {
+        return !field.isSynthetic() && (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0;
+    }
+
+    private static boolean shows(BeanPropertyWriter property, Field field) {
+        return property.getName().equalsIgnoreCase(field.getName())
+                || property.getMember().getName().equals(field.getName());
+    }
+
+    @Override
+    public JsonSerializer<?> modifySerializer(
+            SerializationConfig config, BeanDescription bean, JsonSerializer<?> usual) {
+        Class<?> type = bean.getBeanClass();
+        if (Time.class.isAssignableFrom(type))
+            return new Only<Time>(
+                    usual,
+                    time -> time.getTime() % MILLIS_PER_SECOND == 0,
+                    "a java.sql.Time would lose its milliseconds. Use a LocalTime.");
+        if (Date.class.isAssignableFrom(type))
+            return new Only<Date>(
+                    usual,
+                    date -> Date.valueOf(date.toLocalDate()).equals(date),
+                    "a java.sql.Date would lose its time of day. Use a LocalDate or an Instant.");
+        if (Calendar.class.isAssignableFrom(type))
+            return new Only<Calendar>(
+                    usual,
+                    calendar -> calendar.getTimeZone().hasSameRules(config.getTimeZone()),
+                    "a Calendar would lose its time zone. Use a ZonedDateTime.");
+        return usual;
+    }
+
+    @Override
+    public JsonSerializer<?> modifyKeySerializer(
+            SerializationConfig config, JavaType type, BeanDescription bean, JsonSerializer<?> usual) {
+        return type.hasRawClass(String.class) || type.isEnumType() ? usual : new KeyThatComesBack(usual);
+    }
+
+    private static final class Only<T> extends JsonSerializer<T> {
+        private final JsonSerializer<T> usual;
+        private final Predicate<T> isWrittenWhole;
+        private final String otherwise;
+
+        @SuppressWarnings("unchecked") // Jackson has chosen it for this type.
+        Only(JsonSerializer<?> usual, Predicate<T> isWrittenWhole, String otherwise) {
+            this.usual = (JsonSerializer<T>) usual;
+            this.isWrittenWhole = isWrittenWhole;
+            this.otherwise = otherwise;
+        }
+
+        @Override
+        public void serialize(T value, JsonGenerator json, SerializerProvider provider) throws IOException {
+            if (!isWrittenWhole.test(value)) throw JsonMappingException.from(json, otherwise);
+            usual.serialize(value, json, provider);
+        }
+    }
+
+    /** A key becomes text, by its {@code toString} if Jackson knows no better, and that need not say what the key is. */
+    private static final class KeyThatComesBack extends JsonSerializer<Object> {
+        private final JsonSerializer<Object> usual;
+
+        @SuppressWarnings("unchecked") // Jackson has chosen it for this type.
+        KeyThatComesBack(JsonSerializer<?> usual) {
+            this.usual = (JsonSerializer<Object>) usual;
+        }
+
+        @Override
+        public void serialize(Object key, JsonGenerator json, SerializerProvider provider) throws IOException {
+            if (!(key instanceof String || key instanceof Enum || comesBack(key, json, provider)))
+                throw JsonMappingException.from(
+                        json,
+                        "a " + key.getClass().getName() + " as a map's key would not be read back as the same key."
+                                + " Use a string, or a list of records.");
+            usual.serialize(key, json, provider);
+        }
+
+        private boolean comesBack(Object key, JsonGenerator json, SerializerProvider provider) throws IOException {
+            try (TokenBuffer alone = new TokenBuffer(json.getCodec(), false)) {
+                alone.writeStartObject();
+                usual.serialize(key, alone, provider);
+                alone.writeNull();
+                alone.writeEndObject();
+                // A zone's own class is hidden, and Jackson knows it only by its parent.
+                Class<?> type = key instanceof ZoneId ? ZoneId.class : key.getClass();
+                JavaType map = provider.getTypeFactory().constructMapType(Map.class, type, Object.class);
+                return json.getCodec().<Map<?, ?>>readValue(alone.asParser(), map).containsKey(key);
+            } catch (JsonProcessingException unreadable) {
+                return false;
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.kestrel.client.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.model.Event;
+import io.kestrel.model.InvalidRequestException;
+import java.sql.Date;
+import java.sql.Time;
+import java.sql.Timestamp;
+import java.time.DayOfWeek;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZonedDateTime;
+import java.util.GregorianCalendar;
+import java.util.List;
+import java.util.Map;
+import java.util.TimeZone;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** An event holds all that it was made from, or is not made. */
+class WholeOrRefusedTest {
+    record Stamped(Timestamp at) {}
+
+    record Noted(Object value) {}
+
+    record Fan(String id) {}
+
+    public static class Money {
+        public long cents = 8_000;
+    }
+
+    public static final class Price extends Money {
+        final String currency = "EUR";
+    }
+
+    sealed interface Payment {}
+
+    record Cash() implements Payment {}
+
+    record Voucher() implements Payment {}
+
+    @Test
+    void aSqlTimestampKeepsItsNanoseconds() {
+        for (String at : List.of(
+                "2027-01-05T10:00:00.123456789Z",
+                "2027-01-05T10:00:00.000000001Z",
+                "2027-01-05T10:00:00.120Z",
+                "1969-12-31T23:59:59.999999Z",
+                "1000-01-01T00:00:00.0000015Z")) comesBack(new Stamped(Timestamp.from(Instant.parse(at))));
+    }
+
+    @Test
+    void aTimestampOfWholeMillisecondsKeepsTheBytesOfEarlierReleases() {
+        assertThat(json(new Stamped(Timestamp.from(Instant.parse("2027-01-05T10:00:00Z")))))
+                .isEqualTo("{\"at\":\"2027-01-05T10:00:00.000+00:00\"}");
+        assertThat(json(new Noted(Timestamp.from(Instant.parse("2027-01-05T10:00:00.123456Z")))))
+                .isEqualTo("{\"value\":\"2027-01-05T10:00:00.123456000+00:00\"}");
+    }
+
+    @Test
+    void aTimestampIsNotCutWhereADateIsDeclared() {
+        record Dated(java.util.Date at) {}
+        assertThat(json(new Dated(Timestamp.from(Instant.parse("2027-01-05T10:00:00.123456789Z")))))
+                .contains(".123456789");
+    }
+
+    @Test
+    void aSqlDateComesBackAsTheSameDayWestOfGreenwich() {
+        record Booked(Date day, Time doors) {}
+        TimeZone usual = TimeZone.getDefault();
+        TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
+        try {
+            comesBack(new Booked(Date.valueOf("2027-01-05"), Time.valueOf("19:30:00")));
+        } finally {
+            TimeZone.setDefault(usual);
+        }
+    }
+
+    @Test
+    void timesThatWouldLoseAPartAreRefused() {
+        isRefused(new Noted(new Time(1_500)), "milliseconds");
+        isRefused(new Noted(new Date(1_500)), "time of day");
+        isRefused(new Noted(GregorianCalendar.from(ZonedDateTime.parse("2027-01-05T11:00+01:00[Europe/Paris]"))), "zone");
+    }
+
+    @Test
+    void aFieldThatWouldBeLeftOutIsRefused() {
+        isRefused(new Noted(List.of(new Price())), "Price.currency");
+        assertThat(json(new Noted(new Money()))).isEqualTo("{\"value\":{\"cents\":8000}}");
+    }
+
+    @Test
+    void aComponentWhoseKindWouldBeLostIsRefused() {
+        record Paid(Payment by) {}
+        isRefused(new Paid(new Cash()), "withFormat");
+        isRefused(new Paid(new Voucher()), "withFormat");
+    }
+
+    @Test
+    void aKeyThatItsTextDoesNotGiveBackIsRefused() {
+        record Shares(Map<Fan, Integer> byFan) {}
+        isRefused(new Shares(Map.of(new Fan("ada"), 1)), "key");
+        isRefused(new Noted(Map.of(List.of("a, b"), 1)), "key");
+        isRefused(new Noted(Map.of(Timestamp.from(Instant.ofEpochSecond(0, 1)), 1)), "key");
+        isRefused(new Noted(Map.of("\uD83D", 1)), "surrogate");
+        isRefused(new Noted(Map.of(1, "a", "1", "b")), "");
+    }
+
+    @Test
+    void ordinaryKeysOddDoublesAndHalfAPairComeBack() {
+        record Mixed(
+                Map<Long, String> numbers,
+                Map<UUID, String> ids,
+                Map<LocalDate, String> days,
+                Map<DayOfWeek, String> names,
+                Map<String, String> texts,
+                List<Double> doubles) {}
+        comesBack(new Mixed(
+                Map.of(1L, "a"),
+                Map.of(new UUID(1, 2), "a"),
+                Map.of(LocalDate.EPOCH, "a"),
+                Map.of(DayOfWeek.MONDAY, "a"),
+                Map.of("a", "\uDE00 \uD83Dx"),
+                List.of(Double.NaN, Double.NEGATIVE_INFINITY, -0.0)));
+    }
+
+    @Test
+    void halfAPairIsRefusedAsText() {
+        assertThatThrownBy(() -> Event.of("Noted").withData("\uD83D")).isInstanceOf(InvalidRequestException.class);
+    }
+
+    private static EventTypes<Object> typesOf(Object record) {
+        return EventTypes.<Object>of(List.of(record.getClass()));
+    }
+
+    private static String json(Object record) {
+        return typesOf(record).encode(record).data().asText();
+    }
+
+    private static void comesBack(Object record) {
+        assertThat(typesOf(record).decode(typesOf(record).encode(record))).isEqualTo(record);
+    }
+
+    private static void isRefused(Object record, String why) {
+        assertThatIllegalArgumentException().isThrownBy(() -> json(record)).withMessageContaining(why);
+    }
+}
