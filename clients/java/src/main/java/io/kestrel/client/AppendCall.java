@@ -9,14 +9,18 @@ import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
+import io.kestrel.model.Clause;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
 import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestsMessage;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An append or a group, which is sent again unchanged until every member has a final answer. */
@@ -65,6 +69,15 @@ final class AppendCall extends Call<List<AppendResult>> {
     @Override
     protected void addTagsTo(List<String> tags) {
         for (Append member : request.members()) member.events().forEach(event -> tags.addAll(event.tags()));
+    }
+
+    @Override
+    Position furthestGiven() {
+        return Stream.concat(
+                        Stream.of(request.shared()), request.members().stream().map(Append::condition))
+                .flatMap(condition -> condition.clauses().stream())
+                .map(Clause::after)
+                .reduce(Position.START, BinaryOperator.maxBy(Position::compareTo));
     }
 
     @Override

@@ -19,6 +19,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -91,12 +92,16 @@ public final class AsyncClient {
         return new Subscription(route, query, after);
     }
 
+    public Subscription subscribe(Query query, Position after, UUID history) {
+        return new Subscription(route, query, after, Objects.requireNonNull(history, "history"), null);
+    }
+
     /**
      * A subscription for a busy log, which makes no objects for its events. Cancel the future to end it. That completes when
      * the client is closed, and fails if the subscription or the visitor does.
      */
     public CompletableFuture<Void> follow(Query query, Position after, EventVisitor visitor) {
-        Subscription subscription = new Subscription(route, query, after, visitor);
+        Subscription subscription = new Subscription(route, query, after, route.pin.historyOf(after), visitor);
         CompletableFuture<Void> done = subscription.forEach(never -> {}, Runnable::run);
         done.whenComplete((closed, failure) -> subscription.close());
         return done;

@@ -2,9 +2,11 @@ package io.kestrel.client;
 
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.Position;
 import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestsMessage;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,12 @@ abstract class Call<T> extends Task {
     final Kind kind;
     private final Route route;
 
+    /** The history that its positions belong to; null if the client had none yet. */
+    final @Nullable UUID madeIn;
+
+    /** The client makes it for itself, and no caller sees the answer. */
+    boolean internal;
+
     /** Counts the attempts so far. Only the latest may ask for another. */
     int attempts;
 
@@ -33,6 +41,7 @@ abstract class Call<T> extends Task {
         super(deadlineNanos);
         this.route = route;
         this.kind = kind;
+        this.madeIn = route.pin.historyOfACall();
     }
 
     /** Hands an attempt to the network. Until it is answered it may have arrived. */
@@ -43,6 +52,9 @@ abstract class Call<T> extends Task {
 
     /** The furthest position that the answer proves to be committed. */
     abstract long reach(T value);
+
+    /** The furthest position that its caller has put into it. */
+    abstract Position furthestGiven();
 
     /** Answers with the best that is known. */
     abstract void answerAnyway();

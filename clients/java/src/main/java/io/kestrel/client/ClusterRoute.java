@@ -3,11 +3,14 @@ package io.kestrel.client;
 import io.kestrel.client.decision.Decider;
 import io.kestrel.client.flow.ConcurrencyLimit;
 import io.kestrel.client.flow.Task;
+import io.kestrel.model.AddressList;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Causes;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
 import io.kestrel.protocol.Wire;
 import java.util.Collection;
 import java.util.List;
@@ -16,7 +19,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,15 +39,14 @@ final class ClusterRoute extends Route {
     private static final int OTHER_HISTORIES_TO_BELIEVE = 3;
 
     private final Members members;
+    private final Discovery discovery;
     private final Strays strays = new Strays(this);
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
     private final ConcurrencyLimit limit;
     private final SlowReads slowReads = new SlowReads(new SplittableRandom());
-    private final AtomicLong lastSeen = new AtomicLong();
     // Clients on one loop take their turns to review, so that their probes do not arrive together.
     private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
-    private volatile @Nullable UUID history;
     private long leaderSinceTick;
     private long appendAnsweredTick;
     private long findHeadAtTick;
@@ -65,15 +66,15 @@ final class ClusterRoute extends Route {
 
     ClusterRoute(
             Loop loop,
-            List<String> seeds,
+            AddressList seeds,
             Credentials credentials,
             @Nullable UUID history,
             int mostCalls,
             boolean shedsExcess) {
-        super(loop, credentials, mostCalls);
+        super(loop, credentials, new Pin(history), mostCalls);
         this.limit = new ConcurrencyLimit(shedsExcess, System::nanoTime);
-        this.members = new Members(this, seeds);
-        this.history = history;
+        this.members = new Members(this, seeds.addresses());
+        this.discovery = new Discovery(this, members, seeds, history);
         this.decider = new Decider(new WholeReads(this, true), loop::later);
     }
 
@@ -94,6 +95,15 @@ final class ClusterRoute extends Route {
 
     @Override
     void dispatch(Call<?> call) {
+        if (!discovery.isDone()) {
+            discovery.hold(call);
+            return;
+        }
+        Invalid objection = call.internal ? null : objectionTo(call.madeIn, call::furthestGiven);
+        if (objection != null) {
+            turnAway(call, objection);
+            return;
+        }
         Node node = call instanceof ReadCall<?> read ? nodeForRead(read) : members.forAppends();
         if (node != null) {
             node.exchange().send(call);
@@ -161,7 +171,8 @@ final class ClusterRoute extends Route {
 
     @Override
     void tick(long nowNanos) {
-        members.refreshIfDue();
+        if (discovery.isDone()) members.refreshIfDue();
+        else discovery.tick();
         boolean reviewing = loop.ticks() % REVIEW_EVERY_TICKS == reviewPhase;
         if (reviewing) {
             seenLongAgo = seenLately;
@@ -252,8 +263,8 @@ final class ClusterRoute extends Route {
 
     @Override
     @Nullable
-    UUID history() {
-        return history;
+    Discovery discovery() {
+        return discovery.isDone() ? null : discovery;
     }
 
     @Override
@@ -262,10 +273,14 @@ final class ClusterRoute extends Route {
     }
 
     @Override
-    boolean acceptHistory(String text) {
-        UUID heard = UUID.fromString(text);
-        if (history == null) history = heard;
-        return heard.equals(history);
+    void learn(NodeStatus status) {
+        if (isClosed() || !pin.follow(status)) return;
+        // Nothing more may be heard of the history that was left: it could lie beyond the fork point.
+        otherHistories = 0;
+        members.startOver();
+        List.copyOf(feeds).forEach(Feed::startOver);
+        appendRetries.startAfresh();
+        readRetries.startAfresh();
     }
 
     @Override
@@ -275,7 +290,7 @@ final class ClusterRoute extends Route {
 
     @Override
     void see(long position) {
-        if (position > lastSeen.get()) lastSeen.set(position);
+        pin.see(position);
     }
 
     @Override
@@ -283,19 +298,22 @@ final class ClusterRoute extends Route {
         if (loop.ticks() < findHeadAtTick) return;
         findHeadAtTick = loop.ticks() + Loop.ticksIn(FIND_HEAD_MILLIS);
         long soughtAtTick = loop.ticks();
-        read(Read.of(), false, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_HEAD_MILLIS))
-                .whenComplete((fresh, failure) -> {
-                    if (failure == null) {
-                        headFound = fresh.head();
-                        headSoughtAtTick = soughtAtTick;
-                        otherHistories = 0;
-                    } else if (Causes.unwrap(failure) instanceof InvalidRequestException invalid
-                            && invalid.answer().kind() == Invalid.Kind.OTHER_HISTORY) {
-                        otherHistories++;
-                        otherHistory = invalid;
-                        otherHistorySoughtAtTick = soughtAtTick;
-                    }
-                });
+        ReadCall<ReadResult> call = ReadCall.of(
+                this, Read.of(), false, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_HEAD_MILLIS));
+        call.internal = true;
+        submit(call);
+        call.answer.whenComplete((fresh, failure) -> {
+            if (failure == null) {
+                headFound = fresh.head();
+                headSoughtAtTick = soughtAtTick;
+                otherHistories = 0;
+            } else if (Causes.unwrap(failure) instanceof InvalidRequestException invalid
+                    && invalid.answer().kind() == Invalid.Kind.OTHER_HISTORY) {
+                otherHistories++;
+                otherHistory = invalid;
+                otherHistorySoughtAtTick = soughtAtTick;
+            }
+        });
     }
 
     @Override
@@ -307,10 +325,5 @@ final class ClusterRoute extends Route {
     @Override
     Position headFoundSince(long tick) {
         return headSoughtAtTick > tick ? headFound : Position.END;
-    }
-
-    @Override
-    long lastSeen() {
-        return lastSeen.get();
     }
 }

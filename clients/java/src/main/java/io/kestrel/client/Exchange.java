@@ -63,8 +63,6 @@ final class Exchange implements Stream.Listener {
     private boolean pingDue;
     private boolean awaitingPong;
     private boolean pinned;
-    private boolean sentUnpinned;
-    private @Nullable String unjudgedHistory;
     private boolean foreign;
     private boolean ended;
 
@@ -174,7 +172,6 @@ final class Exchange implements Stream.Listener {
             UUID history = route.history();
             if (!pinned && history != null) message.pin(history);
             pinned = history != null;
-            sentUnpinned |= !pinned;
             Encoded bytes = message.finish();
             stream.send(bytes.bytes(), bytes.length());
         }
@@ -207,34 +204,14 @@ final class Exchange implements Stream.Listener {
         silentTicks = 0;
         node.answered();
         if (news.hasPong()) awaitingPong = false;
-        if (!news.getHistory().isEmpty()) unjudgedHistory = news.getHistory();
-        // A node that is not ready may have been left behind by a restore, so its word alone pins nothing.
-        if (route.history() != null || news.getPong().getReady()) judgeHistory();
-        if (foreign && sentUnpinned) {
-            end("it answers from another history");
-            return;
-        }
+        if (!news.getHistory().isEmpty()) foreign = !route.pin.accepts(news.getHistory());
         route.heard(node, news, foreign);
         RepliesReader.replies(bytes, length, onReply);
-    }
-
-    /** Pins the node's history, if the client has none yet. */
-    private void judgeHistory() {
-        if (unjudgedHistory == null) return;
-        foreign = !route.acceptHistory(unjudgedHistory);
-        unjudgedHistory = null;
-    }
-
-    private static boolean comesFromTheLog(Answer answer) {
-        if (answer instanceof Answer.ToAppend append)
-            return !append.results().stream().allMatch(AppendResult.Refused.class::isInstance);
-        return !(answer instanceof Answer.ToAnyCall);
     }
 
     private void onReply(long id, Answer answer) {
         Attempt attempt = unanswered.remove(id);
         if (attempt == null) return;
-        if (unjudgedHistory != null && comesFromTheLog(answer)) judgeHistory();
         newestAnsweredTick = Math.max(newestAnsweredTick, attempt.startTick);
         underWay[attempt.call.kind.ordinal()]--;
         stalledTicks[attempt.call.kind.ordinal()] = 0;

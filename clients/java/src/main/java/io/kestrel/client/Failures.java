@@ -38,7 +38,7 @@ final class Failures {
     }
 
     static UnavailableException ofAStray(Node node) {
-        return unavailable(node.address + " belongs to another cluster");
+        return unavailable(node.address + " has another history, and may belong to another cluster");
     }
 
     static UnavailableException unavailable(String reason) {

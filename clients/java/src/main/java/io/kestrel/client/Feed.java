@@ -59,6 +59,11 @@ final class Feed<T> {
             return null;
         }
 
+        /** False while it is not known whether its position is one of the client's history. */
+        default boolean mayOpen() {
+            return true;
+        }
+
         /** Whether the node ending the stream means that everything was delivered. */
         boolean isFinite();
     }
@@ -158,13 +163,15 @@ final class Feed<T> {
         connect();
     }
 
+    /** The client has found its cluster, or moved to a later history of it. */
+    void startOver() {
+        dropLeg();
+        if (!finished) connect();
+    }
+
     void tick() {
         if (finished) return;
-        RuntimeException impossible = source.checkPosition();
-        if (impossible != null) {
-            end(impossible);
-            return;
-        }
+        if (route.discovery() == null && endsWhereItStands()) return;
         boolean starved = failuresInARow > 0 && arrivedBytes < AHEAD_BYTES;
         if (starved && !source.isFinite() && route.loop.ticks() >= warnAtTick)
             route.warnOfStuckSubscription(String.valueOf(problem));
@@ -174,6 +181,12 @@ final class Feed<T> {
                 && ++leg.quietTicks > (long) idleTimeoutTicks << Math.min(failuresInARow, 3)) {
             lose(leg.node, Failures.unavailable(leg.node.address + " has gone silent or fallen behind"));
         }
+    }
+
+    private boolean endsWhereItStands() {
+        RuntimeException impossible = source.checkPosition();
+        if (impossible != null) end(impossible);
+        return finished;
     }
 
     private void begin() {
@@ -186,6 +199,15 @@ final class Feed<T> {
     }
 
     private void connect() {
+        Discovery discovery = route.discovery();
+        if (discovery != null) {
+            RuntimeException obstacle = discovery.obstacle();
+            if (obstacle == null) return;
+            problem = obstacle.getMessage();
+            pauseOrEnd(obstacle);
+            return;
+        }
+        if (endsWhereItStands() || !source.mayOpen()) return;
         Node node = route.nodeForFeed();
         if (node == null) {
             // Why the last one failed says more than this does.
@@ -202,7 +224,7 @@ final class Feed<T> {
     private void receive(Leg from, byte[] bytes, int length) throws IOException {
         EventPage message = source.parse(bytes, length);
         String history = message.history();
-        if (!history.isEmpty() && !route.acceptHistory(history)) {
+        if (!history.isEmpty() && !route.pin.accepts(history)) {
             lose(from.node, Failures.unavailable(from.node.address + " answers from another history"));
             return;
         }
@@ -260,7 +282,10 @@ final class Feed<T> {
         problem = why.getMessage();
         if (why instanceof InvalidRequestException invalid && invalid.answer().kind() == Invalid.Kind.OTHER_HISTORY) {
             resumeAtTick = Long.MAX_VALUE;
-            route.isStray(node).thenAccept(stray -> pauseOrEnd(stray ? Failures.ofAStray(node) : why));
+            route.isStray(node).thenAccept(stray -> {
+                // Looking into it may have moved the client, and this stream, to a later history.
+                if (leg == null && !finished) pauseOrEnd(stray ? Failures.ofAStray(node) : why);
+            });
         } else pauseOrEnd(why);
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Outcome;
+import io.kestrel.model.AddressList;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
@@ -42,7 +43,10 @@ public final class KestrelClient implements AutoCloseable {
         this.async = new AsyncClient(route, timeout);
     }
 
-    /** Takes the {@code host:port} of one or more nodes, and finds the rest. Connects in the background. */
+    /**
+     * Takes the {@code host:port} of one or more nodes, and finds the rest. Connects in the background. A list that names its
+     * cluster, as {@code ID@host:port,host:port}, never leads to another.
+     */
     public static KestrelClient connect(String... addresses) {
         return builder(List.of(addresses)).build();
     }
@@ -102,6 +106,16 @@ public final class KestrelClient implements AutoCloseable {
         return async.subscribe(query, after);
     }
 
+    /**
+     * The same from a stored checkpoint. If the cluster has a later history by now, it carries on only if it may, and the
+     * events up to {@code after} are the same there. Otherwise it ends with {@code OTHER_HISTORY}.
+     *
+     * @param history what {@link #history} was once {@code after} had been delivered
+     */
+    public Subscription subscribe(Query query, Position after, UUID history) {
+        return async.subscribe(query, after, history);
+    }
+
     /** The status of the first node to answer, trying the addresses in the order given. */
     public NodeStatus status() {
         return Loop.await(async::status);
@@ -116,7 +130,10 @@ public final class KestrelClient implements AutoCloseable {
         return async.lastSeen();
     }
 
-    /** The history that this client is pinned to, once a node has answered. Keep it with any position that you store. */
+    /**
+     * The history that this client is pinned to, once a node has answered. It changes when the client carries on after a vouch,
+     * so store it anew with each position.
+     */
     public Optional<UUID> history() {
         return async.history();
     }
@@ -142,7 +159,7 @@ public final class KestrelClient implements AutoCloseable {
     }
 
     public static final class Builder {
-        private final List<String> addresses;
+        private final AddressList addresses;
         private Duration timeout = Duration.ofSeconds(10);
         private Credentials credentials = Credentials.none();
         private @Nullable Supplier<String> token;
@@ -152,8 +169,7 @@ public final class KestrelClient implements AutoCloseable {
         private @Nullable UUID history;
 
         private Builder(List<String> addresses) {
-            if (addresses.isEmpty()) throw new IllegalArgumentException("give the host:port of at least one node");
-            this.addresses = addresses.stream().map(Node::requireAddress).toList();
+            this.addresses = AddressList.parse(addresses);
         }
 
         /** How long a call may take, retries included. The default is 10 seconds. */
@@ -175,7 +191,7 @@ public final class KestrelClient implements AutoCloseable {
         }
 
         /**
-         * Accepts only this history, to which stored positions belong. Without it, the first one heard is pinned.
+         * The history to which stored positions belong. Without it, the first one heard is pinned.
          *
          * <p>This makes a restore or an accepted loss show also if it happened while the application was down; that
          * gain has no figure. Off because a new application knows no id yet. Give it whenever you store positions. No

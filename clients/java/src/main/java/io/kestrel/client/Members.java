@@ -203,11 +203,22 @@ final class Members {
         Unary.status(route, source, STATUS_TIMEOUT).thenAccept(this::adopt);
     }
 
-    private void adopt(NodeStatus status) {
-        if (route.isClosed() || status.history() == null) return;
-        // A node that is not ready pins nothing, but the voters that it names are worth a try.
-        boolean counts = status.ready() || route.history() != null;
-        if (counts && !route.acceptHistory(status.history().toString())) return;
+    /** The client has moved to a later history, whose terms and positions say nothing of the one before. */
+    void startOver() {
+        leader = null;
+        heir = null;
+        term = 0;
+        refreshAtTick = 0;
+        for (Node node : all()) {
+            node.reached = 0;
+            Exchange exchange = node.openExchange();
+            if (exchange != null) exchange.end("the cluster has begun a new history");
+        }
+    }
+
+    void adopt(NodeStatus status) {
+        route.learn(status);
+        if (route.isClosed() || status.history() == null || !status.history().equals(route.history())) return;
         Set<String> listed = new HashSet<>();
         List<Member> voters = status.members().stream().filter(Member::voter).toList();
         for (Member member : voters) {

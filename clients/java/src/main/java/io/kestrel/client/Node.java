@@ -39,11 +39,6 @@ final class Node {
         this.route = route;
     }
 
-    static String requireAddress(String address) {
-        if (address.matches("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):\\d{1,5}")) return address;
-        throw new IllegalArgumentException("'" + address + "' is not a node's address; write host:port");
-    }
-
     /** For a stream, whose own messages name the history. */
     Stream call(MethodDescriptor<?, ?> method, @Nullable Duration timeout, Stream.Listener listener) {
         return call(method, null, timeout, listener);

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.model.AddressList;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
@@ -34,7 +35,7 @@ public final class NodeHandle implements AutoCloseable {
 
     /** Connects when first used, and again after any failure. */
     public static NodeHandle open(ClientRuntime runtime, String address, Credentials credentials) {
-        Route route = new SingleRoute(runtime.nextLoop(), Node.requireAddress(address), credentials);
+        Route route = new SingleRoute(runtime.nextLoop(), AddressList.requireAddress(address), credentials);
         route.start();
         return new NodeHandle(address, route);
     }

@@ -5,12 +5,15 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestsMessage;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A read or a key look-up. It changes nothing, so it can be tried anywhere, any number of times. */
@@ -44,6 +47,11 @@ abstract class ReadCall<T> extends Call<T> {
             @Nullable
             ReadResult interpret(Answer reply, int attempt) {
                 return reply instanceof Answer.ToRead found ? found.result() : failed(reply);
+            }
+
+            @Override
+            Position furthestGiven() {
+                return furthestIn(read.selections(), consistency);
             }
 
             @Override
@@ -87,6 +95,16 @@ abstract class ReadCall<T> extends Call<T> {
         };
     }
 
+    @Override
+    Position furthestGiven() {
+        return furthestIn(List.of(), consistency);
+    }
+
+    static Position furthestIn(List<Selection> selections, Consistency consistency) {
+        Position wanted = consistency instanceof Consistency.AtLeast atLeast ? atLeast.position() : Position.START;
+        return selections.stream().map(Selection::after).reduce(wanted, BinaryOperator.maxBy(Position::compareTo));
+    }
+
     /** Whether a node may have to walk the index for it. */
     boolean mayBeCostly() {
         return false;
@@ -101,6 +119,7 @@ abstract class ReadCall<T> extends Call<T> {
         if (!mayBeCostly() || nowNanos - startedNanos > deadlineNanos - nowNanos) return false;
         if (probe == null || probedAttempt != attempts) {
             ReadCall<?> empty = of(route, Read.of().with(consistency), false, deadlineNanos);
+            empty.internal = true;
             empty.startedNanos = nowNanos;
             answer.whenComplete((value, failure) -> empty.answer.cancel(false));
             exchange.send(empty);

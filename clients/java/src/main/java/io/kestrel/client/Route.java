@@ -4,11 +4,13 @@ import io.kestrel.client.flow.ConcurrencyLimit;
 import io.kestrel.client.flow.Deadlines;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
@@ -24,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,7 @@ abstract class Route {
 
     final Loop loop;
     final Credentials credentials;
+    final Pin pin;
     final Counters counters = new Counters();
     final Set<Feed<?>> feeds = new HashSet<>();
 
@@ -56,7 +60,8 @@ abstract class Route {
     private boolean closed;
     private long warnAtTick;
 
-    Route(Loop loop, Credentials credentials, int mostCalls) {
+    Route(Loop loop, Credentials credentials, Pin pin, int mostCalls) {
+        this.pin = pin;
         this.loop = loop;
         this.credentials = credentials;
         this.mostCalls = mostCalls;
@@ -88,17 +93,36 @@ abstract class Route {
 
     abstract boolean triesAgain();
 
+    final @Nullable UUID history() {
+        return pin.history();
+    }
+
+    /** A node has told of itself. The client may take its history. */
+    void learn(NodeStatus status) {}
+
+    /** Null once calls may be sent. */
     @Nullable
-    UUID history() {
+    Discovery discovery() {
         return null;
     }
 
-    /** Returns false if the client is pinned to another history. */
-    boolean acceptHistory(String history) {
-        return true;
+    /**
+     * Why a call may not be sent, or null.
+     *
+     * @param madeIn the history that its positions belong to
+     */
+    final @Nullable Invalid objectionTo(@Nullable UUID madeIn, Supplier<Position> furthest) {
+        Invalid toAll = pin.objectionToCalls();
+        return toAll != null || pin.isPinned(madeIn) ? toAll : pin.objectionToReader(madeIn, furthest.get());
     }
 
-    /** Whether a node that has another history is merely of another cluster. It completes on the loop. */
+    /** Answers as a node would that turns this attempt away. An earlier one stays in doubt. */
+    final void turnAway(Call<?> call, Invalid why) {
+        call.countAsSent();
+        settle(call, new Answer.ToAnyCall(why), ++call.attempts);
+    }
+
+    /** Whether a node that has another history is merely to be passed over. It completes on the loop. */
     CompletableFuture<Boolean> isStray(Node foreign) {
         return CompletableFuture.completedFuture(false);
     }
@@ -140,8 +164,8 @@ abstract class Route {
         LOG.warn("No node is serving a subscription, which keeps trying. The last failure: {}", why);
     }
 
-    long lastSeen() {
-        return 0;
+    final long lastSeen() {
+        return pin.lastSeen();
     }
 
     /** @param ofADecision the decision has had its wait, and its read would go stale in another */
@@ -265,6 +289,8 @@ abstract class Route {
             closed = true;
             loop.remove(this);
             deadlines.giveUpAll(CLOSING);
+            Discovery unfinished = discovery();
+            if (unfinished != null) unfinished.close();
             List.copyOf(feeds).forEach(Feed::close);
             List.copyOf(nodes()).forEach(node -> node.close(CLOSED));
         });

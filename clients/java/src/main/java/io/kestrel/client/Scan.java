@@ -1,7 +1,9 @@
 package io.kestrel.client;
 
 import io.kestrel.client.transport.Stream;
+import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
@@ -18,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A read of any length, as of one head, fetched as it is consumed. It can be iterated once, and blocks. The client's timeout bounds the wait for each page. */
@@ -88,12 +91,16 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
 
     private static final class Source implements Feed.Source<Matches> {
         private final Route route;
+        private final @Nullable UUID madeIn;
+        private final Position furthestGiven;
         private Selection rest;
         private Consistency consistency;
         private volatile @Nullable Position head;
 
         Source(Route route, Selection selection, Consistency consistency) {
             this.route = route;
+            this.madeIn = route.pin.historyOfACall();
+            this.furthestGiven = ReadCall.furthestIn(List.of(selection), consistency);
             this.rest = selection;
             this.consistency = consistency;
         }
@@ -132,6 +139,12 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         @Override
         public boolean keepsUp() {
             return true;
+        }
+
+        @Override
+        public @Nullable RuntimeException checkPosition() {
+            Invalid objection = route.objectionTo(madeIn, () -> furthestGiven);
+            return objection == null ? null : new InvalidRequestException(objection);
         }
 
         @Override

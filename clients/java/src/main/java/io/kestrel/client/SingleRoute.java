@@ -10,7 +10,7 @@ final class SingleRoute extends Route {
     private final Node node;
 
     SingleRoute(Loop loop, String address, Credentials credentials) {
-        super(loop, credentials, Integer.MAX_VALUE);
+        super(loop, credentials, new Pin(null), Integer.MAX_VALUE);
         this.node = new Node(address, this);
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.model.ClusterId;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import java.time.Duration;
@@ -8,13 +9,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells a restored cluster from an address of another one. Both answer that they have another history, but beside a stray the
- * client's own voters are still there, though they may have no leader. Read replicas prove nothing: they outlive a restore.
+ * Decides what it means that a node has another history. If that is an earlier or a later one of the client's own cluster, the
+ * node's ancestors say. Otherwise it is a restored cluster or an address of another one. Beside a stray address the client's own
+ * voters are still there, though they may have no leader. Read replicas prove nothing: they outlive a restore.
  */
 final class Strays {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
@@ -28,7 +31,7 @@ final class Strays {
         this.route = route;
     }
 
-    /** Asks the other nodes, once for all the calls that this one has turned away. It completes on the loop. */
+    /** Whether to pass the node over. It is asked once for all the calls that the node has turned away. It completes on the loop. */
     CompletableFuture<Boolean> include(Node foreign) {
         CompletableFuture<Boolean> known = verdicts.get(foreign);
         if (known != null) return known;
@@ -43,7 +46,9 @@ final class Strays {
      */
     private CompletableFuture<Boolean> judge(Node foreign) {
         long beganNanos = System.nanoTime();
-        CompletableFuture<Boolean> verdict = askTheOthers(foreign);
+        CompletableFuture<Boolean> verdict = Unary.status(route, foreign, STATUS_TIMEOUT)
+                .thenCompose(status -> judge(foreign, status))
+                .exceptionally(unanswered -> true);
         verdict.thenAccept(stray -> {
             verdicts.put(foreign, verdict);
             long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
@@ -51,6 +56,16 @@ final class Strays {
             else after(KEEP_MILLIS - tookMillis, () -> judgeAgain(foreign));
         });
         return verdict;
+    }
+
+    private CompletableFuture<Boolean> judge(Node foreign, NodeStatus status) {
+        route.learn(status);
+        if (!status.ready() || route.pin.isPinned(status.history()) || route.pin.hasLeft(status.history()))
+            return CompletableFuture.completedFuture(true);
+        // The cluster has gone on, and the client may not follow.
+        if (new ClusterId(Objects.requireNonNull(route.history())).includes(status))
+            return CompletableFuture.completedFuture(false);
+        return askTheOthers(foreign);
     }
 
     private void judgeAgain(Node foreign) {
@@ -69,6 +84,7 @@ final class Strays {
         for (Node other : route.nodes()) {
             if (other.equals(foreign)) continue;
             answers.add(Unary.status(route, other, STATUS_TIMEOUT).thenAccept(status -> {
+                route.learn(status);
                 if (!isOwnVoter(status)) return;
                 ownVoters.add(status.node());
                 if (outweigh(ownVoters.size(), voters(status), foreign)) verdict.complete(true);
@@ -80,8 +96,7 @@ final class Strays {
     }
 
     private boolean isOwnVoter(NodeStatus status) {
-        return status.history() != null
-                && status.history().equals(route.history())
+        return new ClusterId(Objects.requireNonNull(route.history())).includes(status)
                 && voters(status).stream().anyMatch(voter -> voter.id().equals(status.node()));
     }
 

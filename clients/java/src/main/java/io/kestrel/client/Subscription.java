@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -45,15 +46,18 @@ public final class Subscription implements AutoCloseable {
     private final Feed<Delivery> feed;
 
     Subscription(Route route, Query query, Position after) {
-        this(route, query, after, null);
+        this(route, query, after, route.pin.historyOf(after), null);
     }
 
-    /** @param visitor is shown the events as they arrive, in place of any delivery */
-    Subscription(Route route, Query query, Position after, @Nullable EventVisitor visitor) {
+    /**
+     * @param history the one that {@code after} belongs to; null for the first that the client pins
+     * @param visitor is shown the events as they arrive, in place of any delivery
+     */
+    Subscription(Route route, Query query, Position after, @Nullable UUID history, @Nullable EventVisitor visitor) {
         Limits.validate(query);
         feed = new Feed<>(
                 route,
-                new Source(route, query, after, visitor),
+                new Source(route, query, after, history, visitor),
                 route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS,
                 null);
     }
@@ -128,10 +132,12 @@ public final class Subscription implements AutoCloseable {
         private final Query query;
         private final @Nullable EventVisitor visitor;
         private Position through;
+        private @Nullable UUID history;
         private boolean advanced;
-        private long firstOpenedAtTick = Long.MAX_VALUE;
+        private long beganAtTick = Long.MAX_VALUE;
 
-        Source(Route route, Query query, Position after, @Nullable EventVisitor visitor) {
+        Source(Route route, Query query, Position after, @Nullable UUID history, @Nullable EventVisitor visitor) {
+            this.history = history;
             this.visitor = visitor;
             this.route = route;
             this.query = query;
@@ -140,7 +146,6 @@ public final class Subscription implements AutoCloseable {
 
         @Override
         public Stream open(Node node, Stream.Listener listener) {
-            firstOpenedAtTick = Math.min(firstOpenedAtTick, route.loop.ticks());
             Stream stream = node.call(StoreGrpc.getSubscribeMethod(), null, listener);
             stream.sendOnly(ToWire.subscribe(query, through, route.history()).toByteArray());
             return stream;
@@ -179,17 +184,30 @@ public final class Subscription implements AutoCloseable {
         /** A node cannot tell a position that does not exist from one that it has yet to reach. A fresh read can. */
         @Override
         public @Nullable RuntimeException checkPosition() {
+            beganAtTick = Math.min(beganAtTick, route.loop.ticks());
             // Nor can a read replica tell a quiet log from a cluster that has been restored out of its reach.
-            RuntimeException restored = route.otherHistoryFoundSince(firstOpenedAtTick);
+            RuntimeException restored = route.otherHistoryFoundSince(beganAtTick);
             if (restored != null && !advanced) return restored;
+            if (!mayOpen()) {
+                route.findHead();
+                return null;
+            }
+            Invalid objection = route.pin.objectionToReader(history, through);
+            if (objection != null) return new InvalidRequestException(objection);
+            history = route.history();
             if (through.value() <= route.lastSeen()) return null;
             route.findHead();
-            Position head = route.headFoundSince(firstOpenedAtTick);
+            Position head = route.headFoundSince(beganAtTick);
             if (!through.isAfter(head)) return null;
             return new InvalidRequestException(new Invalid(
                     Invalid.Kind.BEYOND_HEAD,
                     "after",
                     "is " + through + ", but the log ends at " + head + ", so the events between would be skipped"));
+        }
+
+        @Override
+        public boolean mayOpen() {
+            return route.pin.canJudge(history);
         }
 
         @Override

@@ -5,6 +5,8 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.kestrel.client.transport.Stream;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
@@ -19,43 +21,66 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls that send one message and get one. */
 final class Unary {
+    private static final AdminWire.StatusRequest STATUS = AdminWire.StatusRequest.getDefaultInstance();
+
     private Unary() {}
 
     /** One attempt, which only a node of the client's history serves. It must be made on the loop, and completes there. */
     static <Q extends MessageLite, A> CompletableFuture<A> call(
             Route route, Node node, MethodDescriptor<Q, A> method, Q request, Duration timeout) {
-        return call(route, node, route.history(), method, request, timeout);
+        if (route.discovery() == null) return pinned(route, node, method, request, timeout);
+        return ownStatus(route, node, timeout)
+                .thenCompose(status -> route.discovery() == null
+                        ? pinned(route, node, method, request, timeout)
+                        : call(route, node, status.history(), method, request, timeout));
+    }
+
+    /** A node that turns a call away for its history has not acted on it, so it is made again if the client has moved on. */
+    private static <Q extends MessageLite, A> CompletableFuture<A> pinned(
+            Route route, Node node, MethodDescriptor<Q, A> method, Q request, Duration timeout) {
+        Invalid objection = route.pin.objectionToCalls();
+        if (objection != null) return CompletableFuture.failedFuture(new InvalidRequestException(objection));
+        UUID history = route.history();
+        return call(route, node, history, method, request, timeout).exceptionallyCompose(failure -> {
+            if (!Failures.isOtherHistory(failure)) return CompletableFuture.failedFuture(failure);
+            route.avoid(node);
+            return route.isStray(node)
+                    .thenCompose(stray -> route.pin.isPinned(history)
+                            ? CompletableFuture.failedFuture(stray ? Failures.ofAStray(node) : failure)
+                            : pinned(route, node, method, request, timeout));
+        });
     }
 
     /** Of any node, whatever its history. */
     static CompletableFuture<NodeStatus> status(Route route, Node node, Duration timeout) {
-        return status(route, node, null, timeout);
-    }
-
-    /** Of a node of the client's history. A client that has none yet takes this node's, if it is ready. */
-    static CompletableFuture<NodeStatus> ownStatus(Route route, Node node, Duration timeout) {
-        return status(route, node, route.history(), timeout).thenApply(status -> {
-            UUID heard = status.history();
-            boolean counts = status.ready() || route.history() != null;
-            // Another node may have pinned the client meanwhile.
-            if (heard != null && counts && !route.acceptHistory(heard.toString())) throw Failures.ofAStray(node);
-            return status;
-        });
-    }
-
-    private static CompletableFuture<NodeStatus> status(
-            Route route, Node node, @Nullable UUID history, Duration timeout) {
-        return call(
-                        route,
-                        node,
-                        history,
-                        AdminGrpc.getStatusMethod(),
-                        AdminWire.StatusRequest.getDefaultInstance(),
-                        timeout)
+        return call(route, node, null, AdminGrpc.getStatusMethod(), STATUS, timeout)
                 .thenApply(StatusWire::fromWire);
     }
 
-    static <Q extends MessageLite, A> CompletableFuture<A> call(
+    /** Of a node of the client's history or, while no node is ready, of its cluster. */
+    static CompletableFuture<NodeStatus> ownStatus(Route route, Node node, Duration timeout) {
+        Discovery discovery = route.discovery();
+        if (discovery == null)
+            return pinned(route, node, AdminGrpc.getStatusMethod(), STATUS, timeout)
+                    .thenApply(StatusWire::fromWire)
+                    .thenApply(status -> {
+                        // The client may have moved on meanwhile.
+                        if (status.history() == null
+                                || route.pin.accepts(status.history().toString())) return status;
+                        throw Failures.ofAStray(node);
+                    });
+        return status(route, node, timeout).thenCompose(status -> {
+            CompletableFuture<Void> round = discovery.nextRound();
+            discovery.heard(node, status);
+            return round.thenCompose(heard -> {
+                if (discovery.isDone()) return ownStatus(route, node, timeout);
+                if (discovery.admits(status)) return CompletableFuture.completedFuture(status);
+                throw Failures.ofAStray(node);
+            });
+        });
+    }
+
+    private static <Q extends MessageLite, A> CompletableFuture<A> call(
             Route route,
             Node node,
             @Nullable UUID history,
@@ -74,7 +99,7 @@ final class Unary {
             @Override
             public void onClose(Status status, Metadata trailers) {
                 boolean queued = route.loop.later(() -> {
-                    if (!answer.isDone()) fail(answer, route, node, Failures.of(node, status, trailers));
+                    if (!answer.isDone()) answer.completeExceptionally(Failures.of(node, status, trailers));
                 });
                 if (!queued) answer.completeExceptionally(Failures.unavailable(Route.CLOSED));
             }
@@ -88,15 +113,5 @@ final class Unary {
         Future<?> timer = route.loop.eventLoop.schedule(giveUp, timeout.toNanos(), TimeUnit.NANOSECONDS);
         answer.whenComplete((value, failure) -> timer.cancel(false));
         return answer;
-    }
-
-    private static void fail(CompletableFuture<?> answer, Route route, Node node, RuntimeException failure) {
-        if (!Failures.isOtherHistory(failure)) {
-            answer.completeExceptionally(failure);
-            return;
-        }
-        route.avoid(node);
-        route.isStray(node)
-                .thenAccept(stray -> answer.completeExceptionally(stray ? Failures.ofAStray(node) : failure));
     }
 }

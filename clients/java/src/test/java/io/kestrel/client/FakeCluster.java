@@ -1,7 +1,9 @@
 package io.kestrel.client;
 
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Group;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
@@ -30,6 +32,7 @@ final class FakeCluster implements AutoCloseable {
     final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
     volatile UUID history = UUID.randomUUID();
+    volatile List<Ancestor> ancestors = List.of();
     volatile int pageEvents = 1000;
     final List<Wire.Selection> scans = new CopyOnWriteArrayList<>();
     volatile long firstScanStallsAt;
@@ -62,6 +65,20 @@ final class FakeCluster implements AutoCloseable {
         await(() -> nodes.stream().filter(node -> node.pings.get() > 0).count() >= Math.min(2, nodes.size())
                 && client.stats().leaderChanges() > 0);
         return client;
+    }
+
+    /** Begins a new history, which is the same as the last up to this position. */
+    void fork(long sharedThrough, Ancestor.Followers followers) {
+        Position shared = Position.of(sharedThrough);
+        Ancestor.Cause cause = followers == Ancestor.Followers.EVERYONE ? Ancestor.Cause.VOUCH : Ancestor.Cause.RESTORE;
+        ancestors = List.of(new Ancestor(
+                history,
+                cause,
+                new Ancestor.ForkPoint(0, shared, ""),
+                shared,
+                followers,
+                followers != Ancestor.Followers.NOBODY));
+        history = UUID.randomUUID();
     }
 
     synchronized void elect(int node) {

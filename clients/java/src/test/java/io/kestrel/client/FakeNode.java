@@ -10,6 +10,8 @@ import io.kestrel.model.Delivery;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -19,6 +21,7 @@ import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.StatusWire;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
@@ -27,6 +30,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
@@ -222,7 +226,12 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
         }
         Query query = FromWire.query(request.getQuery());
         AtomicLong through = new AtomicLong(request.getAfter());
+        String history = history();
         keepSending(out, () -> {
+            if (!history.equals(history())) {
+                out.onError(CallErrors.toStatus(Failures.unavailable("the node is changing its history")));
+                return false;
+            }
             // A real node serves nothing before it has reached the position.
             if (head() < request.getAfter()) return true;
             long head = Math.max(through.get(), Math.min(head(), through.get() + cluster.pageEvents));
@@ -284,16 +293,21 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
         @Override
         public void status(AdminWire.StatusRequest request, StreamObserver<AdminWire.NodeStatus> out) {
             if (frozen) return;
-            var status = AdminWire.NodeStatus.newBuilder()
-                    .setNode("n" + number)
-                    .setReady(ready)
-                    .setHistory(history());
-            for (FakeNode node : cluster.nodes)
-                status.addMembersBuilder()
-                        .setId("n" + node.number)
-                        .setGrpcAddress(node.address)
-                        .setVoter(node.voter);
-            out.onNext(status.build());
+            List<Member> members = cluster.nodes.stream()
+                    .map(node -> new Member("n" + node.number, "", node.address, "", node.voter))
+                    .toList();
+            out.onNext(StatusWire.toWire(new NodeStatus(
+                    "n" + number,
+                    voter ? NodeStatus.Role.FOLLOWER : NodeStatus.Role.REPLICA,
+                    ready,
+                    null,
+                    Position.START,
+                    0,
+                    UUID.fromString(history()),
+                    null,
+                    members,
+                    Map.of(),
+                    oldHistory == null ? cluster.ancestors : List.of())));
             out.onCompleted();
         }
     }

@@ -3,6 +3,7 @@ package io.kestrel.client;
 import static io.kestrel.client.FakeCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Invalid;
@@ -27,8 +28,10 @@ class RestoreTest {
 
     @Test
     void aNewClientPinsNothingThatANodeSaysWhichIsNotReady() {
-        leftBehind.oldHistory = UUID.randomUUID();
+        leftBehind.oldHistory = cluster.history;
+        leftBehind.voter = false;
         leftBehind.ready = false;
+        cluster.fork(0, Ancestor.Followers.NOBODY);
         KestrelClient client = cluster.connect(1);
 
         assertThat(client.append(Append.of(Event.of("Sold")))).isInstanceOf(AppendResult.Committed.class);

@@ -126,7 +126,9 @@ final class LossGuard extends BeanSerializerModifier {
                 // A zone's own class is hidden, and Jackson knows it only by its parent.
                 Class<?> type = key instanceof ZoneId ? ZoneId.class : key.getClass();
                 JavaType map = provider.getTypeFactory().constructMapType(Map.class, type, Object.class);
-                return json.getCodec().<Map<?, ?>>readValue(alone.asParser(), map).containsKey(key);
+                return json.getCodec()
+                        .<Map<?, ?>>readValue(alone.asParser(), map)
+                        .containsKey(key);
             } catch (JsonProcessingException unreadable) {
                 return false;
             }

@@ -83,7 +83,8 @@ class WholeOrRefusedTest {
     void timesThatWouldLoseAPartAreRefused() {
         isRefused(new Noted(new Time(1_500)), "milliseconds");
         isRefused(new Noted(new Date(1_500)), "time of day");
-        isRefused(new Noted(GregorianCalendar.from(ZonedDateTime.parse("2027-01-05T11:00+01:00[Europe/Paris]"))), "zone");
+        isRefused(
+                new Noted(GregorianCalendar.from(ZonedDateTime.parse("2027-01-05T11:00+01:00[Europe/Paris]"))), "zone");
     }
 
     @Test

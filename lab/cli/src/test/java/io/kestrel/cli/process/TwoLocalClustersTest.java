@@ -2,7 +2,6 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterFile;
@@ -112,7 +111,7 @@ class TwoLocalClustersTest extends RealProcessTest {
         await(
                 "the status to say so",
                 () -> CommandRun.of("status", "--connect", own).exitCode() == ExitCode.UNAVAILABLE);
-        assertThat(CommandRun.of("status", "--connect", own).err()).contains("different histories");
+        assertThat(CommandRun.of("status", "--connect", own).err()).contains("is of another cluster");
         CommandRun.of("member", "transfer-leader", "n1", "--connect", own, "--timeout", "5")
                 .endedWith(ExitCode.UNAVAILABLE);
         assertThat(CommandRun.of("member", "vouch", "n1", "--connect", own)
@@ -122,7 +121,7 @@ class TwoLocalClustersTest extends RealProcessTest {
         assertThat(CommandRun.of("member", "remove", "n1", "--connect", own + "," + stray)
                         .endedWith(ExitCode.INVALID)
                         .err())
-                .contains("different histories");
+                .contains("different clusters");
     }
 
     @Test
@@ -141,10 +140,9 @@ class TwoLocalClustersTest extends RealProcessTest {
                 "bench onsale --scale 0.01 --seconds 1 --reports " + dir.resolve("reports"),
                 "tickets --port 0",
                 "torture --minutes 0.01")) {
-            assertThat(CommandRun.of((command + " --connect " + all).split(" "))
-                            .endedWith(ExitCode.INVALID)
-                            .err())
-                    .contains("different histories");
+            CommandRun run =
+                    CommandRun.of((command + " --connect " + all).split(" ")).endedWith(ExitCode.INVALID);
+            assertThat(run.out() + run.err()).contains("different clusters");
         }
         assertThat(stranger.awaitReady().head().value()).isZero();
     }
@@ -158,17 +156,21 @@ class TwoLocalClustersTest extends RealProcessTest {
 
         CommandRun status = CommandRun.of("status", "--connect", all, "--json").endedWith(ExitCode.UNAVAILABLE);
 
-        assertThat(status.err()).contains("different histories");
+        assertThat(status.err()).contains("different clusters");
         assertThat(status.json().get("leader").isNull()).isTrue();
         assertThat(status.json().get("history").isNull()).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aCommandThatReachesOnlyAStrangerDoesNotGoThere(boolean anEmptyVoterRuns) {
+    void aCommandThatNamesItsClusterAndReachesOnlyAStrangerDoesNotGoThere(boolean anEmptyVoterRuns) {
         start(3);
-        String all = String.join(",", cluster.grpcAddresses());
+        String all =
+                kestrel("status", "--json").succeeded().json().get("connect").asText();
         LocalNode stranger = strangerInPlaceOf(cluster.node("n1"));
+        String stray = stranger.spec().grpc();
+        CommandRun.of("append", "SeatSold", "--connect", all, "--timeout", "120")
+                .succeeded();
         cluster.killAll();
         if (anEmptyVoterRuns) {
             LocalNode empty = cluster.node("n2");
@@ -178,17 +180,41 @@ class TwoLocalClustersTest extends RealProcessTest {
         }
 
         for (String command : List.of(
-                "rule set once --tag seat:A1 --taken SeatSold --at-most 1",
-                "append SeatSold",
-                "read",
+                "rule set once --tag seat:A1 --taken SeatSold --at-most 1 --timeout 3",
+                "append SeatSold --timeout 3",
+                "read --timeout 3",
+                "backup " + dir.resolve("backup") + " --timeout 3",
                 "status",
                 "verify",
-                "member add n2 127.0.0.1:1 --timeout 5")) {
-            assertThat(CommandRun.of((command + " --connect " + all).split(" "))
-                            .endedWith(ExitCode.UNAVAILABLE)
-                            .err())
-                    .contains("it may be another");
+                "member add n2 127.0.0.1:1 --timeout 5",
+                "bench onsale --scale 0.01 --seconds 1 --reports " + dir.resolve("reports"))) {
+            for (String list : List.of(all, all.substring(0, all.indexOf('@') + 1) + stray)) {
+                CommandRun run = CommandRun.of((command + " --connect " + list).split(" "));
+                assertThat(run.exitCode()).as(command + ": " + run.err()).isNotEqualTo(ExitCode.OK);
+            }
         }
+        assertThat(stranger.awaitReady().head().value()).isZero();
+        assertThat(CommandRun.of("rule", "list", "--connect", stray).succeeded().out())
+                .doesNotContain("once");
+    }
+
+    /** The folder's own node runs, so only its disk can tell that another cluster answers where the folder says. */
+    @Test
+    void aCommandForAFolderGoesOnlyToTheClusterOnItsDisks() throws IOException {
+        start(1);
+        LocalNode stranger = closedAfterwards(LocalCluster.start(
+                        ClusterOptions.in(dir.resolve("stranger")).nodes(1).light()))
+                .leader();
+        Path file = cluster.dir().resolve(ClusterFile.NAME);
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace(cluster.leader().spec().grpc(), stranger.spec().grpc()));
+
+        assertThat(kestrel("append", "SeatSold").endedWith(ExitCode.INVALID).out())
+                .contains("no node of the cluster");
+        kestrel("member", "list").endedWith(ExitCode.INVALID);
+        kestrel("status").endedWith(ExitCode.UNAVAILABLE);
         assertThat(stranger.awaitReady().head().value()).isZero();
     }
 
@@ -204,16 +230,6 @@ class TwoLocalClustersTest extends RealProcessTest {
     }
 
     @Test
-    void aCommandThatIsGivenAStrangerAndOneSilentAddressDoesNotGoThere() {
-        start(1);
-        String stray = cluster.leader().spec().grpc();
-
-        CommandRun.of("append", "SeatSold", "--connect", "127.0.0.1:1," + stray, "--timeout", "120");
-
-        assumeTrue(logOfEveryNode().isEmpty(), "expected failure: a stranger at half of the addresses is believed");
-    }
-
-    @Test
     void aCommandDoesWithoutTheAddressesThatAreDownOrSilent() throws IOException {
         start(3);
         cluster.node("n3").kill();
@@ -221,7 +237,6 @@ class TwoLocalClustersTest extends RealProcessTest {
             String dead = "127.0.0.1:1,127.0.0.1:" + silent.getLocalPort();
             String n1 = cluster.node("n1").spec().grpc();
 
-            // Half of the first list answers. Of the second only one address does, but its node knows another.
             for (LocalNode other : List.of(cluster.node("n2"), cluster.node("n3"))) {
                 String all = String.join(",", dead, n1, other.spec().grpc());
                 CommandRun.of("append", "SeatSold", "--connect", all, "--timeout", "120")

@@ -16,6 +16,8 @@ import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.cli.local.RunningNodes;
+import io.kestrel.model.AddressList;
+import io.kestrel.model.ClusterId;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -250,7 +252,7 @@ public final class UpCommand implements Callable<Integer> {
         for (LocalNode node : cluster.nodes())
             table.add(node.id(), node.spec().grpc(), node.spec().http(), node.pid(), node.logFile());
         return table + "\nThe console is at " + (cluster.secrets().isPresent() ? "https://" : "http://")
-                + cluster.nodes().getFirst().spec().http() + "/\nready";
+                + cluster.nodes().getFirst().spec().http() + "/\nConnect with " + addressList(cluster) + "\nready";
     }
 
     private static JsonNode toJson(LocalCluster cluster) {
@@ -258,6 +260,16 @@ public final class UpCommand implements Callable<Integer> {
                 .objectNode()
                 .put("ready", true)
                 .put("clusterFile", cluster.dir().resolve(ClusterFile.NAME).toString())
-                .put("connect", String.join(",", cluster.grpcAddresses()));
+                .put("connect", addressList(cluster).toString());
+    }
+
+    private static AddressList addressList(LocalCluster cluster) {
+        ClusterId id = cluster.voters().stream()
+                .flatMap(node -> node.status().stream())
+                .filter(NodeStatus::ready)
+                .findFirst()
+                .flatMap(ClusterId::of)
+                .orElse(null);
+        return new AddressList(id, cluster.grpcAddresses());
     }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.gateway.access.Grant;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -165,6 +166,21 @@ public final class NodeHttp {
                 members,
                 json.has("details")
                         ? JSON.convertValue(json.get("details"), new TypeReference<Map<String, Object>>() {})
-                        : Map.of());
+                        : Map.of(),
+                json.path("ancestors").valueStream().map(NodeHttp::toAncestor).toList());
+    }
+
+    private static Ancestor toAncestor(JsonNode json) {
+        JsonNode fork = json.path("fork");
+        return new Ancestor(
+                UUID.fromString(json.path("history").asText()),
+                Ancestor.Cause.valueOf(json.path("cause").asText().toUpperCase(Locale.ROOT)),
+                new Ancestor.ForkPoint(
+                        fork.path("entry").asLong(),
+                        Position.of(fork.path("position").asLong()),
+                        fork.path("hash").asText()),
+                Position.of(json.path("sharedThrough").asLong()),
+                Ancestor.Followers.valueOf(json.path("followers").asText().toUpperCase(Locale.ROOT)),
+                json.path("sameCluster").asBoolean());
     }
 }

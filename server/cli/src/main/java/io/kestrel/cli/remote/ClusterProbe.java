@@ -5,20 +5,19 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.NodeHandle;
+import io.kestrel.model.AddressList;
+import io.kestrel.model.ClusterId;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -27,34 +26,77 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What each node says about itself: those at the given addresses, and the members that they know.
+ * What each node of one cluster says about itself: those at the given addresses, and the members that they know. A node of
+ * another cluster may have the address of a member that is down, and its id too. It counts as no answer.
  *
  * @param answers by gRPC address; empty for a node that did not answer
- * @param given the addresses that the operator named
+ * @param strangers the nodes of other clusters, by gRPC address
+ * @param refusal why it is not known which cluster is meant, or why that one is not there
  */
-record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> given) {
+record ClusterProbe(
+        Map<String, Optional<NodeStatus>> answers,
+        Map<String, NodeStatus> strangers,
+        @Nullable String refusal) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration FIRST_TRY = Duration.ofSeconds(1);
     private static final int MOST_AT_ONCE = 64;
 
-    static ClusterProbe of(ConnectOptions connection) {
-        return of(connection, connection.timeoutOr(TIMEOUT));
+    /** For a command that acts on what it finds. */
+    static ClusterProbe ofOneCluster(ConnectOptions connection) {
+        return of(connection).unlessRefused();
     }
 
-    private static ClusterProbe of(ConnectOptions connection, Duration timeout) {
-        Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
-        var probe = new ClusterProbe(answers, connection.addresses());
-        Credentials credentials = connection.credentials();
-        Set<String> vacated = connection.vacated();
-        List<String> first = new ArrayList<>(connection.addresses());
-        first.forEach(address -> answers.put(address, Optional.empty()));
-        first.removeAll(vacated);
-        try (ClientRuntime runtime = ClientRuntime.start(1)) {
-            answers.putAll(ask(runtime, credentials, first, timeout));
-            for (List<String> next = probe.notYetAsked(); !next.isEmpty(); next = probe.notYetAsked())
-                answers.putAll(ask(runtime, credentials, next, timeout));
+    /** For a command whose timeout is meant for its work, which must not be spent on one silent node. */
+    static ClusterProbe beforeAChange(ConnectOptions connection) {
+        Duration timeout = Collections.min(List.of(TIMEOUT, connection.timeoutOr(TIMEOUT)));
+        return of(connection, connection.running(), timeout).unlessRefused();
+    }
+
+    static ClusterProbe of(ConnectOptions connection) {
+        return of(connection, connection.running(), connection.timeoutOr(TIMEOUT));
+    }
+
+    /** The cluster that has just been founded there, whatever the addresses named before. */
+    static AddressList addressListOf(ConnectOptions connection, UUID history) {
+        var named = new AddressList(new ClusterId(history), connection.running().addresses());
+        try {
+            return of(connection, named, TIMEOUT).addressList().orElse(named);
+        } catch (CommandFailure unanswered) {
+            return named;
         }
-        if (probe.statuses().isEmpty()) {
+    }
+
+    private static ClusterProbe of(ConnectOptions connection, AddressList given, Duration timeout) {
+        return of(given, connection.addresses(), connection.credentials(), timeout);
+    }
+
+    static ClusterProbe of(AddressList given, Credentials credentials) {
+        return of(given, given.addresses(), credentials, TIMEOUT);
+    }
+
+    /** @param listed includes the given addresses. The others are shown, but not asked. */
+    private static ClusterProbe of(AddressList given, List<String> listed, Credentials credentials, Duration timeout) {
+        Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
+        listed.forEach(address -> answers.put(address, Optional.empty()));
+        ClusterId cluster = given.cluster();
+        ClusterProbe probe;
+        try (ClientRuntime runtime = ClientRuntime.start(1)) {
+            List<String> next = given.addresses();
+            do {
+                answers.putAll(ask(runtime, credentials, next, timeout));
+                try {
+                    if (cluster == null)
+                        cluster = ClusterId.ofAll(heard(answers)).orElse(null);
+                } catch (InvalidRequestException several) {
+                    return new ClusterProbe(
+                            answers,
+                            Map.of(),
+                            "The addresses " + several.answer().message() + ".");
+                }
+                probe = within(cluster, answers);
+                next = probe.notYetAsked();
+            } while (!next.isEmpty());
+        }
+        if (heard(answers).isEmpty()) {
             throw new CommandFailure(
                     ExitCode.UNAVAILABLE,
                     "No node answers at " + String.join(", ", answers.keySet())
@@ -63,138 +105,60 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
         return probe;
     }
 
-    /** For a command that must know which cluster is meant. */
-    static ClusterProbe ofOneCluster(ConnectOptions connection) {
-        return of(connection).requireOneCluster().unlessAStranger(connection);
+    /** A node with no history may be about to join. */
+    private static ClusterProbe within(@Nullable ClusterId cluster, Map<String, Optional<NodeStatus>> answers) {
+        Map<String, NodeStatus> all = heard(answers);
+        Map<String, NodeStatus> strangers = new LinkedHashMap<>(all);
+        strangers
+                .values()
+                .removeIf(node -> node.history() == null || cluster == null || cluster.includes(node, all.values()));
+        Map<String, Optional<NodeStatus>> own = new LinkedHashMap<>(answers);
+        strangers.keySet().forEach(address -> own.put(address, Optional.empty()));
+        boolean onlyStrangers = !strangers.isEmpty() && strangers.size() == all.size();
+        return new ClusterProbe(
+                own, strangers, onlyStrangers ? "No node of the cluster " + cluster + " answers." : null);
     }
 
-    /** For a command whose timeout is meant for its work, which must not be spent on one silent node. */
-    static ClusterProbe beforeAChange(ConnectOptions connection) {
-        Duration timeout = Collections.min(List.of(TIMEOUT, connection.timeoutOr(TIMEOUT)));
-        return of(connection, timeout).requireOneCluster().unlessAStranger(connection);
+    private static Map<String, NodeStatus> heard(Map<String, Optional<NodeStatus>> answers) {
+        Map<String, NodeStatus> heard = new LinkedHashMap<>();
+        answers.forEach((address, answer) -> answer.ifPresent(status -> heard.put(address, status)));
+        return heard;
     }
 
-    /** A local cluster's folder says which addresses are its own. */
-    ClusterProbe unlessAStranger(ConnectOptions connection) {
-        return connection.isLocal() ? this : requireNoLoneStranger();
-    }
-
-    /**
-     * The history of the cluster at the given addresses, if a node there tells of one. Fails if they lead to two clusters. A
-     * silent node gets the longer wait only if no majority has answered.
-     */
-    static Optional<UUID> historyMeant(List<String> addresses, Credentials credentials, Duration limit) {
-        List<String> given = addresses.stream().distinct().toList();
-        Duration longest = Collections.min(List.of(TIMEOUT, limit));
-        var probe = new ClusterProbe(new LinkedHashMap<>(), given);
-        try (ClientRuntime runtime = ClientRuntime.start(1)) {
-            for (Duration timeout : List.of(Collections.min(List.of(FIRST_TRY, longest)), longest)) {
-                List<String> unheard = given.stream()
-                        .filter(address -> probe.answers
-                                .getOrDefault(address, Optional.empty())
-                                .isEmpty())
-                        .toList();
-                // A refused token counts as no answer. The command's own call reports it.
-                call(runtime, credentials, unheard, timeout)
-                        .forEach((address, call) -> probe.answers.put(
-                                address,
-                                call.exceptionally(_ -> Optional.empty()).join()));
-                if (2 * probe.founded(given).size() > given.size()) break;
-            }
-        }
-        return probe.requireOneCluster().requireNoLoneStranger().founded(given).stream()
-                .findAny()
-                .map(NodeStatus::history);
-    }
-
-    private ClusterProbe requireOneCluster() {
-        return withoutStrangers()
-                .orElseThrow(() -> CommandFailure.invalid(
-                        histories() + " Give --connect only addresses of the cluster that you mean."));
-    }
-
-    private ClusterProbe requireNoLoneStranger() {
-        if (whyItMayBeAStranger() instanceof String doubt) throw new CommandFailure(ExitCode.UNAVAILABLE, doubt);
+    ClusterProbe unlessRefused() {
+        if (refusal != null) throw CommandFailure.invalid(String.join(" ", notes()));
         return this;
     }
 
-    /**
-     * A cluster that has only a minority of the given addresses may be a stranger at the address of a node that is down. It is
-     * believed only if one of its own voters could be at one of the others.
-     */
-    @Nullable
-    String whyItMayBeAStranger() {
-        List<Member> members = founded(given).stream()
-                .flatMap(status -> status.members().stream())
-                .toList();
-        if (founded(given).isEmpty()) return null;
-        Set<String> peers = members.stream().map(Member::peerAddress).collect(Collectors.toSet());
-        List<String> others = new ArrayList<>(new LinkedHashSet<>(given));
-        // A node with no history yet is that cluster's if it is about to join it.
-        List<String> its = others.stream()
-                .filter(address -> answers.getOrDefault(address, Optional.empty())
-                        .filter(status -> status.history() != null
-                                || status.role() == NodeStatus.Role.REPLICA
-                                || status.members().stream().anyMatch(member -> peers.contains(member.peerAddress())))
-                        .isPresent())
-                .toList();
-        others.removeAll(its);
-        if (others.size() <= its.size()
-                || members.stream()
-                        .map(Member::grpcAddress)
-                        .anyMatch(address -> address.isEmpty() || others.contains(address))) return null;
-        return "The cluster at %s has no node at %s, so it may be another. If it is the one that you mean, give --connect only its addresses."
-                .formatted(String.join(", ", its), String.join(", ", others));
-    }
-
-    /**
-     * A node of another cluster may have the address of a member that is down, and its id too. It counts as no answer. Empty
-     * if the given addresses leave it open which cluster is meant.
-     */
-    Optional<ClusterProbe> withoutStrangers() {
-        List<NodeStatus> named = founded(given);
-        List<NodeStatus> witnesses = named.isEmpty() ? founded(answers.keySet()) : named;
-        if (witnesses.isEmpty()) return Optional.of(this);
-        return witnesses.stream()
-                .map(status -> Objects.requireNonNull(status.history()))
-                .filter(history -> prevails(history, witnesses))
-                .findAny()
-                .map(this::within);
-    }
-
-    /** A restore may leave some nodes behind, but those are not ready. */
-    private static boolean prevails(UUID history, List<NodeStatus> witnesses) {
-        List<NodeStatus> others = witnesses.stream()
-                .filter(status -> !history.equals(status.history()))
-                .toList();
-        return 2 * others.size() < witnesses.size() && others.stream().noneMatch(NodeStatus::ready);
-    }
-
-    private ClusterProbe within(UUID history) {
-        Map<String, Optional<NodeStatus>> own = new LinkedHashMap<>(answers);
-        own.replaceAll(
-                (_, answer) -> answer.filter(status -> status.history() == null || history.equals(status.history())));
-        return new ClusterProbe(own, given);
-    }
-
-    private List<NodeStatus> founded(Collection<String> addresses) {
-        return addresses.stream()
-                .distinct()
-                .flatMap(address -> answers.getOrDefault(address, Optional.empty()).stream())
-                .filter(status -> status.history() != null)
-                .toList();
-    }
-
-    /** Who has which history, or nothing if all have the same. */
-    String histories() {
+    /** What an operator should know of the nodes that are not where, or what, they should be. */
+    List<String> notes() {
+        List<String> notes = new ArrayList<>();
+        if (refusal != null) notes.add(refusal);
+        strangers.forEach((address, node) -> notes.add("%s is of another cluster, %s."
+                .formatted(address, ClusterId.of(node).orElseThrow())));
         Map<UUID, List<String>> holders = new LinkedHashMap<>();
-        answers.forEach((address, answer) -> answer.map(NodeStatus::history)
-                .ifPresent(history ->
-                        holders.computeIfAbsent(history, _ -> new ArrayList<>()).add(address)));
-        if (holders.size() < 2) return "";
-        return holders.entrySet().stream()
-                .map(holder -> holder.getKey() + " at " + String.join(", ", holder.getValue()))
-                .collect(Collectors.joining("; ", "The nodes have different histories: ", "."));
+        heard(answers).forEach((address, node) -> {
+            if (node.history() != null)
+                holders.computeIfAbsent(node.history(), _ -> new ArrayList<>()).add(address);
+        });
+        if (refusal == null && holders.size() > 1)
+            notes.add(holders.entrySet().stream()
+                    .map(holder -> holder.getKey() + " at " + String.join(", ", holder.getValue()))
+                    .collect(Collectors.joining("; ", "The nodes have different histories: ", ".")));
+        return notes;
+    }
+
+    /** The voters, under the cluster's name. Empty until it is founded. */
+    Optional<AddressList> addressList() {
+        if (refusal != null) return Optional.empty();
+        List<String> voters = voters().stream()
+                .map(voter ->
+                        voter.grpcAddress().isEmpty() ? addressOf(voter.id()).orElse("") : voter.grpcAddress())
+                .filter(address -> !address.isEmpty())
+                .toList();
+        return ClusterId.ofAll(heard(answers))
+                .map(cluster -> new AddressList(
+                        cluster, voters.isEmpty() ? List.copyOf(heard(answers).keySet()) : voters));
     }
 
     /** No node knows all read replicas, so they are found by walking down their tree. */
@@ -277,13 +241,6 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
 
     private static Map<String, Optional<NodeStatus>> ask(
             ClientRuntime runtime, Credentials credentials, List<String> addresses, Duration timeout) {
-        Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
-        call(runtime, credentials, addresses, timeout).forEach((address, call) -> answers.put(address, call.join()));
-        return answers;
-    }
-
-    private static Map<String, CompletableFuture<Optional<NodeStatus>>> call(
-            ClientRuntime runtime, Credentials credentials, List<String> addresses, Duration timeout) {
         Map<String, CompletableFuture<Optional<NodeStatus>>> calls = new LinkedHashMap<>();
         for (String address : addresses) {
             NodeHandle node = NodeHandle.open(runtime, address, credentials);
@@ -294,6 +251,8 @@ record ClusterProbe(Map<String, Optional<NodeStatus>> answers, List<String> give
                 return Optional.ofNullable(status);
             }));
         }
-        return calls;
+        Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
+        calls.forEach((address, call) -> answers.put(address, call.join()));
+        return answers;
     }
 }

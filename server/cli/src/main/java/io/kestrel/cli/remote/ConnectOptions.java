@@ -6,27 +6,35 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.cli.local.ClusterFile;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.cli.local.RunningNodes;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.NodeHandle;
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.gateway.access.Grant;
+import io.kestrel.model.AddressList;
+import io.kestrel.model.ClusterId;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.StartupException;
 import io.kestrel.model.UnavailableException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The options that say which cluster a command is for. */
 public final class ConnectOptions {
@@ -34,13 +42,13 @@ public final class ConnectOptions {
 
     @Option(
             names = {"-c", "--connect"},
-            paramLabel = "HOST:PORT",
+            paramLabel = "[ID@]HOST:PORT",
             split = ",",
             defaultValue = "${env:KESTREL_CONNECT}",
             description =
-                    "The gRPC address of any node, or of several. Default: $KESTREL_CONNECT, else the cluster in ./data, else 127.0.0.1:50051.")
+                    "The gRPC address of any node, or of several. With the cluster's ID, no other cluster is used. Default: $KESTREL_CONNECT, else the cluster in ./data, else 127.0.0.1:50051.")
     @Nullable
-    List<Address> given;
+    List<String> given;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Connect to the cluster that 'up' started in DIR.")
     @Nullable
@@ -79,26 +87,69 @@ public final class ConnectOptions {
                     .orElseThrow(() -> CommandFailure.invalid(
                             "There is no cluster in " + named + ". Start one with 'kestrel up'."));
         }
-        if (given != null) return given.stream().map(Address::toString).toList();
+        if (given != null) return parse(given).addresses();
         return addressesIn(Path.of(UpCommand.DEFAULT_DIR)).orElse(List.of("127.0.0.1:" + UpCommand.DEFAULT_BASE_PORT));
     }
 
+    /** For an option that takes an address list. */
+    public static AddressList parse(List<String> given) {
+        try {
+            AddressList list = AddressList.parse(given);
+            list.addresses().forEach(Address::parse);
+            return list;
+        } catch (IllegalArgumentException | TypeConversionException e) {
+            throw CommandFailure.invalid("Invalid value for option '--connect': " + e.getMessage());
+        }
+    }
+
+    /** For a tool that uses each address by itself, so that it cannot pass over a node of another cluster. */
+    public static void requireOneCluster(AddressList list, Credentials credentials) {
+        ClusterProbe probe = ClusterProbe.of(list, credentials).unlessRefused();
+        if (!probe.strangers().isEmpty()) throw CommandFailure.invalid(String.join(" ", probe.notes()));
+    }
+
     /**
-     * Where not to ask: at the addresses of a local cluster's nodes that do not run. Local clusters take turns on the same
-     * ports, so another may answer there.
+     * Where to ask, and for which cluster. A folder's nodes say on their disks which that is. Those that do not run are left out,
+     * since a copy of the folder is the same cluster by name, and may answer there.
      */
-    Set<String> vacated() {
+    AddressList running() {
         Path folder = localFolder().orElse(null);
-        if (folder == null) return Set.of();
+        if (folder == null) return dir == null && given != null ? parse(given) : new AddressList(null, addresses());
         ClusterFile cluster = ClusterFile.readFrom(folder).orElseThrow();
-        List<ClusterFile.Node> stopped = new RunningNodes(folder, cluster).stopped();
-        if (stopped.size() == cluster.nodes().size()) {
+        List<ClusterFile.Node> running = new ArrayList<>(cluster.nodes());
+        running.removeAll(new RunningNodes(folder, cluster).stopped());
+        if (running.isEmpty()) {
             throw new CommandFailure(
                     ExitCode.UNAVAILABLE,
                     "The cluster in %s is not running. Start it with 'kestrel up --dir %s', or name another with --dir or --connect."
                             .formatted(folder, folder));
         }
-        return stopped.stream().map(ClusterFile.Node::grpc).collect(Collectors.toSet());
+        return new AddressList(
+                clusterIn(folder, cluster, running),
+                running.stream().map(ClusterFile.Node::grpc).toList());
+    }
+
+    /** Null before the founding. It is also null while the disks differ, and the nodes must then prove to be one cluster. */
+    private static @Nullable ClusterId clusterIn(Path folder, ClusterFile cluster, List<ClusterFile.Node> nodes) {
+        Set<UUID> histories = new HashSet<>();
+        for (ClusterFile.Node node : nodes) {
+            if (NodeSpec.isReplica(node.id())) continue;
+            try {
+                UUID history = DataFolder.inspect(folder.resolve(node.id()), cluster.cluster(), node.id())
+                        .history();
+                if (history != null) histories.add(history);
+            } catch (StartupException | UncheckedIOException unusable) {
+                // Its own node will not serve from it either.
+            }
+        }
+        return histories.size() == 1 ? new ClusterId(histories.iterator().next()) : null;
+    }
+
+    /** The addresses of a local cluster's nodes that do not run. */
+    Set<String> vacated() {
+        Set<String> vacated = new HashSet<>(addresses());
+        running().addresses().forEach(vacated::remove);
+        return vacated;
     }
 
     Duration timeout() {
@@ -113,28 +164,18 @@ public final class ConnectOptions {
     }
 
     public KestrelClient open() {
-        List<String> own = new ArrayList<>(addresses());
-        own.removeAll(vacated());
-        KestrelClient.Builder client =
-                KestrelClient.builder(own).credentials(credentials()).timeout(timeout());
-        // Otherwise the client pins the history of the first to answer, which among several given addresses may be a
-        // stranger.
-        if (!isLocal()) historyAt(own, credentials(), timeout()).ifPresent(client::history);
-        return client.build();
+        return KestrelClient.builder(List.of(running().toString()))
+                .credentials(credentials())
+                .timeout(timeout())
+                .build();
     }
 
-    /** The history that several addresses agree on, if any tells of one. Fails if they leave it open which cluster is meant. */
+    /** The history of the one cluster at these addresses, if a node there tells of one. */
     public static Optional<UUID> historyAt(List<String> addresses, Credentials credentials) {
-        return historyAt(addresses, credentials, DEFAULT_TIMEOUT);
-    }
-
-    private static Optional<UUID> historyAt(List<String> addresses, Credentials credentials, Duration timeout) {
-        return addresses.size() > 1 ? ClusterProbe.historyMeant(addresses, credentials, timeout) : Optional.empty();
-    }
-
-    /** Whether the cluster is named by its folder, which says where its own nodes run. */
-    boolean isLocal() {
-        return localFolder().isPresent();
+        return ClusterProbe.of(parse(addresses), credentials)
+                .unlessRefused()
+                .bestInformed()
+                .map(NodeStatus::history);
     }
 
     public NodeHandle openNode(ClientRuntime runtime, String address) {

@@ -2,6 +2,7 @@ package io.kestrel.cli.remote;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.kestrel.cli.common.Output;
+import io.kestrel.model.AddressList;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,8 +31,12 @@ public final class InitCommand implements Runnable {
     }
 
     private void report(UUID history) {
+        AddressList list = ClusterProbe.addressListOf(connection, history);
         output.result(
-                () -> "Founded. The id of its history is " + history + ".",
-                () -> JsonNodeFactory.instance.objectNode().put("history", history.toString()));
+                () -> "Founded. The id of its history is " + history + ".\nConnect with " + list,
+                () -> JsonNodeFactory.instance
+                        .objectNode()
+                        .put("history", history.toString())
+                        .put("connect", list.toString()));
     }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.cli.common.Table;
+import io.kestrel.model.AddressList;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import java.time.Duration;
@@ -43,13 +44,10 @@ public final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         ClusterProbe probe = ClusterProbe.of(connection);
-        // Every node that answers is shown, but another cluster's leader is not this one's.
-        String doubt = connection.isLocal() ? null : probe.whyItMayBeAStranger();
-        Optional<ClusterProbe> own = doubt == null ? probe.withoutStrangers() : Optional.empty();
+        // If the addresses lead to two clusters, every node is shown, but no leader counts.
+        Optional<ClusterProbe> own = probe.refusal() == null ? Optional.of(probe) : Optional.empty();
         output.result(() -> describe(probe), () -> toJson(probe, own.flatMap(ClusterProbe::bestInformed)));
-        if (!probe.histories().isEmpty()) output.note(probe.histories());
-        if (doubt != null) output.note(doubt);
-        else if (own.isEmpty()) output.note("Give --connect only addresses of the cluster that you mean.");
+        probe.notes().forEach(output::note);
         return own.filter(ClusterProbe::hasLeader).isPresent() ? ExitCode.OK : ExitCode.UNAVAILABLE;
     }
 
@@ -72,6 +70,7 @@ public final class StatusCommand implements Callable<Integer> {
                 table.add(member.id(), "?", "not heard from", "no", "-", "-", "-", "-");
         }
         return table
+                + probe.addressList().map(list -> "\n\nConnect with " + list).orElse("")
                 + probe.statuses().stream()
                         .filter(status -> status.waitingFor() != null)
                         .map(status -> "\n\n" + status.node() + (status.ready() ? " is waiting: " : " is not ready: ")
@@ -102,7 +101,8 @@ public final class StatusCommand implements Callable<Integer> {
                 .put("head", best.map(status -> status.head().value()).orElse(null))
                 .put(
                         "history",
-                        best.map(NodeStatus::history).map(UUID::toString).orElse(null));
+                        best.map(NodeStatus::history).map(UUID::toString).orElse(null))
+                .put("connect", probe.addressList().map(AddressList::toString).orElse(null));
         ArrayNode nodes = json.putArray("nodes");
         probe.answers().forEach((address, answer) -> {
             ObjectNode node = nodes.addObject()

@@ -112,7 +112,8 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private boolean checkCluster() {
-        ClusterProbe probe = ClusterProbe.of(connection).unlessAStranger(connection);
+        ClusterProbe probe = ClusterProbe.ofOneCluster(connection);
+        probe.notes().forEach(output::note);
         var ids = new TreeSet<String>();
         probe.voters().forEach(member -> ids.add(member.id()));
         probe.statuses().forEach(status -> ids.add(status.node()));

@@ -1,6 +1,5 @@
 package io.kestrel.lab.cli.bench;
 
-import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
@@ -68,9 +67,9 @@ final class BenchRunner {
     @Option(
             names = "--connect",
             split = ",",
-            paramLabel = "HOST:PORT",
+            paramLabel = "[ID@]HOST:PORT",
             description = "Use this cluster, which nobody else may write to meanwhile. It keeps the run's events.")
-    List<Address> connect = new ArrayList<>();
+    List<String> connect = new ArrayList<>();
 
     @Option(
             names = "--node-jvm",
@@ -133,10 +132,11 @@ final class BenchRunner {
         if (secure && !connect.isEmpty())
             throw CommandFailure.invalid(
                     "--secure is for nodes that the run starts. With --connect, give --ca and --token-file.");
-        List<String> addresses = connect.stream().map(Address::toString).toList();
+        List<String> addresses =
+                connect.isEmpty() ? List.of() : ConnectOptions.parse(connect).addresses();
         Credentials credentials = security.credentials(addresses);
         // The run's events stay for good, so addresses that may be of two clusters are refused.
-        ConnectOptions.historyAt(addresses, credentials);
+        if (!connect.isEmpty()) ConnectOptions.requireOneCluster(ConnectOptions.parse(connect), credentials);
         return new BenchOptions(
                 seed,
                 scale,

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
@@ -94,10 +93,10 @@ public final class TortureCommand implements Callable<Integer> {
     @Option(
             names = "--connect",
             split = ",",
-            paramLabel = "HOST:PORT",
+            paramLabel = "[ID@]HOST:PORT",
             description =
                     "Start and break nothing, but drive and check these nodes (gRPC ports). It writes to them, and nobody else may meanwhile.")
-    List<Address> connect = List.of();
+    List<String> connect = List.of();
 
     @Option(
             names = "--dir",
@@ -151,9 +150,10 @@ public final class TortureCommand implements Callable<Integer> {
             throw CommandFailure.invalid(faults + " only end a round, or accompany other faults. Add another fault.");
         if (secure && !connect.isEmpty())
             throw CommandFailure.invalid("--secure needs a cluster of the run's own. Leave out --connect.");
-        List<String> addresses = connect.stream().map(Address::toString).toList();
+        List<String> addresses =
+                connect.isEmpty() ? List.of() : ConnectOptions.parse(connect).addresses();
         // The run's events stay for good, so addresses that may be of two clusters are refused.
-        ConnectOptions.historyAt(addresses, Credentials.none());
+        if (!connect.isEmpty()) ConnectOptions.requireOneCluster(ConnectOptions.parse(connect), Credentials.none());
         var options = new TortureOptions(
                 dir,
                 Duration.ofMillis((long) (minutes * 60_000)),

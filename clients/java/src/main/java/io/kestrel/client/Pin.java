@@ -1,0 +1,146 @@
+package io.kestrel.client;
+
+import io.kestrel.model.Ancestor;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history that a client's positions belong to, and how far it has seen. It moves on to a later history only if all of
+ * that is the same there, so whatever the client has handed out is true in {@link #history}.
+ *
+ * <p>Only the loop changes it. Any thread may ask for a history or for {@link #lastSeen}.
+ */
+final class Pin {
+    private volatile @Nullable UUID history;
+    private volatile long lastSeen;
+
+    /** Null until a node of the pinned history has listed them. */
+    private @Nullable List<Ancestor> ancestors;
+
+    /** The history of any position that the application holds and this client has not seen, if that is not the pinned one. */
+    private volatile @Nullable Ancestor origin;
+
+    private volatile long leastSeenBeyondOrigin = Long.MAX_VALUE;
+
+    /** Set for good once the client has crossed a fork that only readers may cross. */
+    private @Nullable Invalid afterALoss;
+
+    Pin(@Nullable UUID given) {
+        history = given;
+    }
+
+    @Nullable
+    UUID history() {
+        return history;
+    }
+
+    long lastSeen() {
+        return lastSeen;
+    }
+
+    void see(long position) {
+        if (position > lastSeen) lastSeen = position;
+        Ancestor left = origin;
+        if (left != null
+                && position < leastSeenBeyondOrigin
+                && position > left.sharedThrough().value()) leastSeenBeyondOrigin = position;
+    }
+
+    /**
+     * Takes a node's history if the client has none, or may carry on in it. Returns whether it has left one. A node that is
+     * not ready may have been left behind, or be in a history that will never commit, so its word moves nothing.
+     */
+    boolean follow(NodeStatus node) {
+        if (history == null && node.ready()) history = node.history();
+        UUID pinned = history;
+        if (pinned == null) return false;
+        if (pinned.equals(node.history())) ancestors = node.ancestors();
+        Position seen = Position.of(lastSeen);
+        Ancestor left = Ancestor.named(pinned, node.ancestors()).orElse(null);
+        if (left == null || !node.ready() || !left.allowsReader(seen)) return false;
+
+        boolean lossy = !left.allowsAppender(seen);
+        if (lossy)
+            afterALoss = otherHistory(
+                    "history",
+                    "%s has ended in a restore or an accepted loss, and the cluster's is now %s. Only subscriptions carry on. Drop the positions that callers hold, and connect afresh"
+                            .formatted(pinned, node.history()));
+        Ancestor earlier = origin;
+        if (earlier != null)
+            origin = Ancestor.named(earlier.history(), node.ancestors()).orElse(earlier);
+        // A client that has seen nothing cannot tell how far the application had come before it.
+        else if (lossy || lastSeen == 0) origin = left;
+        ancestors = node.ancestors();
+        history = node.history();
+        return true;
+    }
+
+    boolean hasLeft(@Nullable UUID other) {
+        return other != null && ancestor(other).isPresent();
+    }
+
+    /** The history to which the positions in a new call belong. */
+    @Nullable
+    UUID historyOfACall() {
+        Ancestor left = origin;
+        return left != null && leastSeenBeyondOrigin == Long.MAX_VALUE ? left.history() : history;
+    }
+
+    /** For a subscription that does not say. It is the pinned one only if this client can have handed the position out. */
+    @Nullable
+    UUID historyOf(Position checkpoint) {
+        Ancestor left = origin;
+        boolean isOwn = checkpoint.value() >= leastSeenBeyondOrigin && checkpoint.value() <= lastSeen;
+        return left == null || isOwn ? history : left.history();
+    }
+
+    /** Whether {@link #objectionToReader} can be asked yet. */
+    boolean canJudge(@Nullable UUID other) {
+        return isPinned(other) || ancestors != null;
+    }
+
+    /** @param made null if the client had no history yet */
+    boolean isPinned(@Nullable UUID made) {
+        return made == null || made.equals(history);
+    }
+
+    /** Whether an answer from this history may be used. A client of a single node has none, and takes any. */
+    boolean accepts(String heard) {
+        UUID pinned = history;
+        return pinned == null || pinned.equals(UUID.fromString(heard));
+    }
+
+    /** Why no call but a subscription may be made any more, or null. */
+    @Nullable
+    Invalid objectionToCalls() {
+        return afterALoss;
+    }
+
+    /** Why a position of that history may mean other events in the pinned one, or null if it does not. */
+    @Nullable
+    Invalid objectionToReader(@Nullable UUID other, Position position) {
+        if (other == null || other.equals(history)) return null;
+        Ancestor ancestor = ancestor(other).orElse(null);
+        if (ancestor != null && ancestor.allowsReader(position)) return null;
+        String why = ancestor == null || ancestor.followers() == Ancestor.Followers.NOBODY
+                ? "which does not take its place"
+                : "which is the same only up to " + ancestor.sharedThrough();
+        return otherHistory(
+                "after",
+                "%s is a position of the history %s. The cluster's is %s, %s. Drop what was built from it, and start over"
+                        .formatted(position, other, history, why));
+    }
+
+    private Optional<Ancestor> ancestor(UUID other) {
+        return ancestors == null ? Optional.empty() : Ancestor.named(other, ancestors);
+    }
+
+    private static Invalid otherHistory(String field, String message) {
+        return new Invalid(Invalid.Kind.OTHER_HISTORY, field, message);
+    }
+}

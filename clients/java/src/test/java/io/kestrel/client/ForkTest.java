@@ -1,0 +1,223 @@
+package io.kestrel.client;
+
+import static io.kestrel.client.FakeCluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.model.Ancestor.Followers;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Who carries on once the cluster has begun a new history. The log holds three events before that. */
+class ForkTest {
+    private final FakeCluster cluster = new FakeCluster(3);
+    private final UUID old = cluster.history;
+
+    @BeforeEach
+    void sellThree() {
+        for (int i = 0; i < 3; i++) sell();
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void afterAVouchAClientThatHasSeenNothingBeyondTheForkPointCarriesOn() {
+        KestrelClient client = cluster.connectAndSettle();
+        Subscription all = client.subscribe(Query.ALL, Position.START);
+        takeThrough(all, 3);
+
+        cluster.fork(3, Followers.EVERYONE);
+
+        assertThat(client.append(sale())).isInstanceOf(Committed.class);
+        assertThat(takeThrough(all, 4)).isEqualTo(1);
+        assertThat(client.history()).contains(cluster.history);
+        assertThat(client.status().history()).isEqualTo(cluster.history);
+    }
+
+    @Test
+    void afterAVouchAClientThatHasSeenBeyondTheForkPointIsStopped() {
+        KestrelClient client = cluster.connectAndSettle();
+        Subscription all = client.subscribe(Query.ALL, Position.START);
+        takeThrough(all, 3);
+
+        cluster.fork(2, Followers.EVERYONE);
+
+        isStopped(client.append(sale()));
+        isStopped(() -> client.count(Query.ALL));
+        isStopped(() -> takeThrough(all, 4));
+        assertThat(client.history()).contains(old);
+    }
+
+    @Test
+    void anAppendInDoubtIsSettledAcrossAVouch() {
+        KestrelClient client = cluster.connectAndSettle();
+        CompletableFuture<AppendResult> answer = appendWithNoReply(client);
+
+        cluster.fork(4, Followers.EVERYONE);
+        cluster.elect(1);
+        cluster.nodes.get(0).kill();
+
+        assertThat(answer)
+                .succeedsWithin(PATIENCE)
+                .isInstanceOfSatisfying(
+                        Committed.class, sold -> assertThat(sold.duplicate()).isTrue());
+    }
+
+    @Test
+    void anAppendInDoubtStaysSoAcrossALoss() {
+        KestrelClient client = cluster.connectAndSettle();
+        CompletableFuture<AppendResult> answer = appendWithNoReply(client);
+
+        cluster.fork(4, Followers.READERS);
+        cluster.elect(1);
+        cluster.nodes.get(0).kill();
+
+        assertThat(answer).succeedsWithin(PATIENCE).isInstanceOf(AppendResult.Unknown.class);
+    }
+
+    @Test
+    void afterALossWhoseParentIsDeadOnlySubscriptionsCarryOn() {
+        KestrelClient client = cluster.connectAndSettle();
+        Subscription all = client.subscribe(Query.ALL, Position.START);
+        takeThrough(all, 3);
+
+        cluster.fork(3, Followers.READERS);
+        sell();
+
+        assertThat(takeThrough(all, 4)).isEqualTo(1);
+        isStopped(client.append(sale()));
+        isStopped(() -> client.count(Query.ALL));
+        isStopped(() -> client.admin().rules());
+        assertThat(cluster.log.head()).isEqualTo(4);
+    }
+
+    @Test
+    void nobodyFollowsARehearsal() {
+        KestrelClient client = cluster.connectAndSettle();
+        Subscription all = client.subscribe(Query.ALL, Position.START);
+        takeThrough(all, 3);
+
+        cluster.fork(3, Followers.NOBODY);
+
+        isStopped(() -> takeThrough(all, 4));
+        isStopped(() -> takeThrough(cluster.connect(0).subscribe(Query.ALL, Position.of(1), old), 3));
+    }
+
+    @Test
+    void aCheckpointThatNamesItsHistoryCarriesOnOnlyUpToTheForkPoint() {
+        cluster.fork(2, Followers.READERS);
+
+        for (KestrelClient client : List.of(cluster.connect(0), connectTo(cluster.history))) {
+            assertThat(takeThrough(client.subscribe(Query.ALL, Position.of(2), old), 3))
+                    .isEqualTo(1);
+            isStopped(() -> takeThrough(client.subscribe(Query.ALL, Position.of(3), old), 3));
+            isStopped(() -> takeThrough(client.subscribe(Query.ALL, Position.START, UUID.randomUUID()), 3));
+            assertThat(client.count(Query.ALL)).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void positionsThatWereStoredBeforeAVouchAreJudgedInTheHistoryThatTheClientWasGiven() {
+        cluster.fork(2, Followers.EVERYONE);
+        sell();
+        KestrelClient client = connectTo(old);
+        Position lost = Position.of(3);
+
+        isStopped(() -> client.read(Read.of(Selection.events(Query.ALL).after(lost))));
+        isStopped(client.append(sale().onlyIf(new Clause(Query.ALL, lost, 0))));
+        Position head = client.read(Read.of()).head();
+        isStopped(() -> takeThrough(client.subscribe(Query.ALL, lost), 4));
+
+        sell();
+        assertThat(takeThrough(client.subscribe(Query.ALL, head), 5)).isEqualTo(1);
+        assertThat(takeThrough(client.subscribe(Query.ALL, Position.of(2)), 5)).isEqualTo(3);
+    }
+
+    @Test
+    void aNodeThatHasNotHeardOfTheVouchIsPassedOver() {
+        KestrelClient client = cluster.connectAndSettle();
+        client.count(Query.ALL);
+        FakeNode behind = cluster.nodes.get(2);
+        behind.oldHistory = old;
+        cluster.fork(3, Followers.EVERYONE);
+        assertThat(client.append(sale())).isInstanceOf(Committed.class);
+
+        cluster.nodes.subList(0, 2).forEach(node -> node.frozen = true);
+        long before = behind.otherHistories.get();
+        CompletableFuture<Long> count = client.async().count(Query.ALL);
+        FakeCluster.await(() -> behind.otherHistories.get() > before + 1);
+        behind.oldHistory = null;
+
+        assertThat(count).succeedsWithin(PATIENCE).isEqualTo(4L);
+    }
+
+    private CompletableFuture<AppendResult> appendWithNoReply(KestrelClient client) {
+        cluster.onAppend = group -> {
+            cluster.onAppend = cluster.log::append;
+            cluster.log.append(group);
+            return null;
+        };
+        CompletableFuture<AppendResult> answer = client.async().append(sale());
+        FakeCluster.await(() -> cluster.log.head() == 4);
+        return answer;
+    }
+
+    private KestrelClient connectTo(UUID history) {
+        return KestrelClient.builder(List.of(cluster.nodes.get(0).address))
+                .runtime(cluster.runtime)
+                .history(history)
+                .timeout(PATIENCE)
+                .build();
+    }
+
+    private void sell() {
+        cluster.log.append(Group.of(sale()));
+    }
+
+    private static Append sale() {
+        return Append.of(Event.of("Sold"));
+    }
+
+    /** Returns how many events came. */
+    private static int takeThrough(Subscription subscription, long position) {
+        int events = 0;
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        while (System.nanoTime() - deadlineNanos < 0) {
+            var delivery = subscription.next(PATIENCE);
+            events += delivery.events().size();
+            if (delivery.through().value() >= position) return events;
+        }
+        throw new AssertionError("position " + position + " never came");
+    }
+
+    private static void isStopped(ThrowingCallable call) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(InvalidRequestException.class, invalid -> isStopped(invalid.answer()));
+    }
+
+    private static void isStopped(AppendResult answer) {
+        assertThat(answer)
+                .isInstanceOfSatisfying(
+                        Invalid.class, invalid -> assertThat(invalid.kind()).isEqualTo(Invalid.Kind.OTHER_HISTORY));
+    }
+}
