@@ -36,7 +36,7 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
     key, timeout = c.get("key"), c["timeoutMillis"] / 1000
     match c["op"]:
         case "append":
-            events = [k.Event(e["type"], e["tags"], e["data"]) for e in c["events"]]
+            events = [k.Event(e["type"], e["tags"], e["data"], metadata=c.get("metadata")) for e in c["events"]]
             condition = [k.Clause(query(e["query"]), e["after"], e["tolerate"]) for e in c["condition"]]
             return client.append(events, condition=condition, limits=map(limit, c["limits"]), key=key, timeout=timeout)
         case "abandon":
@@ -50,7 +50,7 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
             def buy(facts: k.Facts) -> k.Event:
                 if facts[sold]:
                     raise k.Rejected("taken")
-                return k.Event("SeatSold", [c["seat"], c["fan"]])
+                return k.Event("SeatSold", [c["seat"], c["fan"]], metadata=c.get("metadata"))
 
             two = k.Limit(k.Query.of("SeatSold", c["fan"]), at_most=2)
             return client.decide([sold], buy, limits=[two], key=key, timeout=timeout)
@@ -104,7 +104,9 @@ def answer(command: Json, result: object) -> Json:
 def run_blocking(client: k.Client, command: Json) -> None:
     try:
         if command["op"] == "subscribe":
-            for event in client.subscribe(query(command["query"]), after=command["after"]):
+            for event in client.subscribe(
+                query(command["query"]), after=command["after"], history=command.get("history")
+            ):
                 reply(command, answer(command, event))
         else:
             reply(command, answer(command, client if command["op"] == "state" else call(client, command)))
@@ -115,7 +117,9 @@ def run_blocking(client: k.Client, command: Json) -> None:
 async def run_async(client: k.AsyncClient, command: Json) -> None:
     try:
         if command["op"] == "subscribe":
-            async for event in client.subscribe(query(command["query"]), after=command["after"]):
+            async for event in client.subscribe(
+                query(command["query"]), after=command["after"], history=command.get("history")
+            ):
                 reply(command, answer(command, event))
         else:
             reply(command, answer(command, client if command["op"] == "state" else await call(client, command)))

@@ -43,6 +43,7 @@ class Scripted(k.Client):
         super().__init__("n1:1", token=token, tls=grpc.ssl_channel_credentials())
         self.answers = list(answers)
         self.calls: list[Any] = []
+        self.status = admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(HISTORY))
 
     def _perform(self, step: Step) -> object:
         if isinstance(step, Sleep):
@@ -54,7 +55,7 @@ class Scripted(k.Client):
             return Mock()
         assert isinstance(step, Call)
         if step.method.endswith("Status"):
-            return admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(HISTORY)).SerializeToString()
+            return self.status.SerializeToString()
         assert ("kestrel-history", str(HISTORY)) in step.metadata
         self.calls.append(pickle.loads(pickle.dumps(step.request)))
         return self._answer()
@@ -62,6 +63,8 @@ class Scripted(k.Client):
     def _answer(self) -> bytes:
         answer = self.answers.pop(0)
         self._cluster.closed = not self.answers
+        if "OTHER_HISTORY" in repr(answer):
+            self.status.history = str(uuid4())
         if isinstance(answer, Exception):
             raise answer
         return answer.SerializeToString()

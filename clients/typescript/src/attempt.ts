@@ -9,15 +9,18 @@ const REVIEW_MILLIS = 200;
 /**
  * Sends a request once. It is given up as soon as a better node is known, as when the leader has frozen and another is
  * elected. Otherwise each retry may take twice as long as the last, so that a costly request gets its time in the end.
+ * @param reach the furthest position that a reply proves to be committed
  */
 export async function attempt<I extends DescMessage, O extends DescMessage>(
   cluster: Cluster,
   node: Node,
   method: Method<I, O>,
   request: MessageInitShape<I>,
+  reach: (reply: MessageShape<O>) => bigint,
   { deadline, failures, avoided }: { deadline: Deadline; failures: number; avoided?: Node },
 ): Promise<MessageShape<O>> {
   const timeout = Math.min(deadline.remaining, FIRST_TIMEOUT_MILLIS * 2 ** Math.min(failures, 4));
+  const { history } = cluster.pin;
   const call = node.connection.unary(method, request, cluster.headers(), timeout);
   const stopListening = deadline.onAbort(call.cancel);
   const review = setInterval(() => {
@@ -25,7 +28,9 @@ export async function attempt<I extends DescMessage, O extends DescMessage>(
     if (deadline.passed || cluster.isOutranked(node, avoided)) call.cancel();
   }, REVIEW_MILLIS);
   try {
-    return await call.reply;
+    const reply = await call.reply;
+    cluster.pin.see(reach(reply), history);
+    return reply;
   } finally {
     clearInterval(review);
     stopListening();

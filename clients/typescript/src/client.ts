@@ -1,11 +1,12 @@
 import { credentials } from "@grpc/grpc-js";
 import { setMaxListeners } from "node:events";
+import { parse } from "./addresses.js";
 import { Cluster } from "./cluster.js";
 import { Deadline } from "./deadline.js";
 import { Decision, type Logic, type Outcome } from "./decide.js";
 import * as decode from "./decode.js";
 import * as encode from "./encode.js";
-import { InvalidError, UnavailableError } from "./errors.js";
+import { UnavailableError } from "./errors.js";
 import type { Facts } from "./facts.js";
 import { Store } from "./generated/kestrel/v1/store_pb.js";
 import type * as model from "./model.js";
@@ -55,14 +56,14 @@ export class Kestrel {
   readonly #timeout: number;
   readonly #closing = new AbortController();
 
-  /** @param addresses the gRPC `host:port` of any node. Give several if that one may be down at the start. */
+  /**
+   * @param addresses the gRPC `host:port` of any node. Give several if that one may be down at the start. A list that
+   * names its cluster, as `ID@host:port,host:port`, never leads to another.
+   */
   constructor(addresses: string | readonly string[], options: KestrelOptions = {}) {
     encode.checkFields("options", options, ["timeout", "tls", "token", "history"]);
     const { timeout = 10_000, tls = false, token, history } = options;
-    const seeds = encode.listOf(addresses).flatMap((list) => list.split(",").map((address) => address.trim()));
-    if (seeds.length === 0 || !seeds.every((address) => /^[^/]+:\d+$/.test(address))) {
-      throw new TypeError("give each address as host:port");
-    }
+    const seeds = parse(encode.listOf(addresses));
     if (token !== undefined && !tls) throw new TypeError("the token would cross the network in the clear; set tls");
     const ca = typeof tls === "object" ? Buffer.from(encode.checkFields("tls", tls, ["ca"]).ca) : null;
     const transport = tls ? credentials.createSsl(ca) : credentials.createInsecure();
@@ -72,14 +73,14 @@ export class Kestrel {
     setMaxListeners(0, this.#closing.signal);
   }
 
-  /** The pinned history. Store it beside any position that you store. */
+  /** The pinned history. A vouch changes it, so store it anew with each position. */
   get history(): string | undefined {
-    return this.#cluster.history;
+    return this.#cluster.pin.history;
   }
 
   /** The furthest position that this client has written or read. Another process can read `{ atLeast }` that. */
   get lastSeen(): number {
-    return Number(this.#cluster.lastSeen);
+    return Number(this.#cluster.pin.lastSeen);
   }
 
   /** Appends the events together or not at all, and resends them with the same key until the answer is final. */
@@ -120,13 +121,7 @@ export class Kestrel {
   async lookUp(key: string, options: model.ConsistencyOptions = {}): Promise<model.KeyState> {
     encode.checkFields("options", options, [...CALL, "consistency"]);
     const request = { key: encode.key(key), atLeast: this.#atLeast(options) };
-    const { head, committed, declined } = await ask(
-      this.#cluster,
-      Store.method.lookUp,
-      request,
-      this.#deadline(options),
-    );
-    this.#cluster.see(head);
+    const { committed, declined } = await ask(this.#cluster, Store.method.lookUp, request, this.#deadline(options));
     if (committed) return decode.committed(key, committed);
     return declined ? decode.declined(key, declined) : { kind: "open", key };
   }
@@ -173,18 +168,14 @@ export class Kestrel {
     query: model.Query,
     options: model.SubscribeOptions = {},
   ): AsyncGenerator<model.Batch, void> {
-    const { after = 0, signal, onRetry } = encode.checkFields("options", options, ["after", "signal", "onRetry"]);
+    encode.checkFields("options", options, ["after", "history", "signal", "onRetry"]);
+    const { after = 0, signal, onRetry } = options;
     const matching = encode.query(query);
     const start = encode.wholeNumber("after", after);
+    const history = options.history?.toLowerCase() ?? this.#cluster.pin.historyOf(start);
     const deadline = () => this.#deadline({ signal });
     try {
-      // Otherwise a wrong address or a position beyond the head would look like a quiet log.
-      const atLeast = start <= this.#cluster.lastSeen ? 0n : undefined;
-      const { head } = await read(this.#cluster, [], atLeast, deadline());
-      if (atLeast === undefined && start > head) {
-        throw new InvalidError("BEYOND_HEAD", "after", `after: ${after} is beyond the end of the log, at ${head}`);
-      }
-      for await (const { events, through } of subscribe(this.#cluster, matching, start, deadline, onRetry)) {
+      for await (const { events, through } of subscribe(this.#cluster, matching, start, history, deadline, onRetry)) {
         yield { events: events.map(decode.event), through: Number(through) };
       }
     } catch (error) {
@@ -205,8 +196,8 @@ export class Kestrel {
   /** Undefined asks for a fresh read. No read goes back behind what this client has seen. */
   #atLeast({ consistency = "fresh" }: model.ConsistencyOptions): bigint | undefined {
     if (consistency === "fresh") return undefined;
-    if (consistency === "any") return this.#cluster.lastSeen;
+    if (consistency === "any") return this.#cluster.pin.lastSeen;
     const wanted = encode.wholeNumber("consistency.atLeast", consistency.atLeast);
-    return wanted > this.#cluster.lastSeen ? wanted : this.#cluster.lastSeen;
+    return wanted > this.#cluster.pin.lastSeen ? wanted : this.#cluster.pin.lastSeen;
   }
 }

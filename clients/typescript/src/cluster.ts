@@ -1,8 +1,11 @@
 import { Metadata, type ChannelCredentials } from "@grpc/grpc-js";
+import { isOf, type AddressList } from "./addresses.js";
 import { Connection, explain } from "./connection.js";
 import type { Deadline } from "./deadline.js";
+import { Discovery } from "./discovery.js";
 import { InvalidError } from "./errors.js";
 import { Admin, NodeStatus_Role, type NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
+import { Pin } from "./pin.js";
 
 /** While all is well, statuses are refreshed this often, and only by calls. An idle client sends nothing. */
 const REFRESH_MILLIS = 2_000;
@@ -19,12 +22,16 @@ const READY = 2;
 const LEADER = 3;
 
 export class Node {
-  /** Its latest status, unless that was of another history or the latest request for it failed. */
+  /** Its latest status, unless the latest request for it failed. */
+  heard?: NodeStatus;
+  /** The same, if it is of the client's history. */
   status?: NodeStatus;
   /** Set if its latest answer turned the token away, or came from another history. */
   denial?: InvalidError;
   problem = "no answer";
   askedAt = -Infinity;
+  /** It has neither answered nor failed yet. */
+  untried = true;
   cancelAsking?: () => void;
 
   constructor(
@@ -45,33 +52,34 @@ export class Node {
   }
 }
 
-/** What the client knows of the cluster: its nodes, its leader, its history and how far its log reaches. */
+/** What the client knows of the cluster: its nodes and its leader. */
 export class Cluster {
-  /** The furthest position that this client has written or read. */
-  lastSeen = 0n;
+  readonly pin: Pin;
 
   readonly #nodes = new Map<string, Node>();
+  /** Until the cluster is found, no node is used. */
+  #discovery?: Discovery;
+  #wrongAddresses?: InvalidError;
   #closed = false;
   /** Since when a ready node has had another history, while no node of this client's has had a leader. */
   #supplanted?: { denial: InvalidError; since: number; confirmed: number };
 
   constructor(
-    private readonly seeds: readonly string[],
+    private readonly seeds: AddressList,
     private readonly credentials: ChannelCredentials,
     private readonly token: (() => string) | undefined,
-    public history: string | undefined,
+    history: string | undefined,
   ) {
-    seeds.forEach((address) => this.#add(address));
-  }
-
-  see(position: bigint): void {
-    if (position > this.lastSeen) this.lastSeen = position;
+    this.pin = new Pin(history);
+    // A history names its cluster too, and goes with every call.
+    if (seeds.cluster || !history) this.#discovery = new Discovery(seeds, history);
+    seeds.addresses.forEach((address) => this.#add(address));
   }
 
   /** A node is usable only once the history is pinned, so every call but Status carries it. */
   headers(pinned = true): Metadata {
     const headers = new Metadata();
-    if (pinned) headers.set("kestrel-history", this.history!);
+    if (pinned) headers.set("kestrel-history", this.pin.history!);
     if (this.token) {
       const token = this.token().trim();
       // gRPC's own complaint would quote the secret.
@@ -88,8 +96,9 @@ export class Cluster {
   async choose(deadline: Deadline, wantsLeader: boolean, avoided?: Node): Promise<Node | undefined> {
     const began = performance.now();
     for (let waits = 0; !deadline.passed; waits++) {
+      if (this.#discovery) this.#review();
       this.throwIfSupplanted();
-      const node = this.#best(wantsLeader, avoided);
+      const node = this.#discovery ? undefined : this.#best(wantsLeader, avoided);
       if (!node) this.#throwIfDenied(began);
       this.refresh(!node || (wantsLeader && node.rank() < LEADER));
       if (node) return node;
@@ -101,6 +110,10 @@ export class Cluster {
 
   /** After a restore, a node of the old history may go on answering, but it will never have a leader again. */
   throwIfSupplanted(): void {
+    for (const { heard, denial } of this.#nodes.values()) {
+      // The client's own cluster has gone on, and the client may not follow.
+      if (heard && denial && isOf(this.pin.history!, heard)) throw denial;
+    }
     const found = this.#supplanted;
     if (!found || found.confirmed - found.since < SUPPLANTED_MILLIS) return;
     if (performance.now() - found.confirmed < 2 * REFRESH_MILLIS) {
@@ -108,6 +121,12 @@ export class Cluster {
       throw found.denial;
     }
     this.#supplanted = undefined;
+  }
+
+  /** The node has turned the client's history away. Its next status tells whether to follow it, pass it over or stop. */
+  suspect(node: Node): void {
+    node.heard = node.status = undefined;
+    node.problem = "it has another history";
   }
 
   /** Whether an attempt that waits on this node would be better off elsewhere. */
@@ -118,7 +137,7 @@ export class Cluster {
   /** Whether some usable node has more of the log than this. */
   isAhead(position: bigint, of: Node): boolean {
     return [...this.#nodes.values()].some(
-      (node) => node !== of && node.rank() >= READY && (node.status!.head > position || this.lastSeen > position),
+      (node) => node !== of && node.rank() >= READY && (node.status!.head > position || this.pin.lastSeen > position),
     );
   }
 
@@ -148,7 +167,8 @@ export class Cluster {
   #throwIfDenied(since: number): void {
     const nodes = [...this.#nodes.values()];
     if (nodes.some((node) => node.status || (node.cancelAsking && !node.silent))) return;
-    const denial = nodes.find((node) => node.denial && !node.cancelAsking && node.askedAt >= since)?.denial;
+    const fresh = nodes.filter((node) => !node.cancelAsking && node.askedAt >= since);
+    const denial = fresh.find((node) => node.denial)?.denial ?? (fresh.length > 0 && this.#wrongAddresses);
     if (denial) throw denial;
   }
 
@@ -157,15 +177,17 @@ export class Cluster {
     try {
       const call = node.connection.unary(Admin.method.status, {}, this.headers(false), STATUS_TIMEOUT_MILLIS);
       node.cancelAsking = call.cancel;
-      this.#learn(node, await call.reply);
+      node.heard = await call.reply;
+      node.denial = undefined;
     } catch (error) {
       const { message, invalid } = explain(error);
-      node.status = undefined;
+      node.heard = node.status = undefined;
       node.denial = invalid;
       node.problem = message;
     } finally {
       node.cancelAsking = undefined;
-      this.#noteIfSupplanted();
+      node.untried = false;
+      if (!this.#closed) this.#review();
     }
   }
 
@@ -195,24 +217,54 @@ export class Cluster {
       .some((voters) => count > voters.length / 2 || voters.every((voter) => voter.grpcAddress !== foreign.address));
   }
 
-  #learn(node: Node, status: NodeStatus): void {
-    // A node that is not ready may have an old disk, so its word pins nothing.
-    if (status.ready && status.history) this.history ??= status.history;
-    const foreign = this.history !== undefined && status.history !== this.history;
-    node.status = foreign ? undefined : status;
+  /** Any status may change the client's history, and with it what every other one means. */
+  #review(): void {
+    const nodes = [...this.#nodes.values()];
+    const heard = new Map(nodes.flatMap((node) => (node.heard ? [[node.address, node.heard] as const] : [])));
+    let own: NodeStatus[] = [];
+    if (this.#discovery) {
+      const unheard = this.seeds.addresses.some((address) => this.#nodes.get(address)?.untried);
+      const found = this.#discovery.judge(heard, unheard);
+      this.#wrongAddresses = found.denial;
+      own = found.own;
+      if (found.ready) {
+        this.pin.follow(found.ready);
+        this.#discovery = undefined;
+      }
+    }
+    if (!this.#discovery) {
+      heard.forEach((status) => this.pin.follow(status));
+      own = [...heard.values()].filter((status) => status.history === this.pin.history);
+    }
+    for (const node of nodes) {
+      if (node.heard) this.#classify(node, node.heard, own.includes(node.heard));
+    }
+    if (!this.#discovery) this.#noteIfSupplanted();
+  }
+
+  #classify(node: Node, status: NodeStatus, isOwn: boolean): void {
+    const isNews = isOwn && node.status !== status;
+    node.status = isOwn ? status : undefined;
     node.denial = undefined;
     node.problem = status.ready ? "the connection was lost" : `not ready: ${status.waitingFor}`;
-    if (foreign && status.ready) {
-      node.problem = `the cluster has history ${status.history}, but this client is pinned to ${this.history}`;
-      node.denial = new InvalidError("OTHER_HISTORY", "history", node.problem);
+    if (isNews) this.#learnMembers(node, status);
+    if (isOwn || !status.ready) return;
+    if (this.#discovery) {
+      node.problem = "not known to be of the cluster that is meant";
+      return;
     }
-    if (foreign || this.#closed) return;
+    node.problem = `the cluster has history ${status.history}, but this client is pinned to ${this.pin.history}`;
+    // One that has yet to hear of a vouch is only behind.
+    if (!this.pin.hasLeft(status.history)) node.denial = new InvalidError("OTHER_HISTORY", "history", node.problem);
+  }
 
+  #learnMembers(node: Node, status: NodeStatus): void {
     const members = status.members.map((member) => member.grpcAddress);
     members.filter((address) => address !== "").forEach((address) => this.#add(address));
     if (node.rank() >= LEADER && !members.includes("")) {
       for (const other of this.#nodes.values()) {
-        if (!other.status && ![...members, ...this.seeds].includes(other.address)) this.#remove(other);
+        const isListed = [...members, ...this.seeds.addresses].includes(other.address);
+        if (other.heard?.history !== status.history && !isListed) this.#remove(other);
       }
     }
     this.refresh(false);
@@ -225,7 +277,7 @@ export class Cluster {
 
   #remove(node: Node): void {
     this.#nodes.delete(node.address);
-    node.status = undefined;
+    node.heard = node.status = undefined;
     node.cancelAsking?.();
     node.connection.close();
   }

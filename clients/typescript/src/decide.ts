@@ -148,8 +148,17 @@ export class Decision<F extends Facts, R> {
   }
 }
 
-/** Tags are a set. */
+/** These describe an attempt and not what happened, so each retry may have new values. */
+const TRACE_CONTEXT = ["traceparent", "tracestate", "baggage"];
+
+/** Tags are a set, and trace context is no content. */
 function isSame(one: wire.Event, other: wire.Event): boolean {
-  const normal = (event: wire.Event) => ({ ...event, tags: [...new Set(event.tags)].sort() });
+  const normal = (event: wire.Event) => ({
+    ...event,
+    tags: [...new Set(event.tags)].sort(),
+    metadata: Object.fromEntries(
+      Object.entries(event.metadata).filter(([name]) => !TRACE_CONTEXT.includes(name.toLowerCase())),
+    ),
+  });
   return equals(wire.EventSchema, normal(one), normal(other));
 }

@@ -163,6 +163,11 @@ export interface ReadOptions extends CountOptions {
 export interface SubscribeOptions {
   /** Exclusive. The default is 0, the start of the log. */
   after?: number;
+  /**
+   * The history that a stored `after` belongs to. If the cluster has a later one by now, the subscription carries on
+   * only if it may, and the events up to `after` are the same there. Otherwise it throws `OTHER_HISTORY`.
+   */
+  history?: string;
   signal?: AbortSignal;
   /** Told why, each time that the subscription has lost its node or found none. It carries on by itself. */
   onRetry?: (reason: string) => void;

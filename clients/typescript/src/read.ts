@@ -1,26 +1,38 @@
-import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import type { MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import { attempt } from "./attempt.js";
 import type { Cluster, Node } from "./cluster.js";
 import { explain, type Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 
-/** A call that changes nothing, and so can be tried anywhere, any number of times. */
-export async function ask<I extends DescMessage, O extends DescMessage>(
+type Question = typeof wire.ReadSchema | typeof wire.LookUpSchema;
+type Answer = typeof wire.ReadResultSchema | typeof wire.KeyLookupSchema;
+
+/**
+ * A call that changes nothing, and so can be tried anywhere, any number of times.
+ * @param forASubscription it may be made where other calls may not, and no caller sees its answer
+ */
+export async function ask<I extends Question, O extends Answer>(
   cluster: Cluster,
   method: Method<I, O>,
-  request: MessageInitShape<I>,
+  request: MessageInitShape<I> & { atLeast?: bigint; selections?: wire.Selection[] },
   deadline: Deadline,
+  forASubscription = false,
 ): Promise<MessageShape<O>> {
+  const madeIn = cluster.pin.historyOfACall;
+  const positions = [request.atLeast, ...(request.selections ?? []).map(({ after }) => after)];
+  const reach = (reply: MessageShape<O>) => (reply as MessageShape<Answer>).head;
   let avoided: Node | undefined;
   for (let failures = 0; ; failures++) {
     const node = await cluster.choose(deadline, true, avoided);
     if (!node) throw deadline.error();
+    if (!forASubscription) cluster.pin.admitCall(madeIn, positions);
     try {
-      return await attempt(cluster, node, method, request, { deadline, failures, avoided });
+      return await attempt(cluster, node, method, request, reach, { deadline, failures, avoided });
     } catch (error) {
       const { message, invalid, refused } = explain(error);
-      if (invalid) throw invalid;
+      if (invalid?.code === "OTHER_HISTORY") cluster.suspect(node);
+      else if (invalid) throw invalid;
       deadline.reason = `${node.address}: ${message}`;
       avoided = node;
       cluster.refresh(true);
@@ -40,7 +52,6 @@ export async function read(
   deadline: Deadline,
 ): Promise<wire.ReadResult> {
   const result = await ask(cluster, wire.Store.method.read, { selections, atLeast }, deadline);
-  cluster.see(result.head);
   for (const [index, whole] of result.matches.entries()) {
     let rest = remainder(selections[index]!, whole.events, result.head);
     while (whole.truncated && rest.limit !== 0n) {

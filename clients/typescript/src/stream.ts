@@ -4,7 +4,7 @@ import { explain, type Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
-import { beyond, remainder } from "./read.js";
+import { ask, beyond, remainder } from "./read.js";
 
 /** A healthy stream has a message at least each second. */
 const SILENT_MILLIS = 2_000;
@@ -13,8 +13,10 @@ const MOST_REPORTS_BEHIND = 3;
 
 interface Source<I extends DescMessage, O extends DescMessage> {
   method: Method<I, O>;
-  /** Asks for what follows the last message that was taken. */
+  /** Asks for what follows the last message that was taken. It throws if that is not to be had in the pinned history. */
   request(): MessageInitShape<I>;
+  /** The furthest position that a message proves to be committed. */
+  reach(message: MessageShape<O>): bigint;
   /** False if the message shows that its node, though alive, is being left behind. */
   keepsUp(message: MessageShape<O>, node: Node): boolean;
   /** Whether the node ending the stream means that everything was delivered. */
@@ -36,6 +38,7 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
     if (node) {
       let reason = "it ended the stream";
       let pause = 0;
+      const { history } = cluster.pin;
       const stream = node.connection.stream(source.method, source.request(), cluster.headers());
       // Cancelling raises an error, also after the iterator has stopped listening.
       stream.on("error", () => {});
@@ -52,6 +55,7 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
           const next = await messages.next().finally(() => clearTimeout(silence));
           if (next.done && source.finite) return;
           if (next.done || deadline.aborted) break;
+          cluster.pin.see(source.reach(next.value), history);
           if (!source.keepsUp(next.value, node)) {
             reason = "it has fallen behind";
             break;
@@ -63,7 +67,8 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
       } catch (error) {
         if (error instanceof InvalidError) throw error;
         const { message, invalid, refused } = explain(error);
-        if (invalid) throw invalid;
+        if (invalid?.code === "OTHER_HISTORY") cluster.suspect(node);
+        else if (invalid) throw invalid;
         reason = message;
         pause = refused?.retryAfterMillis ?? 0;
       } finally {
@@ -81,21 +86,39 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
   }
 }
 
-/** History and then live events, for ever. */
+/**
+ * History and then live events, for ever.
+ * @param history the one that `after` belongs to; undefined for the first that the client pins
+ */
 export async function* subscribe(
   cluster: Cluster,
   query: wire.Query,
   after: bigint,
+  history: string | undefined,
   deadline: () => Deadline,
   onRetry?: (reason: string) => void,
 ): AsyncGenerator<wire.Delivery> {
+  const admit = () => {
+    cluster.pin.admitReader(history, after);
+    history = cluster.pin.history;
+  };
+  // Otherwise a wrong address or a position beyond the head would look like a quiet log.
+  const atLeast = after <= cluster.pin.lastSeen ? 0n : undefined;
+  const { head } = await ask(cluster, wire.Store.method.read, { atLeast }, deadline(), true);
+  admit();
+  if (atLeast === undefined && after > head) {
+    throw new InvalidError("BEYOND_HEAD", "after", `after: ${after} is beyond the end of the log, at ${head}`);
+  }
+
   let reportsBehind = 0;
   const deliveries = resuming(cluster, {
     method: wire.Store.method.subscribe,
     request() {
+      admit();
       reportsBehind = 0;
       return { query, after };
     },
+    reach: ({ through }) => through,
     // A node that is cut off from the others goes on reporting the same position, as an idle cluster does.
     keepsUp({ through }, node) {
       cluster.refresh(false);
@@ -109,7 +132,6 @@ export async function* subscribe(
   });
   for await (const delivery of deliveries) {
     if (delivery.through > after) after = delivery.through;
-    cluster.see(after);
     yield delivery;
   }
 }
@@ -121,17 +143,22 @@ export async function* scan(
   atLeast: bigint | undefined,
   deadline: () => Deadline,
 ): AsyncGenerator<wire.StoredEvent[]> {
+  const madeIn = cluster.pin.historyOfACall;
+  const positions = [atLeast, selection.after];
   let head: bigint | undefined;
   const pages = resuming(cluster, {
     method: wire.Store.method.scan,
-    request: () => ({ selection, atLeast: head ?? atLeast }),
+    request() {
+      cluster.pin.admitCall(madeIn, positions);
+      return { selection, atLeast: head ?? atLeast };
+    },
+    reach: (page) => page.head,
     keepsUp: () => true,
     finite: true,
     deadline,
   });
   for await (const page of pages) {
     head ??= page.head;
-    cluster.see(head);
     const events = page.matches?.events ?? [];
     selection = remainder(selection, events, head);
     if (page.searchedTo > 0n) selection = beyond(selection, page.searchedTo);

@@ -29,14 +29,22 @@ export function invalid(key: string, { code, field, message }: InvalidError): In
   return { kind: "invalid", key, code, field, message };
 }
 
+function reach({ answer }: wire.AppendResult): bigint {
+  if (answer.case === "committed") return answer.value.last;
+  if (answer.case === "declined") return answer.value.position;
+  return answer.case === "conflict" ? (answer.value.cause.value as wire.BrokenClause).position : 0n;
+}
+
 /** Sends the same request until it has a final answer, or the deadline passes. */
 async function settle<I extends DescMessage>(
   cluster: Cluster,
   method: Method<I, typeof wire.AppendResultSchema>,
-  request: MessageInitShape<I> & { key: string },
+  request: MessageInitShape<I> & { key: string; condition?: wire.Clause[] },
   deadline: Deadline,
 ): Promise<AppendResult> {
-  const { key } = request;
+  const { key, condition = [] } = request;
+  const madeIn = cluster.pin.historyOfACall;
+  const positions = condition.map(({ after }) => after);
   // Once an attempt may have reached the log, no refusal of a later one proves anything.
   let inDoubt = false;
   let avoided: Node | undefined;
@@ -51,6 +59,7 @@ async function settle<I extends DescMessage>(
     let node: Node | undefined;
     try {
       node = await cluster.choose(deadline, true, avoided);
+      cluster.pin.admitCall(madeIn, positions);
     } catch (denial) {
       return turnedAway(denial as InvalidError);
     }
@@ -58,7 +67,7 @@ async function settle<I extends DescMessage>(
 
     let answer: wire.AppendResult["answer"];
     try {
-      ({ answer } = await attempt(cluster, node, method, request, { deadline, failures, avoided }));
+      ({ answer } = await attempt(cluster, node, method, request, reach, { deadline, failures, avoided }));
     } catch (error) {
       const failure = explain(error);
       // A node checks the token before it reads the request. Any other failure of the call leaves the outcome open.
@@ -71,18 +80,18 @@ async function settle<I extends DescMessage>(
     let pause = 0;
     switch (answer.case) {
       case "committed":
-        cluster.see(answer.value.last);
         return decode.committed(key, answer.value);
       case "declined":
-        cluster.see(answer.value.position);
         return decode.declined(key, answer.value);
       case "conflict": {
         const { clause, position } = answer.value.cause.value as wire.BrokenClause;
-        cluster.see(position);
         return { kind: "conflict", key, clause, position: Number(position) };
       }
       case "invalid":
-        return turnedAway(decode.invalid(answer.value));
+        if (answer.value.kind !== wire.Invalid_Kind.OTHER_HISTORY) return turnedAway(decode.invalid(answer.value));
+        deadline.reason = `${node.address}: ${answer.value.message}`;
+        cluster.suspect(node);
+        break;
       case "refused":
         deadline.reason = `${node.address}: ${answer.value.reason}`;
         pause = answer.value.retryAfterMillis;

@@ -1,5 +1,6 @@
 import { Fact } from "@kestrel/client";
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { describe, test } from "node:test";
 import { Deadline } from "../src/deadline.js";
 import { Invalid_Kind } from "../src/generated/kestrel/v1/store_pb.js";
@@ -31,9 +32,14 @@ test("a resend is the same request, whatever the caller changes meanwhile", asyn
 });
 
 test("Invalid does not undo an unanswered attempt", async (t) => {
-  const { kestrel } = await scripted(t, { append: [BREAK, answer("invalid", { kind: Invalid_Kind.OTHER_HISTORY })] });
-  assert.equal((await kestrel.append(sale)).kind, "unknown");
-  assert.equal((await kestrel.append(sale)).kind, "invalid");
+  for (const kind of [Invalid_Kind.BEYOND_HEAD, Invalid_Kind.OTHER_HISTORY]) {
+    const { kestrel, received, status } = await scripted(t, { append: [BREAK, answer("invalid", { kind })] });
+    const inDoubt = kestrel.append(sale);
+    await received(2);
+    if (kind === Invalid_Kind.OTHER_HISTORY) status.history = randomUUID();
+    assert.equal((await inDoubt).kind, "unknown");
+    assert.equal((await kestrel.append(sale)).kind, "invalid");
+  }
 });
 
 test("aborting or closing gives Unknown once the append is sent, and Refused before", async (t) => {

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing, closing
 from typing import Any, Self
+from uuid import UUID
 
 import grpc
 
@@ -87,16 +88,24 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         """How many events match, by a fresh read."""
         return await self._run(_calls.count(self._cluster, query, self._budget(timeout)))
 
-    async def subscribe(self, query: Query = _EVERYTHING, *, after: int = 0) -> AsyncGenerator[StoredEvent, None]:
-        """History and then live events, with no gap or duplicate, through any outage, until the client is closed."""
-        async with aclosing(self.deliveries(query, after=after)) as deliveries:
+    async def subscribe(
+        self, query: Query = _EVERYTHING, *, after: int = 0, history: UUID | str | None = None
+    ) -> AsyncGenerator[StoredEvent, None]:
+        """History and then live events, with no gap or duplicate, through any outage, until the client is closed.
+
+        `history` is the one that a stored `after` belongs to. If the cluster has a later one by now, the subscription
+        carries on only if it may, and the events up to `after` are the same there. Otherwise it raises `Invalid`.
+        """
+        async with aclosing(self.deliveries(query, after=after, history=history)) as deliveries:
             async for delivery in deliveries:
                 for event in delivery.events:
                     yield event
 
-    async def deliveries(self, query: Query = _EVERYTHING, *, after: int = 0) -> AsyncGenerator[Delivery, None]:
+    async def deliveries(
+        self, query: Query = _EVERYTHING, *, after: int = 0, history: UUID | str | None = None
+    ) -> AsyncGenerator[Delivery, None]:
         """As `subscribe`, but in batches that also report progress when nothing matches. It suits checkpoints."""
-        with closing(Subscription(self._cluster, query, after)) as subscription:
+        with closing(Subscription(self._cluster, query, after, history)) as subscription:
             while delivery := await self._run(subscription.next()):
                 yield delivery
 

@@ -56,9 +56,10 @@ class BaseClient(Generic[ChannelT]):
         """Connects when it is first used.
 
         Args:
-            addresses: The `host:port` of one or more nodes. The client finds the rest.
+            addresses: The `host:port` of one or more nodes. The client finds the rest. A list that names its
+                cluster, as `ID@host:port,host:port`, never leads to another.
             timeout: How many seconds a call may take, retries included, unless it has a timeout of its own.
-            history: Accept only this history, to which stored positions belong. Otherwise the first heard is pinned.
+            history: The history to which stored positions belong. Otherwise the first heard is pinned.
             token: A token, or a quick function that gives the current one. It needs `tls`.
             tls: The PEM file of the only certificate authority to trust, or any credentials of gRPC.
         """
@@ -66,7 +67,7 @@ class BaseClient(Generic[ChannelT]):
             raise TypeError("give each address as an argument of its own: Client(*addresses)")
         if token is not None and tls is None:
             raise ValueError("the token would cross the network in the clear; give tls too")
-        self._cluster = Cluster(addresses, UUID(history) if isinstance(history, str) else history, token)
+        self._cluster = Cluster(addresses, None if history is None else str(UUID(str(history))), token)
         self._timeout = timeout
         if isinstance(tls, str | os.PathLike):
             tls = grpc.ssl_channel_credentials(Path(tls).read_bytes())
@@ -77,13 +78,16 @@ class BaseClient(Generic[ChannelT]):
 
     @property
     def history(self) -> UUID | None:
-        """The history that this client is pinned to, once a node has answered. Keep it with any stored position."""
-        return self._cluster.history
+        """The history that this client is pinned to, once a node has answered. A vouch changes it, so store it anew
+        with each position.
+        """
+        history = self._cluster.pin.history
+        return None if history is None else UUID(history)
 
     @property
     def last_seen(self) -> int:
         """The furthest position that this client has written or seen. Another client can read `at_least` it."""
-        return self._cluster.last_seen
+        return self._cluster.pin.last_seen
 
     def _budget(self, timeout: float | None) -> Budget:
         return Budget(self._timeout if timeout is None else timeout)

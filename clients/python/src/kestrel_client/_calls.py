@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Sequence
+from typing import TypeVar
 
 from . import _wire
 from ._cluster import Cluster
@@ -10,6 +11,8 @@ from ._model import Committed, Query, ReadResult
 from ._proto import store_pb2 as pb
 from ._steps import Budget, Setback, Steps, refusal
 
+AnswerT = TypeVar("AnswerT", pb.ReadResult, pb.KeyLookup)
+
 
 def settle(cluster: Cluster, request: pb.Append | pb.Abandon, budget: Budget) -> Steps[Committed]:
     """Sends the very same request until it has a final answer."""
@@ -17,13 +20,16 @@ def settle(cluster: Cluster, request: pb.Append | pb.Abandon, budget: Budget) ->
     # Once an attempt may have reached the log, no refusal of a later one proves anything.
     in_doubt = False
     reason = "the call had no time left"
+    made_in = cluster.pin.history_of_a_call()
+    furthest = max((clause.after for clause in request.condition), default=0) if isinstance(request, pb.Append) else 0
     while budget.left() and not cluster.closed:
         address = None
         try:
             address = yield from cluster.choose(budget)
             if not budget.left():
                 break
-            return (yield from _attempt(cluster, address, method, request, budget))
+            history = cluster.pin.admit_call(made_in, furthest)
+            return (yield from _attempt(cluster, address, method, request, budget, history))
         except Setback as setback:
             in_doubt |= address is not None and not setback.refused
             reason = str(setback)
@@ -46,20 +52,20 @@ def settle(cluster: Cluster, request: pb.Append | pb.Abandon, budget: Budget) ->
 
 
 def _attempt(
-    cluster: Cluster, address: str, method: str, request: pb.Append | pb.Abandon, budget: Budget
+    cluster: Cluster, address: str, method: str, request: pb.Append | pb.Abandon, budget: Budget, history: str
 ) -> Steps[Committed]:
     started = time.monotonic()
-    result = pb.AppendResult.FromString((yield from cluster.call(address, method, request, budget)))
+    result = pb.AppendResult.FromString((yield from cluster.call(address, method, request, budget, history)))
     match result.WhichOneof("answer"):
         case "committed":
-            cluster.see(result.committed.last)
+            cluster.pin.see(result.committed.last, history)
             return _wire.committed(result.committed)
         case "conflict":
             broken = result.conflict.broken_clause
-            cluster.see(broken.position)
+            cluster.pin.see(broken.position, history)
             raise Conflict(broken.clause, broken.position)
         case "declined":
-            cluster.see(result.declined.position)
+            cluster.pin.see(result.declined.position, history)
             raise _wire.declined(result.declined)
         case "invalid":
             invalid = _wire.invalid(result.invalid)
@@ -81,8 +87,7 @@ def abandon(cluster: Cluster, key: str, budget: Budget) -> Steps[Committed | Non
 
 
 def look_up(cluster: Cluster, key: str, budget: Budget) -> Steps[Committed | None]:
-    found = pb.KeyLookup.FromString((yield from _ask(cluster, "Store/LookUp", pb.LookUp(key=key), budget)))
-    cluster.see(found.head)
+    found = yield from _ask(cluster, "Store/LookUp", pb.LookUp(key=key), pb.KeyLookup, budget, furthest=0)
     return _wire.committed(found.committed) if found.HasField("committed") else None
 
 
@@ -141,18 +146,36 @@ def _read(
     cluster: Cluster, selections: Sequence[pb.Selection], at_least: int | None, budget: Budget
 ) -> Steps[pb.ReadResult]:
     # A read that may lag still reaches all that this client has written or seen.
-    request = pb.Read(selections=selections, at_least=None if at_least is None else max(at_least, cluster.last_seen))
-    result = pb.ReadResult.FromString((yield from _ask(cluster, "Store/Read", request, budget)))
-    cluster.see(result.head)
-    return result
+    wanted = None if at_least is None else max(at_least, cluster.pin.last_seen)
+    furthest = max([at_least or 0, *(selection.after for selection in selections)])
+    request = pb.Read(selections=selections, at_least=wanted)
+    return (yield from _ask(cluster, "Store/Read", request, pb.ReadResult, budget, furthest))
 
 
-def _ask(cluster: Cluster, method: str, request: pb.Read | pb.LookUp, budget: Budget) -> Steps[bytes]:
+def head(cluster: Cluster, budget: Budget) -> Steps[int]:
+    """A fresh one, for a subscription, which may carry on where other calls may not."""
+    return (yield from _ask(cluster, "Store/Read", pb.Read(), pb.ReadResult, budget, furthest=None)).head
+
+
+def _ask(
+    cluster: Cluster,
+    method: str,
+    request: pb.Read | pb.LookUp,
+    answer: type[AnswerT],
+    budget: Budget,
+    furthest: int | None,
+) -> Steps[AnswerT]:
+    """`furthest` is that of the caller's positions in the request, or None if no caller has made it."""
     reason = "the call had no time left"
+    pin = cluster.pin
+    made_in = pin.history_of_a_call()
     while budget.left() and not cluster.closed:
         try:
             address = yield from cluster.choose(budget)
-            return (yield from cluster.call(address, method, request, budget))
+            history = pin.admit_reader(None, 0) if furthest is None else pin.admit_call(made_in, furthest)
+            found = answer.FromString((yield from cluster.call(address, method, request, budget, history)))
+            pin.see(found.head, history)
+            return found
         except Setback as setback:
             reason = str(setback)
             yield budget.pause(setback.retry_after)

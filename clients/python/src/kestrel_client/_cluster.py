@@ -1,17 +1,19 @@
-"""Which node to call, and what the client has learnt: the members, the history and the furthest position."""
+"""Which node to call, and what the client has learnt: the cluster and its members."""
 
 import math
 import random
 import threading
 import time
 from collections.abc import Callable, Iterable
-from uuid import UUID
 
 from google.protobuf.message import Message
 
+from . import _addresses
+from ._discovery import Discovery, statuses
 from ._errors import Invalid
+from ._pin import Pin
 from ._proto import admin_pb2
-from ._steps import Budget, Call, Calls, Metadata, Setback, Steps
+from ._steps import Budget, Call, Metadata, Setback, Steps
 
 # How often to ask who leads, and how long a node that has failed is not sought out as the leader.
 _REVIEW_SECONDS = 5.0
@@ -22,10 +24,10 @@ _WITNESS_SECONDS = 1.0
 class Cluster:
     """Sends every call to one node, which is the leader when it can be reached. Any other node passes appends on."""
 
-    def __init__(self, seeds: Iterable[str], history: UUID | None, token: str | Callable[[], str] | None) -> None:
-        self._seeds = list(seeds)
-        if not self._seeds:
-            raise ValueError("give the host:port of at least one node")
+    def __init__(self, addresses: Iterable[str], history: str | None, token: str | Callable[[], str] | None) -> None:
+        name, self._seeds = _addresses.parse(addresses)
+        # A history names its cluster too, and goes with every call.
+        self._discovery = None if history and not name else Discovery(name, self._seeds, history)
         self._token = token
         self._lock = threading.Lock()
         self._failed_at = dict.fromkeys(self._seeds, -math.inf)
@@ -33,17 +35,12 @@ class Cluster:
         self._waited_for: dict[str, float] = {}
         self._current: str | None = None
         self._review_at = 0.0
-        self.history = history
-        self.last_seen = 0
+        self.pin = Pin(history)
         self.closed = False
 
-    def see(self, position: int) -> None:
-        with self._lock:
-            self.last_seen = max(self.last_seen, position)
-
-    def metadata(self) -> Metadata:
+    def metadata(self, history: str | None) -> Metadata:
         token = self._token() if callable(self._token) else self._token
-        headers = {"kestrel-history": self.history and str(self.history), "authorization": token and f"Bearer {token}"}
+        headers = {"kestrel-history": history, "authorization": token and f"Bearer {token}"}
         return tuple((name, value) for name, value in headers.items() if value)
 
     def avoid(self, address: str) -> None:
@@ -61,7 +58,15 @@ class Cluster:
             # Other calls carry on with the current node while this one reviews it.
             self._review_at = time.monotonic() + _REVIEW_SECONDS
             address = self._current or min(self._failed_at, key=lambda a: (self._failed_at[a], random.random()))
-        status = yield from self._status(address, budget)
+        if discovery := self._discovery:
+            address, status, others = yield from discovery.find(self.metadata(None), budget)
+            self.pin.follow(status)
+            self._discovery = None
+            for other in others:
+                self.avoid(other)
+            yield from self._learn(address, status, budget)
+        else:
+            status = yield from self._status(address, budget)
         if not status.leader:
             # It may be cut off, and would then lag for ever. So it gets only this one call.
             self.avoid(address)
@@ -77,10 +82,11 @@ class Cluster:
             self._current = address
         return address
 
-    def call(self, address: str, method: str, request: Message, budget: Budget) -> Steps[bytes]:
+    def call(self, address: str, method: str, request: Message, budget: Budget, history: str | None) -> Steps[bytes]:
         started = time.monotonic()
+        metadata = self.metadata(history)
         try:
-            reply: bytes = yield Call(address, f"/kestrel.v1.{method}", request, self.metadata(), budget.for_attempt())
+            reply: bytes = yield Call(address, f"/kestrel.v1.{method}", request, metadata, budget.for_attempt())
         except Setback:
             self.failed(address, budget, started)
             raise
@@ -98,7 +104,20 @@ class Cluster:
         # It may be one stray node, and the next call may find the right ones.
         if invalid.kind in ("OTHER_HISTORY", "UNAUTHENTICATED"):
             self.avoid(address)
-        if invalid.kind == "OTHER_HISTORY" and (yield from self._may_be_stray(address, budget)):
+        if invalid.kind != "OTHER_HISTORY":
+            return
+        status = (yield from self._witnesses([address], budget.for_attempt())).get(address)
+        if status is None:
+            raise Setback(f"{address} has another history, and has not said which", refused=True)
+        yield from self._pass_over_if_it_may_be(address, status, budget)
+
+    def _pass_over_if_it_may_be(self, address: str, status: admin_pb2.NodeStatus, budget: Budget) -> Steps[None]:
+        """For a node that has turned the client's history away. Returns only if that is the cluster's word."""
+        pinned = self.pin.history or ""
+        if status.history == pinned or self.pin.has_left(status.history) or not status.ready:
+            raise Setback(f"{address} and this client were not yet in the same history", refused=True)
+        # If it is of this cluster, that has gone on, and the client may not follow.
+        if not _addresses.is_of(pinned, status) and (yield from self._may_be_stray(address, budget)):
             raise Setback(f"{address} has another history, and may belong to another cluster", refused=True)
 
     def _may_be_stray(self, foreign: str, budget: Budget) -> Steps[bool]:
@@ -114,38 +133,30 @@ class Cluster:
         own_voters = set()
         for addresses in rounds:
             started, timeout = time.monotonic(), min(_WITNESS_SECONDS, budget.left())
-            statuses = yield from self._witnesses(addresses, timeout)
+            answers = yield from self._witnesses(addresses, timeout)
             waited = min(timeout, time.monotonic() - started)
             with self._lock:
-                self._waited_for = {a: seconds for a, seconds in self._waited_for.items() if a not in statuses}
-            for status in statuses.values():
+                self._waited_for = {a: seconds for a, seconds in self._waited_for.items() if a not in answers}
+            for status in answers.values():
                 voters = {member.id: member.grpc_address for member in status.members if member.voter}
                 # A read replica proves nothing, since it outlives a restore.
-                if status.history == str(self.history) and status.node in voters:
+                if _addresses.is_of(self.pin.history or "", status) and status.node in voters:
                     own_voters.add(status.node)
                     # A restore may leave a voter behind too, so only a majority outweighs one of their own addresses.
                     if foreign not in voters.values() or len(own_voters) > len(voters) / 2:
                         return True
-            silent = [a for a in addresses if a not in statuses]
+            silent = [a for a in addresses if a not in answers]
             if silent and waited >= timeout / 2 and not self._have_had_their_time(silent, waited):
                 return True  # the call had too little time left to tell
         return False
 
     def _witnesses(self, addresses: list[str], timeout: float) -> Steps[dict[str, admin_pb2.NodeStatus]]:
-        """The status of each that answers."""
-        request = admin_pb2.StatusRequest()
-        calls = tuple(Call(a, "/kestrel.v1.Admin/Status", request, self.metadata(), timeout) for a in addresses)
-        try:
-            outcomes = [(yield calls[0])] if len(calls) == 1 else (yield Calls(calls))
-        except (Setback, Invalid):
-            return {}
-        statuses = {}
-        for address, outcome in zip(addresses, outcomes, strict=True):
-            if isinstance(outcome, bytes):
-                statuses[address] = admin_pb2.NodeStatus.FromString(outcome)
-            elif not isinstance(outcome, Setback | Invalid):
-                raise outcome
-        return statuses
+        """The status of each that answers. The client may move to the history of one."""
+        outcomes = yield from statuses(addresses, self.metadata(None), timeout)
+        answers = {address: node for address, node in outcomes.items() if isinstance(node, admin_pb2.NodeStatus)}
+        for status in answers.values():
+            self.pin.follow(status)
+        return answers
 
     def _have_had_their_time(self, silent: list[str], waited: float) -> bool:
         """The waits of several calls add up, or short ones would never notice a restore beside a lost machine."""
@@ -159,19 +170,25 @@ class Cluster:
             return True
 
     def _status(self, address: str, budget: Budget) -> Steps[admin_pb2.NodeStatus]:
-        reply = yield from self.call(address, "Admin/Status", admin_pb2.StatusRequest(), budget)
+        reply = yield from self.call(address, "Admin/Status", admin_pb2.StatusRequest(), budget, None)
         status = admin_pb2.NodeStatus.FromString(reply)
+        yield from self._learn(address, status, budget)
+        return status
+
+    def _learn(self, address: str, status: admin_pb2.NodeStatus, budget: Budget) -> Steps[None]:
+        """Raises unless the node is ready, and of the client's history."""
+        self.pin.follow(status)
         if not status.ready or not status.history:
             self.avoid(address)
             raise Setback(f"{status.node} is not ready: {status.waiting_for}")
+        if status.history != self.pin.history:
+            self.avoid(address)
+            yield from self._pass_over_if_it_may_be(address, status, budget)
+            advice = "Check the address; after a restore or a loss, drop every saved position and connect afresh"
+            message = f"{address} has history {status.history}, not {self.pin.history}. {advice}"
+            raise Invalid("OTHER_HISTORY", "history", message)
         voters = [member.grpc_address for member in status.members if member.voter]
         with self._lock:
-            self.history = self.history or UUID(status.history)
-            if self.history == UUID(status.history):
-                # Only a full list from a node that has a leader says who has left.
-                kept = self._seeds if status.leader and all(voters) else self._failed_at
-                self._failed_at = {a: self._failed_at.get(a, -math.inf) for a in [*kept, *voters] if a}
-                return status
-        other = Invalid("OTHER_HISTORY", "history", f"{address} has history {status.history}, not {self.history}")
-        yield from self.found_invalid(address, other, budget)
-        raise other
+            # Only a full list from a node that has a leader says who has left.
+            kept = self._seeds if status.leader and all(voters) else self._failed_at
+            self._failed_at = {a: self._failed_at.get(a, -math.inf) for a in [*kept, *voters] if a}

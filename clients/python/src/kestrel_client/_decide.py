@@ -11,6 +11,9 @@ from ._model import Committed, Event
 from ._proto import store_pb2 as pb
 from ._steps import Budget, Steps
 
+# These describe an attempt and not what happened, so each retry may have new values.
+_TRACE_CONTEXT = ("traceparent", "tracestate", "baggage")
+
 
 def decide(
     cluster: Cluster, given: Iterable[Fact[Any]], logic: Logic, limits: Limits, own_key: str | None, budget: Budget
@@ -58,7 +61,10 @@ def decide(
             return Committed(earlier.first, earlier.last, duplicate=True)
     except Refused as refused:
         raise Unknown(key, f"the key has committed, but its events could not be read: {refused}") from refused
-    raise KeyReused("KEY_REUSED", "key", f"{key!r} has committed events that this decision does not append")
+    positions = f" positions {earlier.first} to {earlier.last}" if earlier else ""
+    raise KeyReused(
+        "KEY_REUSED", "key", f"{key!r} has committed{positions}, with events that this decision does not append"
+    )
 
 
 def _committed_in_spite_of(fault: Exception, cluster: Cluster, own_key: str | None, budget: Budget) -> Steps[Committed]:
@@ -89,4 +95,5 @@ def _committed_by_this_decision(
 
 
 def _content(event: Event) -> tuple[object, ...]:
-    return event.type, set(event.tags), event.data, event.id, event.metadata
+    metadata = {name: value for name, value in event.metadata.items() if name.lower() not in _TRACE_CONTEXT}
+    return event.type, set(event.tags), event.data, event.id, metadata

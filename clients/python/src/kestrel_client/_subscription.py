@@ -4,6 +4,7 @@ import logging
 import math
 import time
 from typing import Any
+from uuid import UUID
 
 from . import _calls, _wire
 from ._cluster import Cluster
@@ -24,8 +25,10 @@ _LOG = logging.getLogger("kestrel_client")
 
 
 class Subscription:
-    def __init__(self, cluster: Cluster, query: Query, after: int) -> None:
+    def __init__(self, cluster: Cluster, query: Query, after: int, history: UUID | str | None) -> None:
         self._cluster = cluster
+        # The one that `_through` belongs to. None stands for the first that the client pins.
+        self._history = cluster.pin.history_of(after) if history is None else str(UUID(str(history)))
         self._query = _wire.query(query)
         self._through = after
         self._address = ""
@@ -56,7 +59,7 @@ class Subscription:
                 yield pauses.pause(setback.retry_after)
             except Invalid as invalid:
                 # A token that was good when the stream began may have been replaced since.
-                if self._stream is not None and self._cluster.metadata() != self._metadata:
+                if self._stream is not None and self._cluster.metadata(self._history) != self._metadata:
                     self.close()
                     continue
                 if self._stream is None:
@@ -77,30 +80,32 @@ class Subscription:
 
     def _open(self) -> Steps[None]:
         self._note_progress()
-        yield from self._require_position_in_log()
         self._address = yield from self._cluster.choose(Budget(math.inf, patience=self._patience))
-        self._metadata = self._cluster.metadata()
+        self._history = self._cluster.pin.admit_reader(self._history, self._through)
+        yield from self._require_position_in_log()
+        self._metadata = self._cluster.metadata(self._history)
         request = pb.SubscribeRequest(query=self._query, after=self._through)
         self._stream = yield Subscribe(self._address, request, self._metadata)
         self._note_progress()
 
     def _require_position_in_log(self) -> Steps[None]:
         """A node cannot tell a position that does not exist from one that it has yet to reach. A fresh read can."""
-        if self._through <= self._cluster.last_seen:
+        if self._through <= self._cluster.pin.last_seen:
             return
         try:
-            head = (yield from _calls.select(self._cluster, [], None, Budget(self._patience))).head
+            head = yield from _calls.head(self._cluster, Budget(self._patience))
         except Refused as refused:
             raise Setback(str(refused)) from refused
+        self._history = self._cluster.pin.admit_reader(self._history, self._through)
         if self._through > head:
             message = f"is {self._through}, but the log ends at {head}, so the events between would be skipped"
             raise Invalid("BEYOND_HEAD", "after", message)
 
     def _receive(self) -> Steps[Delivery]:
         message = pb.Delivery.FromString((yield Receive(self._stream, self._patience)))
+        self._cluster.pin.see(message.through, self._history or "")
         if message.through > self._through:
             self._through = message.through
-            self._cluster.see(message.through)
             self._patience = _PATIENCE_SECONDS
             self._note_progress()
         elif not message.history:
@@ -119,14 +124,15 @@ class Subscription:
                 raise Setback(f"{self._address} has fallen behind")
         elif waited > _ASK_FOR_HEAD_SECONDS:
             try:
-                yield from _calls.select(self._cluster, [], None, Budget(_PATIENCE_SECONDS))
+                yield from _calls.head(self._cluster, Budget(_PATIENCE_SECONDS))
             except Refused:
                 pass
             except Invalid as invalid:
                 # The cluster has been restored out of this node's reach, so the node will never have more.
                 if invalid.kind == "OTHER_HISTORY":
+                    self.close()
                     raise
             self._waiting_since = time.monotonic()
-            self._is_behind = self._cluster.last_seen > self._through
+            self._is_behind = self._cluster.pin.last_seen > self._through
             if not self._is_behind:
                 self._patience = _PATIENCE_SECONDS

@@ -1,0 +1,53 @@
+"""Address lists, which may name their cluster as `ID@host:port,host:port`, and which cluster a node is of."""
+
+import re
+from collections.abc import Iterable, Mapping
+
+from ._errors import Invalid
+from ._proto.admin_pb2 import NodeStatus
+
+_ID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+
+
+def parse(parts: Iterable[str]) -> tuple[str | None, list[str]]:
+    """The cluster's id, if the list names it, and the addresses. It may be whole, or split at its commas."""
+    entries = [entry.rpartition("@") for part in parts for entry in part.split(",")]
+    names = {name.strip().lower() for name, at, _ in entries if at}
+    addresses = list(dict.fromkeys(address.strip() for _, _, address in entries))
+    if not addresses or not all(addresses):
+        raise ValueError("give the host:port of at least one node, and no empty address")
+    if not all(_ID.fullmatch(name) for name in names):
+        raise ValueError("what stands before the @ is not a cluster's id; 'kestrel status' prints the list with its id")
+    if len(names) > 1:
+        raise ValueError(f"the addresses name two clusters, {' and '.join(sorted(names))}")
+    return next(iter(names), None), addresses
+
+
+def is_of(cluster: str, node: NodeStatus) -> bool:
+    """Any history that a cluster has or had names it. A rehearsal is another cluster."""
+    return node.history == cluster or any(a.history == cluster and a.same_cluster for a in node.ancestors)
+
+
+def descends(node: NodeStatus, history: str) -> bool:
+    return any(ancestor.history == history for ancestor in node.ancestors)
+
+
+def cluster_of(node: NodeStatus, others: Iterable[NodeStatus] = ()) -> str:
+    """Its first history. A node of an earlier release lists no ancestors, so one of the others may speak for it."""
+    best = max((n for n in (node, *others) if is_of(node.history, n)), key=lambda n: len(n.ancestors))
+    return [best.history, *(a.history for a in best.ancestors if a.same_cluster)][-1]
+
+
+def one_cluster(nodes: Mapping[str, NodeStatus]) -> str | None:
+    """The cluster of the nodes at these addresses, if any has a history. Raises `Invalid` if there are several."""
+    addresses: dict[str, list[str]] = {}
+    for address, node in nodes.items():
+        # Read replicas outlive a restore. One that has stopped serving is no sign that its own cluster is still there.
+        stopped_replica = node.role == NodeStatus.REPLICA and not node.ready
+        if node.history and not (stopped_replica and any(descends(other, node.history) for other in nodes.values())):
+            addresses.setdefault(cluster_of(node, nodes.values()), []).append(address)
+    if len(addresses) > 1:
+        lists = " and ".join(f"{cluster}@{','.join(its)}" for cluster, its in addresses.items())
+        message = f"lead to different clusters: {lists}. Give the one that you mean, written so"
+        raise Invalid("MALFORMED", "addresses", message)
+    return next(iter(addresses), None)

@@ -1,0 +1,81 @@
+"""Finds the cluster that a new client is for, before any call is sent."""
+
+import math
+import time
+
+from ._addresses import cluster_of, descends, is_of, one_cluster
+from ._errors import Invalid
+from ._proto.admin_pb2 import NodeStatus, StatusRequest
+from ._steps import Budget, Call, Calls, Metadata, Setback, Steps
+
+# How long a silent address holds up a client whose addresses do not name their cluster.
+_SILENCE_SECONDS = 1.0
+
+
+def statuses(
+    addresses: list[str], metadata: Metadata, timeout: float
+) -> Steps[dict[str, NodeStatus | Setback | Invalid]]:
+    """Asks them all at once."""
+    calls = tuple(Call(a, "/kestrel.v1.Admin/Status", StatusRequest(), metadata, timeout) for a in addresses)
+    try:
+        outcomes = [(yield calls[0])] if len(calls) == 1 else (yield Calls(calls))
+    except (Setback, Invalid) as failure:
+        outcomes = [failure] * len(calls)
+    for outcome in outcomes:
+        if not isinstance(outcome, bytes | Setback | Invalid):
+            raise outcome
+    return {
+        address: NodeStatus.FromString(outcome) if isinstance(outcome, bytes) else outcome
+        for address, outcome in zip(addresses, outcomes, strict=True)
+    }
+
+
+class Discovery:
+    """If the addresses do not name their cluster, every one of them is heard, and all must be of one."""
+
+    def __init__(self, name: str | None, seeds: list[str], history: str | None) -> None:
+        self._name = name
+        self._seeds = seeds
+        self._history = history
+        self._wait_until = math.inf
+
+    def find(self, metadata: Metadata, budget: Budget) -> Steps[tuple[str, NodeStatus, list[str]]]:
+        """A ready node of the cluster, its status, and the addresses to avoid. Otherwise `Setback` or `Invalid`."""
+        started = time.monotonic()
+        # A silent address must leave time for the call itself.
+        timeout = min(budget.for_attempt(), budget.left() / 2) if len(self._seeds) > 1 else budget.for_attempt()
+        outcomes = yield from statuses(self._seeds, metadata, timeout)
+        ended = time.monotonic()
+        nodes = {address: node for address, node in outcomes.items() if isinstance(node, NodeStatus)}
+        denial = next((outcome for outcome in outcomes.values() if isinstance(outcome, Invalid)), None)
+        if not nodes and not denial:
+            budget.note_failure(ended - started)
+            raise Setback("; ".join(f"{address}: {outcome}" for address, outcome in outcomes.items()))
+        # The waits of several calls add up, or short ones would never get past a lost machine.
+        self._wait_until = min(self._wait_until, started + _SILENCE_SECONDS)
+        cluster = self._name or one_cluster(nodes)
+        own = {address: node for address, node in nodes.items() if cluster and self._is_own(cluster, node, nodes)}
+        ready = [address for address, node in own.items() if node.ready]
+        silent = len(nodes) < len(outcomes) and ended - started > timeout / 2
+        if silent and ended < self._wait_until and not (self._name and ready):
+            raise Setback("not every address has answered yet")
+        if ready:
+            # One that has yet to hear of a vouch has fewer ancestors.
+            best = max(ready, key=lambda address: len(own[address].ancestors))
+            return best, own[best], [address for address in self._seeds if address not in ready]
+        for address, node in nodes.items():
+            if address in own or not node.history:
+                raise Setback(f"{node.node} is not ready: {node.waiting_for}")
+        if denial:
+            raise denial
+        for address, node in nodes.items():
+            if node.ready:
+                wanted = f"{cluster} with the history {self._history}" if self._history else cluster
+                found = f"{address} is of the cluster {cluster_of(node)}, and has the history {node.history}"
+                raise Invalid("OTHER_HISTORY", "addresses", f"no node of the cluster {wanted} answers. {found}")
+        raise Setback("no node of the cluster can be reached")
+
+    def _is_own(self, cluster: str, node: NodeStatus, nodes: dict[str, NodeStatus]) -> bool:
+        if self._history and node.history != self._history and not descends(node, self._history):
+            return False
+        return any(is_of(cluster, other) and is_of(node.history, other) for other in nodes.values())

@@ -1,0 +1,100 @@
+"""The history that a client's positions belong to, and how far it has seen."""
+
+import math
+import threading
+
+from ._errors import Invalid
+from ._proto.admin_pb2 import Ancestor, NodeStatus
+from ._steps import Setback
+
+
+class Pin:
+    """It moves on to a later history only if all that the client has seen is the same there."""
+
+    def __init__(self, given: str | None) -> None:
+        self.history = given
+        self.last_seen = 0
+        self._lock = threading.Lock()
+        self._ancestors: dict[str, Ancestor] = {}
+        # The history of any position that the application holds and this client has not seen, if not the pinned one.
+        self._origin: Ancestor | None = None
+        self._least_seen_beyond_origin = math.inf
+        # Set for good once the client has crossed a fork that only readers may cross.
+        self._after_a_loss: str | None = None
+
+    def see(self, position: int, history: str) -> None:
+        """An answer from a history that the client has left since may lie beyond the fork point, and is dropped."""
+        with self._lock:
+            if history != self.history:
+                raise Setback("the cluster has begun a new history")
+            self.last_seen = max(self.last_seen, position)
+            if self._origin is not None and position > self._origin.shared_through:
+                self._least_seen_beyond_origin = min(self._least_seen_beyond_origin, position)
+
+    def follow(self, node: NodeStatus) -> None:
+        """Takes a ready node's history if the client has none, or may carry on in it."""
+        ancestors = {ancestor.history: ancestor for ancestor in node.ancestors}
+        with self._lock:
+            if self.history is None and node.ready and node.history:
+                self.history = node.history
+            left = ancestors.get(self.history or "")
+            if left is not None and node.ready and _allows_reader(left, self.last_seen):
+                lossy = left.followers != Ancestor.EVERYONE
+                if lossy:
+                    self._after_a_loss = (
+                        f"{left.history} has ended in a restore or an accepted loss, and the cluster's is now"
+                        f" {node.history}. Only subscriptions carry on. Drop the positions that callers hold, and"
+                        " connect afresh"
+                    )
+                if self._origin is not None:
+                    self._origin = ancestors.get(self._origin.history, self._origin)
+                # A client that has seen nothing cannot tell how far the application had come before it.
+                elif lossy or self.last_seen == 0:
+                    self._origin = left
+                self.history = node.history
+            if self.history == node.history:
+                self._ancestors |= ancestors
+
+    def has_left(self, history: str) -> bool:
+        return history in self._ancestors
+
+    def history_of_a_call(self) -> str | None:
+        """The history to which the positions in a new call belong."""
+        with self._lock:
+            if self._origin is not None and self._least_seen_beyond_origin == math.inf:
+                return self._origin.history
+            return self.history
+
+    def history_of(self, checkpoint: int) -> str | None:
+        """For a subscription that does not say. It is the pinned one only if this client can have handed it out."""
+        with self._lock:
+            if self._origin is None or self._least_seen_beyond_origin <= checkpoint <= self.last_seen:
+                return self.history
+            return self._origin.history
+
+    def admit_call(self, made_in: str | None, furthest: int) -> str:
+        """As `admit_reader`, for anything but a subscription."""
+        history = self.admit_reader(made_in, furthest)
+        if self._after_a_loss:
+            raise Invalid("OTHER_HISTORY", "history", self._after_a_loss)
+        return history
+
+    def admit_reader(self, made_in: str | None, position: int) -> str:
+        """The pinned history. Raises `Invalid` if a position of `made_in` may mean other events there."""
+        with self._lock:
+            if self.history is None:
+                raise AssertionError("a node is chosen only once the history is pinned")
+            if made_in is None or made_in == self.history:
+                return self.history
+            ancestor = self._ancestors.get(made_in)
+            if ancestor is not None and _allows_reader(ancestor, position):
+                return self.history
+            why = "which does not take its place"
+            if ancestor is not None and ancestor.followers != Ancestor.NOBODY:
+                why = f"which is the same only up to {ancestor.shared_through}"
+            message = f"{position} is a position of the history {made_in}. The cluster's is {self.history}, {why}."
+            raise Invalid("OTHER_HISTORY", "after", f"{message} Drop what was built from it, and start over")
+
+
+def _allows_reader(ancestor: Ancestor, checkpoint: int) -> bool:
+    return ancestor.followers in (Ancestor.READERS, Ancestor.EVERYONE) and checkpoint <= ancestor.shared_through

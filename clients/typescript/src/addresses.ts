@@ -1,0 +1,59 @@
+// Address lists, which may name their cluster as ID@host:port,host:port, and which cluster a node is of.
+import { InvalidError } from "./errors.js";
+import { NodeStatus_Role, type NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
+
+export interface AddressList {
+  /** If set, a node of any other is never used. */
+  cluster?: string;
+  addresses: readonly string[];
+}
+
+/** Takes the list whole, or split at its commas. */
+export function parse(parts: readonly string[]): AddressList {
+  const entries = parts.flatMap((part) => part.split(",")).map((entry) => entry.split("@").map((half) => half.trim()));
+  const addresses = [...new Set(entries.map((halves) => halves.at(-1)!))];
+  if (addresses.length === 0 || !addresses.every((address) => /^[^/]+:\d+$/.test(address))) {
+    throw new TypeError("give each address as host:port");
+  }
+  const named = entries.filter((halves) => halves.length > 1);
+  const names = [...new Set(named.map((halves) => halves.slice(0, -1).join("@").toLowerCase()))];
+  if (!names.every((name) => /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/.test(name))) {
+    throw new TypeError("what stands before the @ is not a cluster's id; 'kestrel status' prints the list with its id");
+  }
+  if (names.length > 1) throw new TypeError(`the addresses name two clusters, ${names.join(" and ")}`);
+  return { cluster: names[0], addresses };
+}
+
+/** Any history that a cluster has or had names it. A rehearsal is another cluster. */
+export function isOf(cluster: string, node: NodeStatus): boolean {
+  return node.history === cluster || node.ancestors.some((each) => each.history === cluster && each.sameCluster);
+}
+
+export function descends(node: NodeStatus, history: string): boolean {
+  return node.ancestors.some((each) => each.history === history);
+}
+
+/** Its first history. A node of an earlier release lists no ancestors, so one of the others may speak for it. */
+export function clusterOf(node: NodeStatus, others: readonly NodeStatus[] = []): string {
+  const best = others
+    .filter((other) => isOf(node.history, other))
+    .reduce((one, other) => (other.ancestors.length > one.ancestors.length ? other : one), node);
+  return best.ancestors.filter((each) => each.sameCluster).at(-1)?.history ?? best.history;
+}
+
+/** The cluster of the nodes at these addresses, if any has a history, or the error if there are several. */
+export function oneCluster(nodes: ReadonlyMap<string, NodeStatus>): string | InvalidError | undefined {
+  const all = [...nodes.values()];
+  const addresses = new Map<string, string[]>();
+  for (const [address, node] of nodes) {
+    // Read replicas outlive a restore. One that has stopped serving is no sign that its own cluster is still there.
+    const stoppedReplica = node.role === NodeStatus_Role.REPLICA && !node.ready;
+    if (!node.history || (stoppedReplica && all.some((other) => descends(other, node.history)))) continue;
+    const cluster = clusterOf(node, all);
+    addresses.set(cluster, [...(addresses.get(cluster) ?? []), address]);
+  }
+  if (addresses.size < 2) return [...addresses.keys()][0];
+  const lists = [...addresses].map(([cluster, its]) => `${cluster}@${its.join(",")}`).join(" and ");
+  const message = `addresses: lead to different clusters: ${lists}. Give the one that you mean, written so`;
+  return new InvalidError("MALFORMED", "addresses", message);
+}
