@@ -1,4 +1,4 @@
-# `EventTypes` lost digits of a number, and cuts a `Timestamp` (the latter is open)
+# `EventTypes` lost digits of a number, and cuts a `Timestamp`
 
 ## How it showed
 
@@ -16,16 +16,14 @@ In an `Object` or a `Number`, a fraction is read as a `BigDecimal` if the neares
 others stay Doubles, since JSON does not say which they were, and applications may cast them. So 80.10 is still read as 80.1.
 What is written has not changed.
 
-## Still open
+## The `Timestamp`
 
-A `Timestamp` is cut as before. To write more digits would give the same record other bytes, and a keyed resend across the
-upgrade would be told that its key was reused. To refuse it would fail that resend too, and every application that stores the
-present time so. Neither was tried. An `Instant` keeps every digit.
+It stayed cut at first, since more digits would give the same record other bytes. It
+[was fixed later](clients-store-something-else.md).
 
 ## Test
 
 `EventTypesTest.aNumberOfNoDeclaredTypeKeepsTheDigitsThatADoubleWouldLose` and `aDoubleStaysOneAlsoAsJava17PrintsIt`.
-`aSqlTimestampKeepsItsNanoseconds` is expected to fail.
 
 ## Cost
 
