@@ -16,7 +16,6 @@ import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.AddressList;
 import io.kestrel.model.ClusterId;
-import io.kestrel.model.NodeStatus;
 import io.kestrel.model.StartupException;
 import io.kestrel.model.UnavailableException;
 import java.io.UncheckedIOException;
@@ -102,7 +101,7 @@ public final class ConnectOptions {
         }
     }
 
-    /** For a tool that uses each address by itself, so that it cannot pass over a node of another cluster. */
+    /** For a tool whose events stay for good, and which may use each address by itself. */
     public static void requireOneCluster(AddressList list, Credentials credentials) {
         ClusterProbe probe = ClusterProbe.of(list, credentials).unlessRefused();
         if (!probe.strangers().isEmpty()) throw CommandFailure.invalid(String.join(" ", probe.notes()));
@@ -168,14 +167,6 @@ public final class ConnectOptions {
                 .credentials(credentials())
                 .timeout(timeout())
                 .build();
-    }
-
-    /** The history of the one cluster at these addresses, if a node there tells of one. */
-    public static Optional<UUID> historyAt(List<String> addresses, Credentials credentials) {
-        return ClusterProbe.of(parse(addresses), credentials)
-                .unlessRefused()
-                .bestInformed()
-                .map(NodeStatus::history);
     }
 
     public NodeHandle openNode(ClientRuntime runtime, String address) {

@@ -13,6 +13,7 @@ import io.kestrel.cli.remote.ClientSecurity;
 import io.kestrel.cli.remote.ConnectOptions;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.model.AddressList;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
@@ -62,11 +63,11 @@ public final class TicketsCommand implements Callable<Integer> {
     // It does not default to $KESTREL_CONNECT, which may name a cluster that should never see a rush.
     @Option(
             names = {"-c", "--connect"},
-            paramLabel = "HOST:PORT",
+            paramLabel = "[ID@]HOST:PORT",
             split = ",",
             description = "Use this cluster instead of starting one. The sales stay in its log for good.")
     @Nullable
-    List<Address> connect;
+    List<String> connect;
 
     @Mixin
     ClientSecurity security = new ClientSecurity();
@@ -125,12 +126,11 @@ public final class TicketsCommand implements Callable<Integer> {
         return cluster;
     }
 
-    private KestrelClient connectTo(List<Address> nodes) {
-        List<String> addresses = nodes.stream().map(Address::toString).toList();
-        Credentials credentials = security.credentials(addresses);
-        KestrelClient.Builder client = KestrelClient.builder(addresses).credentials(credentials);
-        ConnectOptions.historyAt(addresses, credentials).ifPresent(client::history);
-        return client.build();
+    private KestrelClient connectTo(List<String> given) {
+        AddressList list = ConnectOptions.parse(given);
+        Credentials credentials = security.credentials(list.addresses());
+        ConnectOptions.requireOneCluster(list, credentials);
+        return KestrelClient.builder(given).credentials(credentials).build();
     }
 
     /** Before the nodes are started, so that a mistake costs no wait. The URL is not repeated: it may hold a password. */
