@@ -30,6 +30,13 @@
       <artifactId>HdrHistogram</artifactId>
     </dependency>
     <dependency>
+      <!-- Only for `bench onsale` with a profile, which attaches the native library in this jar to each process. -->
+      <groupId>tools.profiler</groupId>
+      <artifactId>async-profiler</artifactId>
+      <version>4.6</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <!-- Only for `bench spread`, which can measure PostgreSQL beside Kestrel. -->
       <groupId>io.kestrel</groupId>
       <artifactId>kestrel-views</artifactId>

@@ -91,6 +91,11 @@ public final class Run implements AutoCloseable {
         }
     }
 
+    /** A path among what is kept of the run. Nothing is there yet. */
+    public Path keptFolder(String name) {
+        return reports.resolve(name);
+    }
+
     /** The nodes run in their folder of logs, so it also holds whatever a profiler wrote. */
     public void keepLogs(Path cluster) {
         try {

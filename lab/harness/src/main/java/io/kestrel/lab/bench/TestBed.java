@@ -21,7 +21,9 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Rule;
 import io.kestrel.tickets.Rules;
+import java.io.File;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +171,17 @@ public final class TestBed implements AutoCloseable {
     public void setRules(Rules rules) {
         rules.setIn(observer.admin());
         rulesSet = rules.forTheStore();
+    }
+
+    /** The size of one node's log on its disk, offset indexes included. NaN for a cluster that the run did not start. */
+    public double logBytes() {
+        if (cluster == null) return Double.NaN;
+        // The node renames files meanwhile, and such a one counts as empty.
+        File[] files =
+                cluster.nodes().getFirst().dataDir().resolve("log").toFile().listFiles();
+        return files == null
+                ? Double.NaN
+                : (double) Arrays.stream(files).mapToLong(File::length).sum();
     }
 
     /** Of any one node. */

@@ -20,6 +20,7 @@ import io.kestrel.lab.bench.spread.OverloadScenario;
 import io.kestrel.lab.bench.spread.Protocol;
 import io.kestrel.lab.bench.spread.SpreadScenario;
 import io.kestrel.lab.bench.storm.BuyingStrategy;
+import io.kestrel.lab.bench.storm.MovingStormScenario;
 import io.kestrel.lab.bench.storm.StormScenario;
 import io.kestrel.lab.bench.views.ViewsScenario;
 import java.nio.file.Files;
@@ -62,8 +63,12 @@ public final class BenchCommand {
                             paramLabel = "N",
                             defaultValue = "300",
                             description = "The mean size of an event's data. Default: ${DEFAULT-VALUE}.")
-                    int dataBytes) {
-        return runner.run(new OnSaleScenario(!noFloor, dataBytes, rules.checks()));
+                    int dataBytes,
+            // Shows what to make faster. Off because the profiler and the counting of system calls cost processor time
+            // and lengthen the tails. Turn it on to judge a change. See journal/profile.md.
+            @Option(names = "--profile", description = "Print where an append's time goes, and what else it costs.")
+                    boolean profile) {
+        return runner.run(new OnSaleScenario(!noFloor, dataBytes, rules.checks(), profile));
     }
 
     @Command(description = "The same bytes a second through bare replication.")
@@ -127,7 +132,13 @@ public final class BenchCommand {
             // Shows what the worst clients get: 5,853 and 6,372 sold in 40 s, where the others were all answered in
             // about 4. Off because it is not how buyers should behave. Turn it on after a change to how losers take
             // turns. The runs are in journal/earlier-runs.md.
-            @Option(names = "--naive", description = "Every buyer retries alone and at once.") boolean naive) {
+            @Option(names = "--naive", description = "Every buyer retries alone and at once.") boolean naive,
+            // Shows how long those wait who need only a "no"; that gain has no figure. Off because it is another storm.
+            // Turn it on after a change to how losers take turns. See journal/moving-storm.md.
+            @Option(names = "--moving", description = "Every 2 s, 2,000 buyers for a new code with 10 uses.")
+                    boolean moving) {
+        if (naive && moving) throw CommandFailure.invalid("Choose one of --naive and --moving.");
+        if (moving) return runner.run(new MovingStormScenario());
         return runner.run(new StormScenario(naive ? BuyingStrategy.NAIVE : BuyingStrategy.PLAIN, 0));
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.lab.cli.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -45,7 +46,7 @@ class BenchCommandTest {
         assertThat(result.get("hotSold").asInt())
                 .as("the code's uses at this scale")
                 .isEqualTo(20);
-        assertThat(List.of("committedPerSecond", "subscriberLagP99Ms", "floorP99Ms"))
+        assertThat(List.of("committedPerSecond", "subscriberLagP99Ms", "floorP99Ms", "logBytesPerEvent"))
                 .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
         assertThat(result.has("leaderRssMiB")).isTrue();
         try (Stream<Path> reports = Files.list(folder.resolve("reports"))) {
@@ -54,6 +55,39 @@ class BenchCommandTest {
                     .contains("<svg")
                     .doesNotContain("NaN");
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aProfileAccountsForAllOfAnAppendsTime() throws IOException {
+        JsonNode result = bench("onsale --profile --no-floor --scale 0.005 --warm-up 2 --seconds 4");
+
+        JsonNode micros = result.get("microsPerAppend");
+        double total = result.get("cpuMicrosPerAppend").get("all").asDouble();
+        assertThat(micros.get("Total").get("all").asDouble()).isCloseTo(total, withinPercentage(0.1));
+        assertThat(micros.get("Unmatched").get("all").asDouble())
+                .as("the table of activities must follow the code")
+                .isLessThan(total / 4);
+        assertThat(micros.get("Replication").get("eachFollower").asDouble()).isPositive();
+        assertThat(result.get("costsPerAppend")
+                        .get("Context switches")
+                        .get("leader")
+                        .asDouble())
+                .isPositive();
+        JsonNode sent = result.get("networkPerAppend");
+        if (!sent.get("Total").get("bytes").isNull())
+            assertThat(sent.get("From clients to the leader").get("bytes").asDouble())
+                    .as("an append's data alone")
+                    .isGreaterThan(300);
+    }
+
+    @Test
+    void eachCodeOfAMovingStormIsSoldOutExactly() throws IOException {
+        JsonNode result = bench("storm-plain --moving --scale 0.002 --nodes 1 --warm-up 1 --seconds 4");
+
+        assertThat(result.get("crowds").asInt()).isEqualTo(2);
+        assertThat(result.get("sold").asInt()).isEqualTo(2);
+        assertThat(result.get("refusalOverBystander").asDouble()).isPositive();
     }
 
     @Test

@@ -46,7 +46,7 @@ public final class Waits {
     }
 
     /** A copy of both as they are now. */
-    Waits plus(Waits other) {
+    public Waits plus(Waits other) {
         var both = new Waits();
         for (Waits part : List.of(this, other)) {
             both.unanswered.add(part.unanswered());

@@ -5,13 +5,13 @@ import java.util.Locale;
 /** What the failover scenario does to the cluster. Each is a member of {@code longestGapMs}. */
 public enum Fault {
     /** SIGKILL to the leader, which is then restarted. */
-    KILL(300),
+    KILL(150),
     /** SIGSTOP to the leader, then SIGCONT. */
     PAUSE(800),
     /** The leader runs on, but nothing reaches it or leaves it: not from its peers, and not from clients. */
     PARTITION(800),
     /** SIGTERM to the leader, which is then restarted. */
-    PLANNED(100),
+    PLANNED(50),
     /** SIGKILL to a follower, which is then restarted. */
     FOLLOWER(100),
     /** SIGTERM to every node in turn, each restarted and ready before the next. */

@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench.onsale;
 
+import io.kestrel.cli.common.ClusterException;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
@@ -12,6 +13,7 @@ import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Waits;
 import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.lab.bench.profile.Profile;
 import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
@@ -35,12 +37,18 @@ public final class OnSaleScenario implements Scenario {
     /** A shorter run ends before the active tags outgrow any cache. */
     private static final Duration LONG_RUN = Duration.ofMinutes(10);
 
+    private static final double MOST_DRIFT = 1.2;
+    private static final double MOST_ALLOCATED_BYTES = 4_000;
+    private static final double MOST_LOG_BYTES = 120;
+
     private final boolean withFloor;
     private final int dataBytes;
     private final Checks checks;
+    private final boolean profiled;
 
     /** Without the floor, waits have no targets. That saves time when one version is compared with another. */
-    public OnSaleScenario(boolean withFloor, int dataBytes, Checks checks) {
+    public OnSaleScenario(boolean withFloor, int dataBytes, Checks checks, boolean profiled) {
+        this.profiled = profiled;
         this.checks = checks;
         this.dataBytes = dataBytes;
 
@@ -57,28 +65,44 @@ public final class OnSaleScenario implements Scenario {
         BenchOptions options = run.options();
         Duration length = options.length().orElse(LENGTH);
         OnSalePlan plan = options.plan().withDataBytes(dataBytes).lasting(length);
+        if (profiled && !options.connect().isEmpty())
+            throw new ClusterException("--profile needs a cluster of its own. Leave out --connect.");
         run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), length), plan.dataBytes());
         double floorMs = withFloor ? floorMs(run, plan, length) : Double.NaN;
-        try (TestBed bed = TestBed.open(run, "the on-sale");
-                OnSale sale = OnSale.start(bed, plan, checks)) {
+        try (TestBed bed = TestBed.open(run, "the on-sale")) {
+            measure(run, bed, plan, length, floorMs);
+        }
+    }
+
+    private void measure(Run run, TestBed bed, OnSalePlan plan, Duration length, double floorMs) {
+        Profile profile = profiled ? new Profile(bed, run.keptFolder("profile")) : null;
+        double logBytesBefore = bed.logBytes();
+        try (OnSale sale = OnSale.start(bed, plan, checks)) {
             sale.warmUp();
             long termBefore = bed.status().term();
-            Phase phase = sale.measureWithHotShow(length);
+            Phase phase = profile == null
+                    ? sale.measureWithHotShow(length)
+                    : profile.watch(sale.meter(), () -> sale.measureWithHotShow(length), run.report());
             sale.stop();
             NodeStatus status = bed.status();
             String leader = Objects.requireNonNullElse(status.leader(), "unknown");
             double leaderMiB = bed.processes().peakResidentMiB(leader);
             run.report().audited(sale.stopAndAudit());
+            double logBytesPerEvent = (bed.logBytes() - logBytesBefore)
+                    / (bed.status().head().value() - bed.ledger().start().value());
             Map<String, Waits> groups = phase.groups();
             report(run.report(), phase, groups, floorMs);
             setTargets(run, plan, phase, groups, floorMs);
-            if (length.compareTo(LONG_RUN) >= 0) run.report().target(Target.atMost("drift", phase.drift(), 1.5));
+            if (length.compareTo(LONG_RUN) >= 0) run.report().target(Target.atMost("drift", phase.drift(), MOST_DRIFT));
             run.report()
                     .figure("checks", Figures.name(checks))
                     .figure("leader", leader)
                     .figure("leaderRssMiB", leaderMiB)
+                    .figure("logBytesPerEvent", logBytesPerEvent)
                     .figure("elections", status.term() - termBefore)
                     .target(Target.atMost("the leader's memory (MiB)", leaderMiB, LEADER_MIB));
+            if (dataBytes == OnSalePlan.FULL_DATA_BYTES)
+                run.report().target(Target.atMost("log bytes an event", logBytesPerEvent, MOST_LOG_BYTES));
             Figures.noteFailures(run.report(), sale.meter());
         }
     }
@@ -127,20 +151,25 @@ public final class OnSaleScenario implements Scenario {
         boolean twiceThePeak =
                 plan.rate() >= 2 * OnSalePlan.FULL_RATE * run.options().scale();
         if (twiceThePeak) {
-            if (byRules) groups.forEach((name, waits) -> report.target(p99Within(name, waits, 50)));
+            groups.forEach((name, waits) -> report.target(p99Within(name, waits, 50)));
             return;
         }
         double cores =
                 Figures.coresPer100k(phase.cores(), phase.committedPerSecond()).getOrDefault(Figures.ALL, Double.NaN);
         boolean allCounted = run.options().connect().isEmpty();
-        report.target(Target.atMost("cores for 100,000 a second", allCounted ? cores : Double.NaN, byRules ? 10 : 14));
+        report.target(Target.atMost("cores for 100,000 a second", allCounted ? cores : Double.NaN, byRules ? 7 : 9))
+                .target(Target.atMost(
+                        "bytes allocated an append",
+                        Figures.allocatedBytesPerAppend(phase).getOrDefault(Figures.ALL, Double.NaN),
+                        MOST_ALLOCATED_BYTES));
         if (!withFloor) return;
         double yardstick = Math.min(floorMs, HIGHEST_FLOOR_MS);
         groups.forEach((name, waits) -> {
-            int times = name.equals("bystander") ? 4 : byRules ? 5 : 10;
+            int times = name.equals("bystander") ? 3 : 6;
             report.target(p99Within(name, waits, times * yardstick));
         });
-        report.target(p99Within("subscriberLag", phase.subscriberLag(), 4 * yardstick));
+        report.target(p99Within("subscriberLag", phase.subscriberLag(), 3 * yardstick))
+                .target(Target.atMost("median of bystander", phase.bystanders().percentileMs(50), yardstick));
     }
 
     private static Target p99Within(String group, Waits waits, double boundMs) {

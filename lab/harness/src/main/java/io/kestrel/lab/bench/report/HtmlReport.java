@@ -27,6 +27,7 @@ public final class HtmlReport {
         var html = new HtmlReport();
         html.heading(report);
         html.targets(report.targets());
+        report.tables().forEach(html::table);
         report.curves().forEach(html::plot);
         if (report.auditPassed()) new LinkedHashMap<>(timelines).reversed().forEach(html::plots);
         html.figures(report.figures());
@@ -63,6 +64,16 @@ public final class HtmlReport {
                             target.wanted(),
                             target.met() ? "good" : "bad",
                             target.verdict()));
+        }
+        page.append("</table>\n");
+    }
+
+    private void table(Table table) {
+        page.append("<h2>%s</h2><table>\n".formatted(escape(table.title())));
+        for (List<String> row : table.cells()) {
+            page.append("<tr>");
+            for (String cell : row) page.append("<td>").append(escape(cell));
+            page.append('\n');
         }
         page.append("</table>\n");
     }

@@ -24,6 +24,7 @@ public final class Report {
     private final String scenario;
     private final long seed;
     private final Map<String, Object> figures = new LinkedHashMap<>();
+    private final Map<String, Table> tables = new LinkedHashMap<>();
     private final List<Target> targets = new ArrayList<>();
     private final List<Curves> curves = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
@@ -40,6 +41,16 @@ public final class Report {
     public Report figure(String name, Object value) {
         figures.put(name, value);
         return this;
+    }
+
+    /** {@code name} becomes a JSON field, with a member for each row. */
+    public Report table(String name, String title, Map<String, Map<String, Double>> rows) {
+        tables.put(name, new Table(title, rows));
+        return this;
+    }
+
+    List<Table> tables() {
+        return auditPassed() ? List.copyOf(tables.values()) : List.of();
     }
 
     public Report target(Target target) {
@@ -107,6 +118,7 @@ public final class Report {
                 "%n%s, seed %s: audit %s%n".formatted(scenario, seed, auditPassed() ? "ok" : "FAILED"));
         for (String violation : violations()) text.append("  %s%n".formatted(violation));
         figures().forEach((name, value) -> text.append("  %-26s %s%n".formatted(name, Numbers.describe(value))));
+        for (Table table : tables()) text.append(System.lineSeparator()).append(table.toText());
         if (!targets().isEmpty()) text.append("%nTargets%n".formatted());
         for (Target target : targets()) {
             text.append("  %-12s %s: %s, wanted %s%n"
@@ -127,6 +139,7 @@ public final class Report {
         if (!auditPassed()) return json.put("audit", "failed").set("violations", json(violations()));
         json.put("audit", "ok");
         figures.forEach((name, value) -> json.set(name, json(value)));
+        tables.forEach((name, table) -> json.set(name, json(table.rows())));
         json.set(
                 "missed",
                 json(targets.stream().filter(Target::missed).map(Target::name).toList()));

@@ -12,7 +12,8 @@ import java.util.OptionalLong;
  * @param expected how long catching up takes at half the wanted speed, which stock and disk allow for
  */
 public record CatchUpPlan(long missedEvents, int dataBytes, Duration calm, Duration expected, OnSalePlan plan) {
-    static final double WANTED_EVENTS_PER_SECOND = 1_000_000;
+    /** A slow catch-up, for which the stock and the disk must still last. */
+    private static final double PLANNED_EVENTS_PER_SECOND = 500_000;
 
     private static final long FULL_BEHIND = 20_000_000;
     private static final int SMALL_DATA_BYTES = 16;
@@ -23,7 +24,7 @@ public record CatchUpPlan(long missedEvents, int dataBytes, Duration calm, Durat
         long missed = behind.orElse((long) Math.ceil(FULL_BEHIND * options.scale()));
         int dataBytes = missed > FULL_BEHIND ? SMALL_DATA_BYTES : OnSalePlan.FULL_DATA_BYTES;
         Duration calm = options.length().orElse(CALM);
-        Duration expected = Duration.ofSeconds((long) (2 * missed / WANTED_EVENTS_PER_SECOND));
+        Duration expected = Duration.ofSeconds((long) (missed / PLANNED_EVENTS_PER_SECOND));
         return new CatchUpPlan(missed, dataBytes, calm, expected, options.plan().lasting(calm.plus(expected)));
     }
 

@@ -42,7 +42,8 @@ public final class CatchUpScenario implements Scenario {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Chart BEHIND = new Chart("Events that the returning node has yet to index", false);
 
-    private static final double MOST_SLOWDOWN = 2;
+    private static final double MOST_SLOWDOWN = 1.5;
+    private static final double LEAST_EVENTS_PER_SECOND = 2_000_000;
     private static final double LONGEST_GAP_MS = 100;
     private static final double LEAST_SHARE_OF_PLAIN_COPY = 0.7;
 
@@ -205,7 +206,7 @@ public final class CatchUpScenario implements Scenario {
                 .figure("longestGapMs", during.longestGapMs())
                 .figure("elections", elections)
                 .figure("missedEventDataBytes", catchUpPlan.dataBytes())
-                .target(Target.atLeast("events caught up a second", rate, CatchUpPlan.WANTED_EVENTS_PER_SECOND))
+                .target(Target.atLeast("events caught up a second", rate, LEAST_EVENTS_PER_SECOND))
                 .target(Target.atMost("slowdown", slowdown, MOST_SLOWDOWN))
                 .target(Target.atMost("longest gap (ms)", during.longestGapMs(), LONGEST_GAP_MS))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0));

@@ -33,6 +33,7 @@ public final class SpreadScenario implements Scenario {
     private static final double FIRST_PEER_RATE = 3_000;
     private static final double LOWEST_RATE = 20;
     private static final int MOST_IN_FLIGHT_AT_PEER = 50_000;
+    private static final double LEAST_RATE = 400_000;
     private static final double LEAD_OVER_REPLICATED = 20;
 
     private final List<Peer> peers;
@@ -57,7 +58,11 @@ public final class SpreadScenario implements Scenario {
             rates.put(peer.name(), missing.isPresent() ? Double.NaN : measurePeer(run, peer));
         }
         run.report().figure("peers", rates);
-        if (peers.isEmpty() || run.options().rate().isPresent()) return;
+        if (run.options().rate().isPresent()) return;
+        run.report()
+                .target(Target.atLeast(
+                        "purchases a second", rate, LEAST_RATE * run.options().scale()));
+        if (peers.isEmpty()) return;
         run.report()
                 .target(Target.atLeast(
                         "times the best replicated peer", rate / best(rates, true), LEAD_OVER_REPLICATED))

@@ -59,13 +59,17 @@ final class Crowd {
 
     /** Returns when everyone has been answered or has run out of patience. */
     void rush(List<KestrelClient> servers, Duration timeout) {
-        long openingNanos = System.nanoTime();
+        arrive(servers, System.nanoTime(), timeout);
+        tally.awaitEveryone();
+    }
+
+    /** Returns at once. Every wait runs from {@code openingNanos}, which is now or has passed. */
+    void arrive(List<KestrelClient> servers, long openingNanos, Duration timeout) {
         tally.open(openingNanos);
         for (int i = 0; i < servers.size(); i++) {
             AsyncClient server = servers.get(i).async().withTimeout(timeout);
             admit(server, i, servers.size(), openingNanos, openingNanos + timeout.toNanos());
         }
-        tally.awaitEveryone();
     }
 
     /** Afterwards, since this code has never run before and would be charged to the buyers who still wait. */

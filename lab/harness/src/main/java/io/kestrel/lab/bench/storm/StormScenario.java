@@ -50,32 +50,24 @@ public final class StormScenario implements Scenario {
     public void run(Run run) {
         BenchOptions options = run.options();
         Duration timeout = options.length().orElse(TIMEOUT);
-        OnSalePlan plan = options.plan()
-                .withRate(options.rate().orElse(BYSTANDER_RATE * options.scale()))
-                .withSubscribers(0, 0)
-                .lasting(CALM.plus(timeout));
-        run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), CALM.plus(timeout)), plan.dataBytes());
+        OnSalePlan plan = bystanders(run, timeout);
 
         try (TestBed bed = TestBed.open(run, "the storm");
                 OnSale sale =
                         OnSale.start(bed, plan, strategy == BuyingStrategy.RULES ? Checks.RULES : Checks.CONDITIONS)) {
             List<KestrelClient> servers = sale.servers().clients();
-            var payloads = new Payloads(plan.seed() + 1, plan.dataBytes());
-            var random = new SplittableRandom(plan.seed());
-            Supplier<Data> data = () -> payloads.next(random);
-
+            Supplier<Data> data = dataOfCrowds(plan);
             String name = bed.idPrefix() + "storm";
             var returns = new Returns(name, returnsPerSecond * options.scale());
             var crowd = new Crowd(name, plan.crowd(), strategy, plan.promoUses(), returns, bed.ledger(), data);
             sale.warmUp();
             long termBefore = bed.status().term();
 
-            Phase before =
-                    sale.measure(Collections.min(List.of(CALM, plan.warmUp().plusMillis(500))));
+            Phase before = measureCalm(sale, plan);
             bed.timeline().mark("storm");
             Phase during;
             Phase after;
-            try (var pacer = new Pacer("bench-returns", random.split())) {
+            try (var pacer = new Pacer("bench-returns", new SplittableRandom(plan.seed()).split())) {
                 long returnsEnd = System.nanoTime() + Returns.LENGTH.toNanos();
                 returns.start(pacer, sale.servers());
                 during = sale.measure(() -> crowd.rush(servers, timeout));
@@ -93,6 +85,31 @@ public final class StormScenario implements Scenario {
             report(run.report(), plan, crowd, before, during);
             Figures.noteFailures(run.report(), sale.meter());
         }
+    }
+
+    /** The ordinary traffic that goes on through a storm of at most this length. It fails if the disk is too small. */
+    static OnSalePlan bystanders(Run run, Duration length) {
+        BenchOptions options = run.options();
+        OnSalePlan plan = options.plan()
+                .withRate(options.rate().orElse(BYSTANDER_RATE * options.scale()))
+                .withSubscribers(0, 0)
+                .lasting(CALM.plus(length));
+        run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), CALM.plus(length)), plan.dataBytes());
+        return plan;
+    }
+
+    static Supplier<Data> dataOfCrowds(OnSalePlan plan) {
+        var payloads = new Payloads(plan.seed() + 1, plan.dataBytes());
+        var random = new SplittableRandom(plan.seed());
+        return () -> payloads.next(random);
+    }
+
+    static Phase measureCalm(OnSale sale, OnSalePlan plan) {
+        return sale.measure(Collections.min(List.of(CALM, plan.warmUp().plusMillis(500))));
+    }
+
+    static Target slowdownTarget(double slowdown) {
+        return Target.atMost("bystanders' p99 during, over before", slowdown, 2);
     }
 
     private void report(Report report, OnSalePlan plan, Crowd crowd, Phase before, Phase during) {
@@ -129,9 +146,9 @@ public final class StormScenario implements Scenario {
             boolean limit = !strategy.isPlain();
             report.target(Target.atLeast("uses sold", (double) tally.sold(), plan.promoUses()))
                     .target(Target.atMost(
-                            "seconds until all were answered", tally.allAnsweredSeconds(), limit ? 0.25 : 5))
+                            "seconds until all were answered", tally.allAnsweredSeconds(), limit ? 0.15 : 2))
                     .target(Target.atMost("attempts a sale", tally.attemptsPerSale(), limit ? 1.1 : 3));
         }
-        report.target(Target.atMost("bystanders' p99 during, over before", slowdown, 2));
+        report.target(slowdownTarget(slowdown));
     }
 }
