@@ -125,11 +125,12 @@ class LayeringTest {
                 .check(KESTREL);
     }
 
+    /** The one exception writes the files of an old index for a benchmark, and is in no release. */
     @Test
     void onlyTheIndexKnowsRocksDb() {
         noClasses()
                 .that()
-                .resideOutsideOfPackages(packages("index"))
+                .resideOutsideOfPackages(packages("index", "lab.bench.aged"))
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.rocksdb..")
