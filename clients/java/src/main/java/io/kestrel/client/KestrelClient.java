@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.AddressList;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
@@ -136,6 +137,14 @@ public final class KestrelClient implements AutoCloseable {
      */
     public Optional<UUID> history() {
         return async.history();
+    }
+
+    /**
+     * The histories that {@link #history} has come from, once one of its nodes has listed them. Ask for them after the history.
+     * If that is among them, the client has moved on in between.
+     */
+    public List<Ancestor> ancestors() {
+        return route.pin.ancestors();
     }
 
     public ClientStats stats() {

@@ -5,6 +5,7 @@ import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * The history that a client's positions belong to, and how far it has seen. It moves on to a later history only if all of
  * that is the same there, so whatever the client has handed out is true in {@link #history}.
  *
- * <p>Only the loop changes it. Any thread may ask for a history or for {@link #lastSeen}.
+ * <p>Only the loop changes it. Any thread may ask for a history, the ancestors or {@link #lastSeen}.
  */
 final class Pin {
     private volatile @Nullable UUID history;
     private volatile long lastSeen;
 
     /** Null until a node of the pinned history has listed them. */
-    private @Nullable List<Ancestor> ancestors;
+    private volatile @Nullable List<Ancestor> ancestors;
 
     /** The history of any position that the application holds and this client has not seen, if that is not the pinned one. */
     private volatile @Nullable Ancestor origin;
@@ -37,6 +38,10 @@ final class Pin {
     @Nullable
     UUID history() {
         return history;
+    }
+
+    List<Ancestor> ancestors() {
+        return Objects.requireNonNullElse(ancestors, List.of());
     }
 
     long lastSeen() {
@@ -137,7 +142,7 @@ final class Pin {
     }
 
     private Optional<Ancestor> ancestor(UUID other) {
-        return ancestors == null ? Optional.empty() : Ancestor.named(other, ancestors);
+        return Ancestor.named(other, ancestors());
     }
 
     private static Invalid otherHistory(String field, String message) {

@@ -51,6 +51,7 @@ class ForkTest {
         assertThat(client.append(sale())).isInstanceOf(Committed.class);
         assertThat(takeThrough(all, 4)).isEqualTo(1);
         assertThat(client.history()).contains(cluster.history);
+        assertThat(client.ancestors()).isEqualTo(cluster.ancestors);
         assertThat(client.status().history()).isEqualTo(cluster.history);
     }
 
