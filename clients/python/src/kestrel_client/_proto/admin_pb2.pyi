@@ -104,10 +104,8 @@ class Member(_message.Message):
     def __init__(self, id: _Optional[str] = ..., peer_address: _Optional[str] = ..., grpc_address: _Optional[str] = ..., http_address: _Optional[str] = ..., voter: bool = ...) -> None: ...
 
 class InitRequest(_message.Message):
-    __slots__ = ("parent_dead",)
-    PARENT_DEAD_FIELD_NUMBER: _ClassVar[int]
-    parent_dead: bool
-    def __init__(self, parent_dead: bool = ...) -> None: ...
+    __slots__ = ()
+    def __init__(self) -> None: ...
 
 class Founded(_message.Message):
     __slots__ = ("history",)
@@ -188,12 +186,14 @@ class BatchesRequest(_message.Message):
     def __init__(self, history: _Optional[str] = ..., after: _Optional[bytes] = ..., fresh: bool = ...) -> None: ...
 
 class BatchPage(_message.Message):
-    __slots__ = ("batches", "head_hash")
+    __slots__ = ("batches", "head_hash", "lineage")
     BATCHES_FIELD_NUMBER: _ClassVar[int]
     HEAD_HASH_FIELD_NUMBER: _ClassVar[int]
+    LINEAGE_FIELD_NUMBER: _ClassVar[int]
     batches: _containers.RepeatedScalarFieldContainer[bytes]
     head_hash: str
-    def __init__(self, batches: _Optional[_Iterable[bytes]] = ..., head_hash: _Optional[str] = ...) -> None: ...
+    lineage: bytes
+    def __init__(self, batches: _Optional[_Iterable[bytes]] = ..., head_hash: _Optional[str] = ..., lineage: _Optional[bytes] = ...) -> None: ...
 
 class RuleChange(_message.Message):
     __slots__ = ("set", "remove", "key")

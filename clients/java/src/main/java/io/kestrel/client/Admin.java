@@ -17,6 +17,7 @@ import io.kestrel.model.RuleViolations;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
 import io.kestrel.model.ViewReport;
+import io.kestrel.model.Vouch;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.RuleWire;
@@ -151,20 +152,25 @@ public final class Admin {
 
     /** Vouches that the disk of the node at the client's first address, and no other, holds all it ever acknowledged. */
     public void vouch() {
-        vouch(false);
+        vouch(Vouch.PLAIN);
     }
 
     /** A last resort: gives up whatever the running voters lack, for good. They go on under a new history id. */
     public void vouchAcceptingLoss() {
-        vouch(true);
+        vouch(Vouch.ACCEPTING_LOSS);
     }
 
-    private void vouch(boolean acceptLoss) {
+    /** Gives the word to the node at the client's first address. It does not wait for the new history. */
+    public void vouch(Vouch vouch) {
         Loop.await(() -> onLoop(nodes -> Unary.call(
                 route,
                 nodes.get(0),
                 AdminGrpc.getVouchMethod(),
-                AdminWire.VouchRequest.newBuilder().setAcceptLoss(acceptLoss).build(),
+                AdminWire.VouchRequest.newBuilder()
+                        .setAcceptLoss(vouch.word().acceptsLoss())
+                        .setParentDead(vouch.declaresParentDead())
+                        .setAll(vouch.all())
+                        .build(),
                 timeout)));
     }
 
@@ -186,7 +192,9 @@ public final class Admin {
         AdminWire.BatchPage page = Loop.await(
                 () -> onLoop(nodes -> Unary.call(route, nodes.get(0), AdminGrpc.getBatchesMethod(), request, timeout)));
         return new BatchPage(
-                page.getBatchesList().stream().map(ByteString::toByteArray).toList(), page.getHeadHash());
+                page.getBatchesList().stream().map(ByteString::toByteArray).toList(),
+                page.getHeadHash(),
+                page.getLineage().toByteArray());
     }
 
     /**

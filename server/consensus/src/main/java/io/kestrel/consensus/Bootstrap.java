@@ -6,7 +6,9 @@ import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Identity.Stage;
 import io.kestrel.consensus.folder.ImportMark;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.RestoreMark;
+import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
@@ -46,6 +48,9 @@ final class Bootstrap {
     private static final Duration STEP_LIMIT = Duration.ofSeconds(10);
     private static final Duration WHOLE_LIMIT = Duration.ofSeconds(30);
 
+    /** A node that joins asks again later in any case. */
+    private static final Duration LINEAGE_LIMIT = Duration.ofSeconds(1);
+
     private enum Step {
         LEAD,
         PLEDGE
@@ -62,6 +67,7 @@ final class Bootstrap {
     private final RestoreMark restoreMark;
     private final RestoreRecord restoreRecord;
     private final boolean restored;
+    private volatile @Nullable Lineage lineage;
     private boolean pledgedSinceBoot;
     private boolean takenUp;
 
@@ -151,6 +157,13 @@ final class Bootstrap {
     /** Blocks. The record of restores comes first: the witnesses may be replaced as soon as this node has caught up. */
     void join(UUID history, Map<String, String> founders, Collection<String> witnesses) {
         restoreRecord.inherit(history, witnesses);
+        var descent = new Descent(context.network(), LINEAGE_LIMIT);
+        // Before this node can be ready, so that it never tells a client of its history without the ancestors.
+        for (String witness : witnesses) {
+            if (context.addressOf(witness) instanceof String address
+                    && descent.askLineage(address, history, told -> lineage = told)
+                    && lineage != null) break;
+        }
         takeUp(history, founders);
     }
 
@@ -159,6 +172,7 @@ final class Bootstrap {
         if (takenUp || context.self().isStopped()) return;
         // A full disk can stop this between the two files, and then it runs again.
         if (folder.history() == null) saveHistory(history, founders);
+        if (lineage instanceof Lineage told && told.history().equals(history)) folder.saveLineage(told);
         folder.saveVote(folder.bootVote());
         if (Objects.requireNonNull(folder.identity()).stage() == Stage.FOUNDER) folder.adoptLog();
         else folder.claimLog();
@@ -173,6 +187,8 @@ final class Bootstrap {
      */
     private void closeRestore() {
         if (!restoreMark.exists()) return;
+        if (folder.history() instanceof UUID history)
+            restoreMark.lineageOf(history).ifPresent(folder::saveLineage);
         if (log.lastIndex() > 0 && restoreMark.matches(log)) {
             Voters founders = Voters.of(
                     Objects.requireNonNull(folder.identity()).founders().keySet());
@@ -233,6 +249,7 @@ final class Bootstrap {
                 .uuid(proposal)
                 .text(startingPoint())
                 .number(context.network().versions().newestFormat())
+                .text(parent())
                 .toBytes();
         if (voter.equals(context.id())) {
             onRequest(new Decoder(request));
@@ -257,7 +274,7 @@ final class Bootstrap {
         }
         switch (step) {
             case LEAD -> lead();
-            case PLEDGE -> pledge(in.uuid(), in.text(), in.number());
+            case PLEDGE -> pledge(in.uuid(), in.text(), in.number(), in.hasMore() ? in.text() : "");
         }
     }
 
@@ -269,7 +286,8 @@ final class Bootstrap {
         }
     }
 
-    private synchronized void pledge(UUID history, String leadersStartingPoint, long leadersFormat) {
+    private synchronized void pledge(
+            UUID history, String leadersStartingPoint, long leadersFormat, String leadersParent) {
         requireEmpty();
         int format = context.network().versions().newestFormat();
         if (format != leadersFormat) {
@@ -283,6 +301,12 @@ final class Bootstrap {
                     "cluster",
                     "%s starts from %s, but the first voter from %s. Restore the same backup, or import the same events, on every voter."
                             .formatted(context.id(), startingPoint(), leadersStartingPoint));
+        }
+        if (!leadersParent.isEmpty() && !parent().isEmpty() && !leadersParent.equals(parent())) {
+            throw InvalidRequestException.malformed(
+                    "cluster",
+                    "%s was restored from %s, but the first voter from %s. Run the same restore on every voter."
+                            .formatted(context.id(), parent(), leadersParent));
         }
         folder.saveIdentity(
                 new Identity(context.network().cluster(), context.id(), Stage.PLEDGED, history, voters(), false));
@@ -310,6 +334,17 @@ final class Bootstrap {
         if (log.lastIndex() == 0) return "an empty folder";
         return "%d events with hash %s"
                 .formatted(log.head().position(), log.head().hash());
+    }
+
+    /** Empty if this folder does not say. */
+    private String parent() {
+        return restoreMark
+                .lineageOf(proposal)
+                .filter(_ -> restored)
+                .map(Lineage::fork)
+                .map(fork ->
+                        "history %s %s --parent-dead".formatted(fork.parent(), fork.parentDead() ? "with" : "without"))
+                .orElse("");
     }
 
     private Map<String, String> voters() {

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quorum) {
     private static final String LAST_RESORT =
-            "To go on with what is left, and accept any loss, see docs/membership.md and `kestrel member vouch --accept-loss`.";
+            "To go on with what is left, and accept any loss, see docs/histories.md and `kestrel member vouch --all --accept-loss`.";
 
     /** @param address where a command reaches this node */
     String forLeader(String address) {
@@ -98,28 +97,11 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
         // What a seal proves is no mere doubt, and an operator's word does not remove it.
         List<String> old = onOldDisks();
         List<String> doubted = those(voter -> standingOf(voter) == Standing.UNCONFIRMED && !old.contains(voter));
-        if (!couldElectIfVouchedFor(doubted)) return adviceToVouchAgain(doubted, address);
+        if (!couldElectIfVouchedFor(doubted)) return null;
         return ("%s restarted with no valid seal, as after a reboot, and an old copy of a disk would look the same. "
                         + "If a missing machine or disk is gone for good, and each node has the very disk that it last ran on, run "
                         + "`kestrel member vouch --all --connect %s`.")
                 .formatted(names(doubted), address);
-    }
-
-    /** An operator's word does not cover a run that a node hears of only afterwards, and {@code --all} passes that node over. */
-    private @Nullable String adviceToVouchAgain(List<String> doubted, String address) {
-        List<String> early = those(voter -> standingOf(voter) == Standing.UNCONFIRMED
-                && statuses.get(voter) instanceof PeerStatus status
-                && status.standing() == Standing.VOUCHED);
-        List<String> all = those(voter -> early.contains(voter) || doubted.contains(voter));
-        if (early.isEmpty() || !couldElectIfVouchedFor(all)) return null;
-        return ("%s was vouched for before it heard of a later run that its own log lacks. A power cut leaves such a log, but so "
-                        + "does an old disk, and so does a machine that has been replaced: stop that one. Only if each node has the very "
-                        + "disk that it last ran on, run %s.")
-                .formatted(
-                        names(early),
-                        all.stream()
-                                .map(voter -> "`kestrel member vouch %s --connect %s`".formatted(voter, address))
-                                .collect(Collectors.joining(" and ")));
     }
 
     private boolean couldElectIfVouchedFor(List<String> nodes) {

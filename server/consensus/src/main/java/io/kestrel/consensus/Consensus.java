@@ -10,9 +10,11 @@ import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.seal.Consent;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Vouch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,13 +69,13 @@ public interface Consensus extends AutoCloseable {
     static boolean changeHistory(HistoryChange change, ConsensusOptions options, SegmentLog log, PeerNetwork network) {
         DataFolder folder = DataFolder.inspect(
                 options.directory(), network.cluster(), network.self().id());
-        Lineage next = change.lineage();
+        Lineage next = change.settledOn(log);
         var consent =
                 new Consent(options.seals(), options.directory(), network.self().id());
-        boolean trusted = change.trusted() || consent.wasGivenTo(next);
+        boolean trusted = (change.trusted() || consent.wasGivenTo(next)) && change.cutAfter() == HistoryChange.NO_CUT;
         // A seal outlasts the process. One that agreed alone needs nobody's copy, and has no refill to outlast.
         boolean sealed = trusted && next.willingBoots().size() > 1 && consent.sealAtBase(next);
-        return new HistoryChange(next, trusted).applyTo(folder, log) && trusted && !sealed;
+        return new HistoryChange(next, trusted, false, change.cutAfter()).applyTo(folder, log) && trusted && !sealed;
     }
 
     /** Entries through this index are committed, are on this disk, and are not given to the listener again. */
@@ -140,8 +143,11 @@ public interface Consensus extends AutoCloseable {
      */
     default void pauseFetching(Duration time) {}
 
-    /** The check is made just before this node would begin a new history from its own log, and may block. */
-    default void beginHistoriesOnlyIf(BooleanSupplier keepsItsLog) {}
+    /**
+     * @param keepsItsLog asked just before this node would begin a new history from its own log. It may block.
+     * @param lackedInArchive the archive's last batch, if this log lacks that. No plain vouch begins a history without it.
+     */
+    default void beginHistoriesOnlyIf(BooleanSupplier keepsItsLog, Supplier<@Nullable ChainHead> lackedInArchive) {}
 
     /** Blocks. Whether the node at that peer address answers now, and has this one among its voters. */
     default boolean isVoterAccordingTo(String address) {
@@ -213,6 +219,11 @@ public interface Consensus extends AutoCloseable {
     @Nullable
     UUID history();
 
+    /** Where the history came from. Null if it has no parent. */
+    default @Nullable Lineage lineage() {
+        return null;
+    }
+
     /** What keeps this node from serving or the cluster from committing, and what an operator can do. */
     @Nullable
     String waitingFor();
@@ -240,13 +251,10 @@ public interface Consensus extends AutoCloseable {
     CompletableFuture<Void> transferLeadership(@Nullable String id);
 
     /**
-     * The operator's word that this node's disk holds everything it ever acknowledged. A node that knows better refuses,
-     * and says what is at stake.
-     *
-     * @param acceptLoss gives up whatever the voters that are running lack. Once a majority is trusted or has been told
-     *     this, they go on in a new history.
+     * Completes once the word is taken, and does not wait for the new history. If a seal, a mark or the archive shows a loss,
+     * a plain vouch is refused, and says what is at stake.
      */
-    CompletableFuture<Void> vouch(boolean acceptLoss);
+    CompletableFuture<Void> vouch(Vouch vouch);
 
     /** Checks this module's files, rewrites any that have been damaged since the start, and says which. Blocks. */
     default List<String> mendFiles() {

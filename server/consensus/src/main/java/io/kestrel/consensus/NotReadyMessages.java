@@ -10,8 +10,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Tells an operator why a node cannot serve. {@link ClusterWait} has the cases in which no node can. */
 final class NotReadyMessages {
@@ -45,8 +43,8 @@ final class NotReadyMessages {
     }
 
     static String lostCommit(Witness commit) {
-        return ("its seal proved that entry %d was committed, but the cluster has gone on without it, as it does when old disks are "
-                        + "vouched for. Acknowledged events may be lost, and their positions used again, so this node serves nothing. "
+        return ("its seal proved that entry %d was committed, but the cluster has gone on without it, as when most disks were "
+                        + "rolled back, or an earlier release vouched for old ones. Acknowledged events may be lost, and their positions used again, so this node serves nothing. "
                         + "If a backup holds them, stop every voter and restore it. To accept the loss, rebuild whatever has read from "
                         + "this cluster, move this node's folder elsewhere and start it again. See docs/membership.md.")
                 .formatted(commit.index());
@@ -72,31 +70,5 @@ final class NotReadyMessages {
                 .filter(voter -> !voter.equals(self) && !peers.containsKey(voter))
                 .toList();
         return silent.isEmpty() ? "" : "It cannot reach " + String.join(", ", silent) + ". ";
-    }
-
-    static String riskOfVouching(PeerStatus own, long position, Map<String, PeerStatus> peers, Voters voters) {
-        List<String> others = those(voters, voter -> !voter.equals(own.id())).stream()
-                .map(voter -> voter + holding(own, peers.get(voter)))
-                .toList();
-        return ("%s is known to have lost data, and its log now ends at position %d (entry %d). %s"
-                        + "If you vouch for it, every acknowledged event after position %d can be lost for good, and its position "
-                        + "given to another, in a new history. Nothing was changed. Bring back the other voters or the disk, or restore a backup. "
-                        + "As a last resort, follow docs/membership.md and repeat this with --accept-loss.")
-                .formatted(
-                        own.id(),
-                        position,
-                        own.lastEntry().index(),
-                        others.isEmpty() ? "No other voter has a copy. " : String.join("; ", others) + ". ",
-                        position);
-    }
-
-    private static String holding(PeerStatus own, @Nullable PeerStatus peer) {
-        if (peer == null) return " has not answered lately, and may hold more";
-        long more = peer.lastEntry().index() - own.lastEntry().index();
-        return more > 0 ? " holds %d entries more".formatted(more) : " holds no more";
-    }
-
-    private static List<String> those(Voters voters, Predicate<String> test) {
-        return voters.all().stream().filter(test).toList();
     }
 }

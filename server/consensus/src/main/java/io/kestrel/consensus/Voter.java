@@ -10,7 +10,6 @@ import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.history.HistoryMonitor;
-import io.kestrel.consensus.history.HistoryStatus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.AddressBook;
 import io.kestrel.consensus.raft.AgreedFormat;
@@ -23,15 +22,16 @@ import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
-import io.kestrel.consensus.seal.Consent;
 import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.StartupException;
+import io.kestrel.model.Vouch;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -48,20 +48,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Puts the parts of a voter together, and answers for them. */
-final class Voter implements Consensus, HistoryMonitor.Subject {
-    private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
-
+final class Voter implements Consensus {
     private final VoterContext context;
     private final DataFolder folder;
     private final SegmentLog log;
     private final ConsensusTicker ticker;
     private final NotReadyReason notReadyReason;
+    private final HistorySubject historySubject;
     private final HistoryMonitor historyMonitor;
     private final AtomicBoolean retired = new AtomicBoolean();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -96,7 +94,8 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         ticker = new ConsensusTicker(context, folder, log, onFatal);
         notReadyReason = new NotReadyReason(this, context, ticker);
         var fence = new HistoryFence(options.directory(), options.voters(), folder, network, context.addresses());
-        historyMonitor = new HistoryMonitor(this, fence, network, context.pool());
+        historySubject = new HistorySubject(this, context, folder, log, ticker, fence);
+        historyMonitor = new HistoryMonitor(historySubject, fence, network, quorum, context.pool());
         this.log = log;
         log.witnessEveryWriteWhile(ticker::toleratesNoRollback);
     }
@@ -122,7 +121,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         ticker.start(listener);
         historyMonitor.start(
                 change -> {
-                    context.sealer().onLeaving(change.lineage().parent());
+                    context.sealer().onLeaving(Objects.requireNonNull(history()));
                     listener.onHistoryChange(change);
                 },
                 ticker::onFatal);
@@ -172,6 +171,10 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
                 && !context.self().isStopped();
     }
 
+    VoterContext context() {
+        return context;
+    }
+
     /** Null until it has started. */
     @Nullable
     Raft raft() {
@@ -213,8 +216,8 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
-    public void beginHistoriesOnlyIf(BooleanSupplier keepsItsLog) {
-        historyMonitor.beginOnlyIf(keepsItsLog);
+    public void beginHistoriesOnlyIf(BooleanSupplier keepsItsLog, Supplier<@Nullable ChainHead> lackedInArchive) {
+        historySubject.beginOnlyIf(keepsItsLog, lackedInArchive);
     }
 
     @Override
@@ -316,8 +319,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     /** Until the log says who votes, the command line does. */
-    @Override
-    public Voters voters() {
+    Voters voters() {
         Raft raft = ticker.raft();
         Voters logged = raft == null ? folder.bootCheckpoint().voters() : raft.recentVoters();
         return logged.current().isEmpty() ? Voters.of(context.options().voters().keySet()) : logged;
@@ -340,22 +342,8 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
-    public @Nullable HistoryStatus historyStatus(boolean acceptsLoss) {
-        if (!(history() instanceof UUID history)) return null;
-        return new HistoryStatus(
-                context.id(),
-                history,
-                folder.lineage(),
-                context.self().incarnation(),
-                lastEntry(),
-                acceptsLoss,
-                hasLeader(),
-                isVoter());
-    }
-
-    @Override
-    public SegmentLog log() {
-        return log;
+    public @Nullable Lineage lineage() {
+        return folder.lineage();
     }
 
     private LogPoint lastEntry() {
@@ -371,8 +359,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         }
     }
 
-    @Override
-    public boolean hasLeader() {
+    boolean hasLeader() {
         return leaderId() != null;
     }
 
@@ -399,8 +386,10 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
 
     @Override
     public @Nullable String waitingFor() {
-        if (!hasLeader() && historyMonitor.waitingFor() instanceof String reason) return reason;
-        return notReadyReason.describe();
+        String reason =
+                !hasLeader() && historyMonitor.waitingFor() instanceof String own ? own : notReadyReason.describe();
+        if (!(historyMonitor.vouching().waitingFor(hasLeader()) instanceof String vouch)) return reason;
+        return reason == null ? vouch : vouch + " Until then: " + reason;
     }
 
     @Override
@@ -419,6 +408,7 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put("standing", context.self().standing().name().toLowerCase(Locale.ROOT));
         details.put("seal", context.sealer().state());
+        details.putAll(historyMonitor.vouching().details());
         details.put("floorIndex", context.self().incarnation().floor().index());
         details.put("disk", context.self().health().name().toLowerCase(Locale.ROOT));
         details.put(
@@ -479,58 +469,12 @@ final class Voter implements Consensus, HistoryMonitor.Subject {
     }
 
     @Override
-    public CompletableFuture<Void> vouch(boolean acceptLoss) {
+    public CompletableFuture<Void> vouch(Vouch vouch) {
         if (history() == null) {
             return CompletableFuture.failedFuture(InvalidRequestException.malformed(
                     "node", context.id() + " is empty and has met no cluster, so there is nothing to vouch for"));
         }
-        if (acceptLoss) return acceptLoss();
-        Standing standing = context.self().standing();
-        if (standing == Standing.LOST_DATA || (standing == Standing.SEALED && folder.isMarked())) {
-            String risk = NotReadyMessages.riskOfVouching(
-                    ticker.driver().status(),
-                    log.head().position(),
-                    ticker.driver().peers(),
-                    voters());
-            return CompletableFuture.failedFuture(InvalidRequestException.malformed("acceptLoss", risk));
-        }
-        if (!context.self().standing().trusted() && context.sealer().forgotten() instanceof String forgotten) {
-            return CompletableFuture.failedFuture(InvalidRequestException.malformed(
-                    "acceptLoss",
-                    ("%s runs on an old copy of its disk: its seal shows that %s. Nothing was changed. Bring back the other voters. "
-                                    + "As a last resort, follow docs/membership.md and repeat this with --accept-loss.")
-                            .formatted(context.id(), forgotten)));
-        }
-        LOG.warn(
-                "An operator vouches for the disk of {}, whose standing was {}",
-                context.id(),
-                context.self().standing());
-        noteConsent();
-        context.self().rejoin().vouch(lastEntry());
-        return CompletableFuture.completedFuture(null);
-    }
-
-    /** Its standing stays as it is: in this history, its word must never count for more than its disk holds. */
-    private CompletableFuture<Void> acceptLoss() {
-        if (leaderId() instanceof String leader) {
-            return CompletableFuture.failedFuture(InvalidRequestException.malformed(
-                    "acceptLoss",
-                    "%s leads the cluster, so there is no loss to accept: %s catches up by itself. Nothing was changed."
-                            .formatted(leader, context.id())));
-        }
-        LOG.warn(
-                "An operator accepts the loss of whatever {} and the voters that it reaches do not hold", context.id());
-        noteConsent();
-        historyMonitor.acceptLoss();
-        return CompletableFuture.completedFuture(null);
-    }
-
-    /** Either word of an operator makes this process willing to begin a new history. */
-    private void noteConsent() {
-        new Consent(context.options().seals(), context.options().directory(), context.id())
-                .give(
-                        Objects.requireNonNull(history()),
-                        context.self().incarnation().boot());
+        return CompletableFuture.runAsync(() -> historyMonitor.vouching().vouch(vouch), context.pool());
     }
 
     @Override

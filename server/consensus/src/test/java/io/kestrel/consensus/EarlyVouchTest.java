@@ -1,7 +1,5 @@
 package io.kestrel.consensus;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,7 +8,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** An operator vouches for a node before the voter has started that knows of its last run. */
 class EarlyVouchTest {
     @Test
-    void theStatusSaysThatItMustBeRepeated(@TempDir Path directory) {
+    void oneWordIsEnough(@TempDir Path directory) {
         try (var cluster = TestCluster.founded(directory, 3)) {
             cluster.commit("a");
             cluster.assertAllHold("a");
@@ -25,21 +23,10 @@ class EarlyVouchTest {
             cluster.nodes.reversed().forEach(TestNode::kill);
             dropItsBarrier.run();
 
-            vouchFor(early.start());
-            vouchFor(late.start());
+            cluster.vouchFor(List.of(early.start(), late.start()));
 
-            cluster.await("it to name a way out", () -> late.waitingFor().contains("member vouch n1 --connect"));
-            assertThat(late.waitingFor()).doesNotContain("No safe command", "--accept-loss");
-            cluster.await("a second word to end the wait", () -> {
-                vouchFor(early);
-                return early.leads() || late.leads();
-            });
             cluster.commitAmong(List.of(early, late), "b");
             cluster.assertAllHold("a", "b");
         }
-    }
-
-    private static void vouchFor(TestNode node) {
-        Eventually.result(node.consensus().vouch(false));
     }
 }

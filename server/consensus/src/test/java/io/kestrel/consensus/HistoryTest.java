@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Vouch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,9 +58,9 @@ class HistoryTest {
             List<TestNode> rest = List.of(stale.start(), wiped.start());
             cluster.await("it to meet the history", () -> wiped.consensus().history() != null);
 
-            Eventually.result(wiped.consensus().vouch(true));
+            Eventually.result(wiped.consensus().vouch(Vouch.ACCEPTING_LOSS));
             cluster.assertNobodyIsConfirmed(rest);
-            Eventually.result(stale.consensus().vouch(false));
+            Eventually.result(stale.consensus().vouch(Vouch.PLAIN));
             rest.forEach(TestNode::changeHistory);
             cluster.commitAmong(rest, "new");
             cluster.wires.mend();
@@ -88,15 +89,15 @@ class HistoryTest {
             complete.kill();
             wiped.wipe();
             complete.start();
-            Eventually.result(complete.consensus().vouch(true));
+            Eventually.result(complete.consensus().vouch(Vouch.ACCEPTING_LOSS));
             wiped.start();
             cluster.await("it to meet the history", () -> wiped.consensus().history() != null);
-            Eventually.result(wiped.consensus().vouch(true));
+            Eventually.result(wiped.consensus().vouch(Vouch.ACCEPTING_LOSS));
             complete.changeHistory();
             Eventually.result(wiped.applied().historyChange);
             complete.kill();
             wiped.changeHistory();
-            Eventually.result(stale.start().consensus().vouch(false));
+            Eventually.result(stale.start().consensus().vouch(Vouch.PLAIN));
             stale.changeHistory();
 
             cluster.assertNobodyIsConfirmed(rest);
@@ -126,12 +127,12 @@ class HistoryTest {
             TestNode stale = rest.getFirst();
             cluster.await(
                     "it to meet the history", () -> rest.getLast().consensus().history() != null);
-            Eventually.result(stale.consensus().vouch(true));
-            cluster.await("it to defer", () -> stale.waitingFor().contains("longer log of " + complete.id));
-            Eventually.result(complete.consensus().vouch(true));
+            Eventually.result(stale.consensus().vouch(Vouch.ACCEPTING_LOSS));
+            cluster.await("it to defer", () -> stale.waitingFor().contains(complete.id + " has not been vouched for"));
+            Eventually.result(complete.consensus().vouch(Vouch.ACCEPTING_LOSS));
 
             complete.changeHistory(() -> {
-                Eventually.result(rest.getLast().consensus().vouch(true));
+                Eventually.result(rest.getLast().consensus().vouch(Vouch.ACCEPTING_LOSS));
                 // Histories are compared five times a second.
                 LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
             });
@@ -210,10 +211,10 @@ class HistoryTest {
         cluster.nodes.forEach(TestNode::kill);
         TestNode emptied = cluster.others(survivor).getFirst();
         emptied.wipe();
-        Eventually.result(survivor.start().consensus().vouch(false));
+        Eventually.result(survivor.start().consensus().vouch(Vouch.PLAIN));
         emptied.start();
         cluster.await("it to meet the history", () -> emptied.consensus().history() != null);
-        Eventually.result(emptied.consensus().vouch(true));
+        Eventually.result(emptied.consensus().vouch(Vouch.ACCEPTING_LOSS));
         survivor.changeHistory();
         return emptied;
     }
@@ -223,7 +224,7 @@ class HistoryTest {
         try (var cluster = TestCluster.founded(directory, 3)) {
             TestNode follower = cluster.others(cluster.leader()).getFirst();
 
-            assertThatThrownBy(() -> Eventually.result(follower.consensus().vouch(true)))
+            assertThatThrownBy(() -> Eventually.result(follower.consensus().vouch(Vouch.ACCEPTING_LOSS)))
                     .hasMessageContaining("no loss to accept");
         }
     }
@@ -235,7 +236,7 @@ class HistoryTest {
             TestNode only = cluster.leader();
             only.stop();
             TestCluster.delete(only.directory.resolve("log"));
-            Eventually.result(only.start().consensus().vouch(true));
+            Eventually.result(only.start().consensus().vouch(Vouch.ACCEPTING_LOSS));
             only.changeHistory();
             UUID history = only.consensus().history();
             only.stop();
@@ -246,7 +247,7 @@ class HistoryTest {
         }
     }
 
-    /** Vouching for a disk that was rolled back forks the log within one history. */
+    /** An earlier release forked the log within one history, if a disk that was rolled back was vouched for. */
     @Test
     void aFollowerOnAnotherForkAcknowledgesNothingThatItDoesNotStore() {
         try (var cluster = TestCluster.founded(directory, 3)) {
@@ -260,11 +261,7 @@ class HistoryTest {
             cluster.isolate(forked);
             rollBack.run();
             rest.forEach(TestNode::start);
-            // An operator's word covers the run that the old disk lacks only once the other node has told of it.
-            cluster.await("them to go on", () -> {
-                rest.forEach(node -> Eventually.result(node.consensus().vouch(false)));
-                return rest.stream().anyMatch(TestNode::leads);
-            });
+            cluster.trustWithinTheHistory(rest);
             cluster.commitAmong(rest, "new");
             TestNode leader = cluster.leaderAmong(rest);
             cluster.wires.mend();

@@ -11,6 +11,7 @@ import io.kestrel.consensus.rejoin.UnsealedStart;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.Member;
+import io.kestrel.model.Vouch;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -305,7 +306,7 @@ class LaggardTest {
             stale.start();
 
             SealTest.assertNoneIsElected(cluster, List.of(laggard, stale));
-            assertThatThrownBy(() -> Eventually.result(laggard.consensus().vouch(false)))
+            assertThatThrownBy(() -> Eventually.result(laggard.consensus().vouch(Vouch.PLAIN)))
                     .hasMessageContaining("--accept-loss");
             leader.start();
             cluster.awaitAllConfirmed();
@@ -424,7 +425,7 @@ class LaggardTest {
             rolledBack.start();
             cluster.await("the wait", () -> rolledBack.waitingFor().contains("No safe command"));
 
-            Eventually.result(rolledBack.consensus().vouch(true));
+            Eventually.result(rolledBack.consensus().vouch(Vouch.ACCEPTING_LOSS));
             List.of(rolledBack, laggard).forEach(TestNode::changeHistory);
             cluster.wires.mend();
 
@@ -486,7 +487,7 @@ class LaggardTest {
                     "its log to be read", () -> laggard.consensus().details().containsKey("lastIndex"));
             assertThat(laggard.consensus().holdsEveryCommit()).isFalse();
 
-            Eventually.result(laggard.consensus().vouch(false));
+            Eventually.result(laggard.consensus().vouch(Vouch.PLAIN));
             assertThat(laggard.consensus().holdsEveryCommit()).isFalse();
 
             laggard.kill();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.rejoin.Candidacy;
+import io.kestrel.model.Vouch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -91,7 +92,7 @@ class OutgrownDiskTest {
         cluster.await(
                 "a refusal",
                 () -> founder.consensus()
-                        .vouch(true)
+                        .vouch(Vouch.ACCEPTING_LOSS)
                         .handle((_, refusal) -> String.valueOf(refusal).contains("no loss to accept"))
                         .join());
     }
@@ -107,7 +108,7 @@ class OutgrownDiskTest {
                 () -> String.valueOf(second.consensus().details().get("votersHeard"))
                         .contains(founder.id));
 
-        Eventually.result(founder.consensus().vouch(true));
+        Eventually.result(founder.consensus().vouch(Vouch.ACCEPTING_LOSS));
         second.changeHistory();
         assertThat(Eventually.result(founder.applied().historyChange).lineage().history())
                 .isEqualTo(second.consensus().history());
@@ -126,7 +127,7 @@ class OutgrownDiskTest {
         founder.nameVoters(cluster.nodes);
         List.of(second, third).forEach(TestNode::kill);
 
-        Eventually.result(founder.start().consensus().vouch(true));
+        Eventually.result(founder.start().consensus().vouch(Vouch.ACCEPTING_LOSS));
 
         Eventually.throughout(
                 TestCluster.A_WHILE.multipliedBy(2),
@@ -145,7 +146,7 @@ class OutgrownDiskTest {
         cluster.keepsSeals = true;
         SealTest.awaitStanding(cluster, founder.start(), "sealed");
 
-        Eventually.result(founder.consensus().vouch(true));
+        Eventually.result(founder.consensus().vouch(Vouch.ACCEPTING_LOSS));
 
         Eventually.throughout(
                 TestCluster.A_WHILE.multipliedBy(2),

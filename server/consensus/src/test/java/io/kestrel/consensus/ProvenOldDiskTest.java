@@ -2,13 +2,17 @@ package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.seal.EarlierSeals;
 import io.kestrel.consensus.seal.SealDirectory;
+import io.kestrel.model.Ancestor;
+import io.kestrel.model.Position;
+import io.kestrel.model.Vouch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,13 +47,16 @@ class ProvenOldDiskTest {
                     "the others to hear it",
                     () -> cluster.nodes.stream()
                             .allMatch(node -> node.waitingFor().contains("No safe command")));
-            cluster.others(witness)
-                    .forEach(node -> Eventually.result(node.consensus().vouch(false)));
+            assertThatThrownBy(() -> Eventually.result(
+                            cluster.nodes.getFirst().consensus().vouch(Vouch.of(false, false, true))))
+                    .hasMessageContainingAll(witness.id, "Nothing was changed", "--accept-loss");
             Eventually.throughout(
                     TestCluster.A_WHILE.multipliedBy(2),
-                    () -> assertThat(cluster.nodes).noneMatch(TestNode::leads));
+                    () -> assertThat(cluster.nodes)
+                            .noneMatch(node ->
+                                    node.leads() || node.applied().historyChange.isDone()));
 
-            Eventually.result(witness.consensus().vouch(true));
+            Eventually.result(witness.consensus().vouch(Vouch.of(true, false, true)));
             cluster.followIntoNewHistory();
             cluster.commit("new");
             assertThat(witness.consensus().history()).isNotEqualTo(history);
@@ -101,30 +108,46 @@ class ProvenOldDiskTest {
         }
     }
 
-    /** Expected to fail: the same word, given for current disks beside a dead voter, must end the wait. */
     @Test
-    void noSaleIsLostIfOldDisksAreVouchedForWhileTheWitnessIsAway() throws IOException {
+    void oldDisksThatAreVouchedForWhileTheWitnessIsAwayGoOnInAnotherHistoryAndTheWitnessStops() throws IOException {
         try (var cluster = TestCluster.sealed(directory, 3)) {
-            List<TestNode> others = cluster.others(cluster.nodes.getLast());
+            TestNode witness = cluster.nodes.getLast();
+            List<TestNode> others = cluster.others(witness);
+            UUID old = witness.consensus().history();
             snapshotAndSell(cluster, cluster.nodes);
             for (TestNode node : cluster.nodes) rollBack(node);
 
             rebootAndVouchFor(cluster, others);
 
-            assumeFalse(others.getFirst().stored().isEmpty(), "expected failure: they go on without the sale");
+            Lineage lineage =
+                    Objects.requireNonNull(others.getFirst().consensus().lineage());
+            Ancestor parent = lineage.ancestors().getFirst();
+            assertThat(parent.history()).isEqualTo(old).isNotEqualTo(lineage.history());
+            assertThat(parent.allowsAppender(Position.of(1)))
+                    .as("whoever was told of the sale")
+                    .isFalse();
+            for (int start = 0; start < 2; start++) {
+                witness.start();
+                cluster.await("it to stop", () -> !witness.fatal.isEmpty());
+                assertThat(witness.fatal.removeFirst()).hasMessageContainingAll("gave up", "Keep this folder");
+                witness.kill();
+                witness.loseSeal();
+            }
         }
     }
 
     /** With enough new sales, the others have an entry of the very index and term that its seal names. */
     @ParameterizedTest
     @ValueSource(ints = {0, 10})
-    void aWitnessThatWasAwayDoesNotServeWhatOthersWereWronglyVouchedFor(int newSales) throws IOException {
+    void aWitnessThatWasAwayDoesNotServeWhatOthersElectedWithinItsHistory(int newSales) throws IOException {
         try (var cluster = TestCluster.sealed(directory, 3)) {
             TestNode witness = cluster.nodes.getLast();
             List<TestNode> others = cluster.others(witness);
             snapshotAndSell(cluster, cluster.nodes);
             for (TestNode node : cluster.nodes) rollBack(node);
-            rebootAndVouchFor(cluster, others);
+            others.forEach(TestNode::loseSeal);
+            others.forEach(TestNode::start);
+            cluster.trustWithinTheHistory(others);
             for (int i = 0; i < newSales; i++) cluster.commit("sold again " + i);
 
             for (int start = 0; start < 2; start++) {
@@ -149,7 +172,9 @@ class ProvenOldDiskTest {
             List<TestNode> others = cluster.others(emptied);
             snapshotAndSell(cluster, cluster.nodes);
             for (TestNode node : others) rollBack(node);
-            rebootAndVouchFor(cluster, others);
+            others.forEach(TestNode::loseSeal);
+            others.forEach(TestNode::start);
+            cluster.trustWithinTheHistory(others);
             others.forEach(TestNode::kill);
             emptied.wipe();
 
@@ -220,9 +245,9 @@ class ProvenOldDiskTest {
             List<TestNode> left = List.of(old.start(), stale.start());
             cluster.await("its log to be read", () -> old.consensus().details().containsKey("lastIndex"));
 
-            assertThatThrownBy(() -> Eventually.result(old.consensus().vouch(false)))
+            assertThatThrownBy(() -> Eventually.result(old.consensus().vouch(Vouch.PLAIN)))
                     .hasMessageContaining("old copy of its disk");
-            Eventually.result(stale.consensus().vouch(false));
+            Eventually.result(stale.consensus().vouch(Vouch.PLAIN));
             SealTest.assertNoneIsElected(cluster, left);
             cluster.await("it to say so", () -> stale.waitingFor().contains("No safe command"));
             cluster.nodes.getFirst().start();
@@ -248,10 +273,8 @@ class ProvenOldDiskTest {
     private static void rebootAndVouchFor(TestCluster cluster, List<TestNode> nodes) {
         nodes.forEach(TestNode::loseSeal);
         nodes.forEach(TestNode::start);
-        cluster.await("them to go on", () -> {
-            nodes.forEach(node -> Eventually.result(node.consensus().vouch(false)));
-            return nodes.stream().allMatch(node -> node.consensus().confirmed());
-        });
+        cluster.vouchFor(nodes);
+        cluster.commitAmong(nodes, "after the vouch");
     }
 
     private void snapshotAndSell(TestCluster cluster, List<TestNode> nodes) {

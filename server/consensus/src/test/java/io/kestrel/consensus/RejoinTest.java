@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.model.Vouch;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,7 +52,7 @@ class RejoinTest {
                     : "`kestrel member vouch --all --connect " + stale.id + ":grpc`";
             cluster.await("it to name the way out", () -> stale.waitingFor().contains(wayOut));
             if (wiped || keepsSeals) {
-                assertThatThrownBy(() -> Eventually.result(forgetful.consensus().vouch(false)))
+                assertThatThrownBy(() -> Eventually.result(forgetful.consensus().vouch(Vouch.PLAIN)))
                         .hasMessageContaining("Nothing was changed");
             }
 
@@ -84,7 +85,7 @@ class RejoinTest {
             forgetful.start();
             cluster.await("its seal to be read", () -> ((Voter) forgetful.consensus()).raft() != null);
 
-            assertThatThrownBy(() -> Eventually.result(forgetful.consensus().vouch(false)))
+            assertThatThrownBy(() -> Eventually.result(forgetful.consensus().vouch(Vouch.PLAIN)))
                     .hasMessageContaining("runs on an old copy of its disk");
         } finally {
             TestCluster.delete(seals.path());
@@ -111,13 +112,13 @@ class RejoinTest {
             assertThatThrownBy(
                             () -> Eventually.result(wiped.getFirst().consensus().found()))
                     .hasMessageContaining("already founded");
-            Eventually.result(survivor.consensus().vouch(false));
+            Eventually.result(survivor.consensus().vouch(Vouch.PLAIN));
             for (TestNode empty : wiped) {
-                assertThatThrownBy(() -> Eventually.result(empty.consensus().vouch(false)))
+                assertThatThrownBy(() -> Eventually.result(empty.consensus().vouch(Vouch.PLAIN)))
                         .hasMessageContaining("every acknowledged event after position 0 can be lost");
             }
             cluster.assertNobodyIsConfirmed(cluster.nodes);
-            Eventually.result(wiped.getFirst().consensus().vouch(true));
+            Eventually.result(wiped.getFirst().consensus().vouch(Vouch.ACCEPTING_LOSS));
             List.of(survivor, wiped.getFirst(), wiped.getLast()).forEach(TestNode::changeHistory);
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a");
@@ -140,7 +141,8 @@ class RejoinTest {
                 assertThat(leader.applied().keys).isEmpty();
                 assertThat(restarted.consensus().confirmed()).isFalse();
             });
-            Eventually.result(restarted.consensus().vouch(false));
+            Eventually.result(restarted.consensus().vouch(Vouch.PLAIN));
+            cluster.followIntoNewHistory();
             cluster.awaitAllConfirmed();
         }
     }

@@ -129,12 +129,12 @@ class SickDiskTest {
                             node.id + " to say so",
                             () -> node.waitingFor().matches(".*" + sick.id + ", which .*cannot write.*vouch --all.*"));
                 }
-                cluster.others(sick)
-                        .forEach(node -> Eventually.result(node.consensus().vouch(false)));
+                cluster.vouchFor(cluster.others(sick));
                 cluster.commitAmong(cluster.others(sick), "b");
             } finally {
                 diskOf(sick).state = State.WELL;
             }
+            sick.changeHistory();
             cluster.assertAllHold("a", "b");
         }
     }

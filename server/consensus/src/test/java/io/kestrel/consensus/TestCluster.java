@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Rejoin;
+import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.UnsealedStart;
+import io.kestrel.model.Vouch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -124,7 +129,37 @@ final class TestCluster implements AutoCloseable {
 
     /** Restarts each running node into the new history as it asks for that, in whatever order they do. */
     void followIntoNewHistory() {
-        List<TestNode> left = new ArrayList<>(running());
+        followIntoNewHistory(running());
+    }
+
+    /** Vouches for each, and returns once they are in the history that this begins. */
+    void vouchFor(List<TestNode> some) {
+        some.forEach(node -> Eventually.result(node.consensus().vouch(Vouch.PLAIN)));
+        followIntoNewHistory(some);
+    }
+
+    /** Has them elect a leader in the history that they have, whatever their disks lack. A vouch of {@code 2f8ca06c} did that. */
+    void trustWithinTheHistory(List<TestNode> some) {
+        await("them to go on", () -> {
+            for (TestNode node : some) {
+                long last = node.log().lastIndex();
+                var since = new LogPoint(last, node.log().termAt(last));
+                for (TestNode other : some) {
+                    if (rejoinOf(other).unsealedStarts().get(node.id) instanceof UnsealedStart start)
+                        since = LogPoint.later(since, start.at());
+                }
+                rejoinOf(node).raiseTo(Standing.VOUCHED, since);
+            }
+            return some.stream().allMatch(node -> node.consensus().confirmed());
+        });
+    }
+
+    private static Rejoin<?> rejoinOf(TestNode node) {
+        return ((Voter) node.consensus()).context().self().rejoin();
+    }
+
+    private void followIntoNewHistory(List<TestNode> some) {
+        List<TestNode> left = new ArrayList<>(some);
         await("every node to change its history", () -> {
             left.removeIf(node -> {
                 if (!node.applied().historyChange.isDone()) return false;
@@ -169,9 +204,8 @@ final class TestCluster implements AutoCloseable {
         Raft raft = leader.raft();
         long term = leader.consensus().term();
         await("it to join", () -> newcomer.consensus().history() != null);
-        long boot = Objects.requireNonNull(((Voter) newcomer.consensus()).historyStatus(false))
-                .incarnation()
-                .boot();
+        long boot =
+                ((Voter) newcomer.consensus()).context().self().incarnation().boot();
         var barrier = new Barrier(Set.of(boot), List.of(newcomer.id), Map.of(newcomer.id, newcomer.address), 0);
         long index = Eventually.result(raft.propose(term, barrier));
         await("its address to be stored", () -> raft.durableIndex() >= index);

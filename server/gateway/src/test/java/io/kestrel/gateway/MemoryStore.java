@@ -25,6 +25,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
+import io.kestrel.model.Vouch;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Administration.DiskSpace;
@@ -279,8 +280,8 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
-    public CompletableFuture<Void> vouch(boolean acceptLoss) {
-        return step(acceptLoss ? "vouch at a loss" : "vouch");
+    public CompletableFuture<Void> vouch(Vouch vouch) {
+        return step(vouch.word().acceptsLoss() ? "vouch at a loss" : "vouch");
     }
 
     private CompletableFuture<Void> step(String name) {

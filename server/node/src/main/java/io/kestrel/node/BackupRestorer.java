@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.folder.FormatFile;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
@@ -17,7 +18,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills an empty data folder with the batches of a backup, byte for byte, so that positions, timestamps and keys survive.
@@ -84,7 +87,19 @@ public final class BackupRestorer implements AutoCloseable {
         new RestoreMark(folder).remove();
     }
 
-    /** Returns the end of the restored log. */
+    /**
+     * Returns the end of the restored log, which is where the new history leaves the one that was backed up.
+     *
+     * @param parents the lineage of that one, if it is known to have one
+     * @param parentDead the operator's word that it will never serve again
+     */
+    public ChainHead finish(UUID parent, @Nullable Lineage parents, boolean parentDead) {
+        write();
+        mark.finish(log, parent, parents, parentDead);
+        return log.head();
+    }
+
+    /** The same for batches whose history is not known. */
     public ChainHead finish() {
         write();
         mark.finish(log);

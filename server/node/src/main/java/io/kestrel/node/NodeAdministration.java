@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.model.BatchPage;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -8,6 +9,7 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleViolations;
 import io.kestrel.model.Verification;
+import io.kestrel.model.Vouch;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.read.LogExport;
@@ -47,8 +49,8 @@ record NodeAdministration(Supplier<NodeRuntime> runtime, Path folder) implements
     }
 
     @Override
-    public CompletableFuture<Void> vouch(boolean acceptLoss) {
-        return consensus().vouch(acceptLoss);
+    public CompletableFuture<Void> vouch(Vouch vouch) {
+        return consensus().vouch(vouch);
     }
 
     @Override
@@ -68,7 +70,11 @@ record NodeAdministration(Supplier<NodeRuntime> runtime, Path folder) implements
 
     @Override
     public BatchPage batchesAfter(byte[] head) {
-        return LogExport.after(runtime.get().state(), head);
+        NodeRuntime current = runtime.get();
+        BatchPage page = LogExport.after(current.state(), head);
+        return current.consensus().lineage() instanceof Lineage lineage
+                ? new BatchPage(page.batches(), page.headHash(), lineage.toBytes())
+                : page;
     }
 
     @Override

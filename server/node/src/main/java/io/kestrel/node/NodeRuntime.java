@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.archive.ArchiveEnd;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.CatchUpPromise;
 import io.kestrel.consensus.Consensus;
@@ -37,6 +38,7 @@ import io.kestrel.node.state.Indexer;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
 import io.kestrel.node.tree.ReadReplica;
+import io.kestrel.node.tree.ReplicaFile;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.CallCounters;
 import io.kestrel.node.watch.ClockSkewMonitor;
@@ -99,8 +101,8 @@ final class NodeRuntime implements AutoCloseable {
         if (cause instanceof Restart.None && !follows) OwnerlessLog.requireToFitIndex(config, log);
         CutSuffixes cuts = own(new CutSuffixes(config.folder(), log, config.onFatal()));
         if (cause instanceof Restart.SetAside suffix) setAside(config, log, cuts, suffix);
-        boolean trusted = cause instanceof Restart.NewHistory(HistoryChange change)
-                && Consensus.changeHistory(change, config.consensus(), log, network);
+        boolean trusted =
+                cause instanceof Restart.NewHistory(HistoryChange change) && enter(change, config, log, cuts, network);
         Resync resync = resyncBy(restart);
         ArchiveOptions archiving = config.archive();
         ObjectStore archive =
@@ -216,7 +218,12 @@ final class NodeRuntime implements AutoCloseable {
 
         indexer.start();
         if (guard != null)
-            consensus.beginHistoriesOnlyIf(() -> !guard.awaitsTheEnd() && healing.keepsItsLog(guard.lackedEnd()));
+            consensus.beginHistoriesOnlyIf(
+                    () -> !guard.awaitsTheEnd() && healing.keepsItsLog(guard.lackedEnd()),
+                    () -> (verdict.lostEnd() instanceof ArchiveEnd lost ? lost : guard.lackedEnd())
+                                    instanceof ArchiveEnd end
+                            ? end.lastListed().chain()
+                            : null);
         BooleanSupplier mayStand = () -> !healing.isDisputed() && (guard == null || guard.mayStand());
         ArchiveGate gate = guard == null ? ArchiveGate.OPEN : guard.gate();
         consensus.start(new Applier(state, appends, tree, mayStand, gate, cuts, clockSkew, restart));
@@ -259,6 +266,17 @@ final class NodeRuntime implements AutoCloseable {
         state.readiness().stop();
         if (parts.remove(consensus)) parts.addFirst(consensus);
         closeAll(parts);
+    }
+
+    /** Returns whether the voter is to count from the base. */
+    private static boolean enter(
+            HistoryChange change, NodeConfig config, SegmentLog log, CutSuffixes cuts, PeerNetwork network) {
+        if (config.tree().isReadReplica()) {
+            ReplicaFile.inspect(config).enter(change, log);
+            return false;
+        }
+        if (change.cutAfter() < log.lastIndex()) cuts.keepAfter(change.cutAfter(), 0);
+        return Consensus.changeHistory(change, config.consensus(), log, network);
     }
 
     private static void setAside(NodeConfig config, SegmentLog log, CutSuffixes cuts, Restart.SetAside suffix) {

@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.Member;
@@ -64,7 +65,8 @@ record StatusReport(
                 ready ? waitingFor : withProgress(waitingFor, progress),
                 Stream.concat(consensus.members().stream(), tree.someReplicas().stream())
                         .toList(),
-                details(progress));
+                details(progress),
+                consensus.lineage() instanceof Lineage lineage ? lineage.ancestors() : List.of());
     }
 
     PingResponse ping() {

@@ -5,6 +5,7 @@ import static io.kestrel.node.WholeNodes.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.batch.Batch;
+import io.kestrel.model.Vouch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,8 +33,8 @@ class GivenUpHistoryTest {
             lost.forEach(nodes::moveToNewMachine);
             VOTERS.forEach(nodes::start);
             await(() -> VOTERS.stream().allMatch(id -> nodes.status(id).history() != null));
-            nodes.node("n3").administration().vouch(false).join();
-            nodes.node("n1").administration().vouch(true).join();
+            nodes.node("n3").administration().vouch(Vouch.PLAIN).join();
+            nodes.node("n1").administration().vouch(Vouch.ACCEPTING_LOSS).join();
             nodes.sellThrough("n3", "seat:new");
 
             await(() -> !nodes.status("r4").ready());

@@ -17,6 +17,7 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
+import io.kestrel.model.Vouch;
 import io.kestrel.node.state.LocalState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -196,7 +197,7 @@ class OwnerlessLogTest {
         await(() -> "lost_data".equals(voters.status(emptied).details().get("standing")));
         for (String id : THREE) {
             if (!id.equals(emptied))
-                voters.node(id).administration().vouch(false).join();
+                voters.node(id).administration().vouch(Vouch.PLAIN).join();
         }
     }
 

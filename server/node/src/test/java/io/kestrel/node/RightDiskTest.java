@@ -19,6 +19,7 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
+import io.kestrel.model.Vouch;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.ArchiveOptions;
 import io.kestrel.node.salvage.CutFile;
@@ -591,7 +592,7 @@ class RightDiskTest {
     private void vouch(String id, boolean acceptLoss) {
         nodes.node(id)
                 .administration()
-                .vouch(acceptLoss)
+                .vouch(Vouch.of(acceptLoss, false, false))
                 .exceptionally(_ -> null)
                 .join();
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));

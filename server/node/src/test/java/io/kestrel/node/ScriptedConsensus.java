@@ -8,6 +8,7 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Vouch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -230,7 +231,7 @@ final class ScriptedConsensus implements Consensus {
     }
 
     @Override
-    public CompletableFuture<Void> vouch(boolean acceptLoss) {
+    public CompletableFuture<Void> vouch(Vouch vouch) {
         return notScripted();
     }
 

@@ -206,7 +206,7 @@ class RejoinTest extends RealProcessTest {
         assertThat(CommandRun.of(command.substring("kestrel ".length()).split(" "))
                         .succeeded()
                         .out())
-                .contains("n1's disk", "n2's disk");
+                .contains("has gone on as history");
 
         buyers.awaitMoreSales();
         audit(buyers);

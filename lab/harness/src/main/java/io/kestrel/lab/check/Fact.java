@@ -148,7 +148,11 @@ public sealed interface Fact {
      */
     record Unanswered(Call call, @Nullable Question question, String reason) implements Fact {}
 
-    /** A node's status said that it was ready. */
+    /**
+     * A node's status said that it was ready.
+     *
+     * @param history its id, after those of the ancestors from which plain vouches lead to it, each followed by a slash
+     */
     record Ready(Call call, long head, String history) implements Fact {}
 
     /** The whole log as one node served it at the end. */
@@ -188,7 +192,10 @@ public sealed interface Fact {
     /** No fault was in effect, and every node had healed from the last. */
     record Whole(long from, long until) implements Fact {}
 
-    record Injected(String kind, String detail, long from, long until, boolean hit) implements Fact {}
+    record Injected(String kind, String detail, long from, long until, boolean hit) implements Fact {
+        /** The one kind after which the history's id may change. */
+        public static final String VOUCHED_RESTART = "vouched restart";
+    }
 
     /** Something only the harness can see, such as a process that exited or a repaired file. */
     record Observed(Promise promise, boolean held, long at, String detail) implements Fact {}

@@ -34,7 +34,7 @@ public enum Promise {
     NO_COMMIT_WITHOUT_MAJORITY(7, "nothing commits while no majority is reachable"),
     ANSWERED_IN_TIME(7, "a running node answers every append within its deadline"),
     RETURNING_NODE_CATCHES_UP(8, "a returning node is either not ready or has caught up"),
-    FOUNDED_ONCE(8, "the history id never changes, and a founded cluster cannot be founded again"),
+    FOUNDED_ONCE(8, "the history id changes only by a vouch, and a founded cluster cannot be founded again"),
     OLD_HISTORY_IS_FENCED(8, "an accepted loss begins a new history, and the old one's nodes stop serving"),
     HEALS_BY_ITSELF(
             9, "once the faults end, every node becomes ready, takes appends and answers reads with no operator"),

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
 
 /** The first pass over a history: what the log's events belong to, who knew what when, and when the faults were. */
@@ -31,6 +33,7 @@ final class Survey {
     private final Queue<Fact.NoMajority> outages = new ConcurrentLinkedQueue<>();
     private final Queue<Fact.Whole> wholeSpans = new ConcurrentLinkedQueue<>();
     private final Set<String> histories = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger vouches = new AtomicInteger();
 
     Survey(History history, FinalLog log, Fact.Began began, Verdict verdict) throws IOException {
         this.log = log;
@@ -46,7 +49,15 @@ final class Survey {
 
         int stranger = sent.nextClearBit(Math.toIntExact(began.earlierEvents()) + 1);
         verdict.require(Promise.NOTHING_INVENTED, stranger > log.end(), () -> "nobody sent the event at " + stranger);
-        verdict.require(Promise.FOUNDED_ONCE, histories.size() <= 1, () -> "ready nodes named histories " + histories);
+        verdict.require(Promise.FOUNDED_ONCE, changedOnlyByVouches(), () -> "ready nodes named histories " + histories);
+    }
+
+    /** Each history is the last one or an ancestor of it, and there are no more forks than vouches. */
+    private boolean changedOnlyByVouches() {
+        String last =
+                histories.stream().max(Comparator.comparingInt(String::length)).orElse("");
+        return last.chars().filter(each -> each == '/').count() <= vouches.get()
+                && histories.stream().allMatch(each -> (last + "/").startsWith(each + "/"));
     }
 
     /** The last position of any append acknowledged before {@code time}. */
@@ -152,6 +163,8 @@ final class Survey {
             case Fact.LookUp lookUp -> known.learn(lookUp.head(), lookUp.call().end());
             case Fact.RuleChange change -> ruleChanges.add(change);
             case Fact.Ready ready -> histories.add(ready.history());
+            case Fact.Injected fault
+            when fault.kind().equals(Fact.Injected.VOUCHED_RESTART) -> vouches.incrementAndGet();
             case Fact.Started start -> starts.add(start);
             case Fact.Stopped stop -> stops.add(stop);
             case Fact.Starved starved -> starvations.add(starved);

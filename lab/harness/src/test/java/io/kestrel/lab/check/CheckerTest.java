@@ -171,6 +171,14 @@ class CheckerTest {
                         "two histories",
                         s -> Stream.of("a", "b").forEach(id -> s.add(new Fact.Ready(s.call(), 2, id)))),
                 new Lie(
+                        Promise.FOUNDED_ONCE,
+                        "a new history with no vouch",
+                        s -> Stream.of("a", "a/b").forEach(id -> s.add(new Fact.Ready(s.call(), 2, id)))),
+                new Lie(Promise.FOUNDED_ONCE, "two histories from one vouch", s -> {
+                    s.add(new Fact.Injected(Fact.Injected.VOUCHED_RESTART, "", 0, 0, true));
+                    Stream.of("a/b", "a/c").forEach(id -> s.add(new Fact.Ready(s.call(), 2, id)));
+                }),
+                new Lie(
                         Promise.THE_RUN_HAD_TEETH,
                         "faults that missed",
                         s -> s.add(new Fact.Injected("freeze", "", 0, 0, false))),

@@ -13,6 +13,7 @@ import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.log.backup.BackupManifest;
 import io.kestrel.log.backup.BackupReader;
 import io.kestrel.log.batch.Batch;
@@ -28,6 +29,7 @@ import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -86,6 +88,20 @@ public final class RestoreCommand implements Runnable {
     @Nullable
     OffsetDateTime until;
 
+    // Lets readers whose checkpoints lie before the restored end carry on, so views need no rebuild. Off because they
+    // could then move to a mere rehearsal. Turn it on when the restore replaces the cluster. See
+    // journal/vouch-begins-a-history.md.
+    @Option(
+            names = "--parent-dead",
+            description =
+                    "Declare that the cluster that was backed up will never serve again, so that its readers may carry on. Leave it out of a rehearsal.")
+    boolean parentDead;
+
+    /** Null if the place does not say. */
+    private @Nullable UUID parent;
+
+    private @Nullable Lineage parentsLineage;
+
     @Mixin
     Output output = new Output();
 
@@ -126,6 +142,7 @@ public final class RestoreCommand implements Runnable {
 
     private Filling fromArchive(Archive archive) throws IOException {
         if (point() instanceof RestorePoint.All) archive.requireFinished();
+        parent = archive.history();
         job.begin(
                 "listing",
                 Objects.requireNonNullElse(
@@ -142,6 +159,7 @@ public final class RestoreCommand implements Runnable {
         if (until != null)
             throw CommandFailure.invalid(backup + " is a backup in an earlier format, which takes only --through.");
         BackupManifest manifest = through == null ? BackupReader.requireFinished(backup) : null;
+        parent = manifest == null ? null : manifest.history();
         job.begin(
                 "checking",
                 manifest == null
@@ -178,7 +196,9 @@ public final class RestoreCommand implements Runnable {
                         restorer.add(batch);
                         job.passed(batch);
                     });
-                    var restored = new Restored(restorer.finish(), indexed);
+                    var restored = new Restored(
+                            parent == null ? restorer.finish() : restorer.finish(parent, parentsLineage, parentDead),
+                            indexed);
                     if (first == null) first = restored;
                 }
             }

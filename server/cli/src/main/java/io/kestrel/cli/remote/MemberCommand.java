@@ -8,17 +8,15 @@ import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.Output;
 import io.kestrel.cli.common.Table;
-import io.kestrel.client.Admin;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
-import java.time.Duration;
-import java.util.ArrayList;
+import io.kestrel.model.Vouch;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,8 +38,6 @@ import picocli.CommandLine.Parameters;
 public final class MemberCommand {
     private static final String START_FIRST =
             "Start the new node first, on an empty folder, with the same --cluster as the others.";
-    private static final Duration TIME_TO_START = Duration.ofSeconds(60);
-    private static final Duration BETWEEN_PROBES = Duration.ofMillis(200);
 
     @Command(
             name = "list",
@@ -113,91 +109,59 @@ public final class MemberCommand {
             sortOptions = false,
             description = {
                 "Give your word that a restarted node's disk is current.",
-                "After a reboot a node cannot tell whether its disk is an old copy, so it waits for the others. When a machine is gone for good, this ends the wait. "
+                "After a reboot a node cannot tell whether its disk is an old copy, so it waits for the others. When a machine is gone for good, this ends the wait, in a new history that clients follow by themselves. "
                         + "Vouching for a disk that was restored or rolled back can lose acknowledged events."
             })
     void vouch(
             @Parameters(paramLabel = "ID", arity = "0..1", description = "Default: the one node given with --connect.")
                     @Nullable
                     String named,
-            @Option(names = "--all", description = "Every voter that is running, and does not count yet.") boolean all,
+            @Option(names = "--all", description = "Every voter that is running.") boolean all,
             // Gets a cluster going whose missing voters will never return; nothing was timed. Off because it can give
-            // up acknowledged events, and begins a new history. Turn it on only when neither those disks nor a better
+            // up acknowledged events, and stops every client. Turn it on only when neither those disks nor a better
             // backup can be had. See journal/histories.md.
             @Option(
                             names = "--accept-loss",
                             description =
-                                    "Give up whatever the running voters lack, and go on in a new history. A last resort.")
+                                    "Give up whatever the running voters lack. Clients must be restarted. A last resort.")
                     boolean acceptLoss,
+            // Lets readers within the fork point carry on, so views need no rebuild. Off because the voters that are
+            // away may still serve the old history. Turn it on when they never will. See
+            // journal/vouch-begins-a-history.md.
+            @Option(
+                            names = "--parent-dead",
+                            description =
+                                    "With --accept-loss: the voters that are away will never serve again, so readers may carry on.")
+                    boolean parentDead,
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
-        if (all && (named != null || acceptLoss))
-            throw CommandFailure.invalid("--all takes no ID, and a loss is accepted for one node at a time.");
+        if (all && named != null) throw CommandFailure.invalid("--all takes no ID.");
+        if (parentDead && !acceptLoss)
+            throw CommandFailure.invalid(
+                    "--parent-dead goes only with --accept-loss. After a plain vouch, readers carry on in any case.");
+        Vouch vouch = Vouch.of(acceptLoss, parentDead, all);
         ClusterProbe probe = ClusterProbe.ofOneCluster(connection);
-        if (all) {
-            done(output, vouchForAll(withStartingVoters(probe, connection), new AdminCall(connection, output)));
-            return;
-        }
-        String id = named != null ? named : theOneNodeAt(connection.addresses(), probe);
-        new AdminCall(connection, output)
-                .ask(probe, id, "vouching for " + id, acceptLoss ? Admin::vouchAcceptingLoss : Admin::vouch);
+        String id =
+                all ? anyVoterWithAHistory(probe) : named != null ? named : theOneNodeAt(connection.addresses(), probe);
+        new AdminCall(connection, output).ask(probe, id, "asking the voters", admin -> admin.vouch(vouch));
         done(
                 output,
-                acceptLoss
-                        ? id + " accepts the loss. A new history begins once a majority of the voters is vouched for."
-                        : id + "'s disk is trusted.");
+                new VouchWatch(
+                                connection,
+                                probe.addressOf(id).orElseThrow(),
+                                probe.statusOf(id).orElseThrow(),
+                                vouch)
+                        .await());
     }
 
-    /** A node answers its peers before it answers clients, and by then their status may advise vouching for it. */
-    private static ClusterProbe withStartingVoters(ClusterProbe first, ConnectOptions connection) {
-        long deadlineNanos = System.nanoTime() + TIME_TO_START.toNanos();
-        ClusterProbe probe = first;
-        while (!heardOnlyByPeers(probe).isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-            LockSupport.parkNanos(BETWEEN_PROBES.toNanos());
-            probe = ClusterProbe.ofOneCluster(connection);
-        }
-        return probe;
-    }
-
-    private static List<String> heardOnlyByPeers(ClusterProbe probe) {
-        return probe.voters().stream()
-                .map(Member::id)
-                .filter(id -> probe.statusOf(id).isEmpty())
-                .filter(id -> probe.statuses().stream()
-                        .anyMatch(status ->
-                                status.details().get("votersHeard") instanceof List<?> heard && heard.contains(id)))
-                .toList();
-    }
-
-    /** A voter that knows of a loss is passed over: the others may be enough without it. */
-    private static String vouchForAll(ClusterProbe probe, AdminCall call) {
-        List<String> doubted = withStanding(probe, "unconfirmed");
-        List<String> lost = withStanding(probe, "lost_data");
-        List<String> lines = new ArrayList<>();
-        boolean refused = false;
-        for (String id : doubted) {
-            try {
-                call.ask(probe, id, "vouching for " + id, Admin::vouch);
-                lines.add(id + "'s disk is trusted.");
-            } catch (CommandFailure refusal) {
-                lines.add(String.valueOf(refusal.getMessage()));
-                refused = true;
-            }
-        }
-        lost.forEach(id -> lines.add(id + " has lost data, so it counts only once a leader has confirmed it."));
-        heardOnlyByPeers(probe)
-                .forEach(id ->
-                        lines.add(id + " runs, but cannot be reached from here. Vouch for it at its own address."));
-        if (refused) throw CommandFailure.invalid(String.join("\n", lines));
-        return lines.isEmpty() ? "Every voter that is running counts already." : String.join("\n", lines);
-    }
-
-    private static List<String> withStanding(ClusterProbe probe, String standing) {
-        return probe.voters().stream()
-                .flatMap(voter -> probe.statusOf(voter.id()).stream())
-                .filter(status -> standing.equals(status.details().get("standing")))
+    /** It passes the word on to the others, also to those that cannot be reached from here. */
+    private static String anyVoterWithAHistory(ClusterProbe probe) {
+        return probe.statuses().stream()
+                .filter(status -> status.role() != NodeStatus.Role.REPLICA && status.history() != null)
+                .max(Comparator.comparing(NodeStatus::term).thenComparing(NodeStatus::head))
                 .map(NodeStatus::node)
-                .toList();
+                .orElseThrow(() -> CommandFailure.invalid(
+                        "No voter that answers has a history, so there is nothing to vouch for."));
     }
 
     private static String theOneNodeAt(List<String> addresses, ClusterProbe probe) {

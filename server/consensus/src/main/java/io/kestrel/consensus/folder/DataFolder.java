@@ -42,7 +42,7 @@ public final class DataFolder {
     /** Two, written in turn, so that losing one does not mean applying the whole log again. */
     private final List<StoredFile<Checkpoint>> checkpointFiles;
 
-    /** Missing unless the history began with an accepted loss. */
+    /** Missing if the history has no parent. */
     private final StoredFile<Lineage> lineageFile;
 
     /** In the log's own folder, which may be another volume. Missing if only earlier releases have run on that log. */
@@ -53,6 +53,7 @@ public final class DataFolder {
 
     private final List<String> setAside = new ArrayList<>();
     private volatile @Nullable Identity identity;
+    private volatile @Nullable Lineage lineage;
     private volatile Checkpoint bootCheckpoint = Checkpoint.START;
     private volatile Vote recalledVote = Vote.NONE;
     private volatile boolean logIsUnproved;
@@ -69,6 +70,7 @@ public final class DataFolder {
                 StoredFile.read(directory.resolve("checkpoint-a"), version, Checkpoint::readFrom),
                 StoredFile.read(directory.resolve("checkpoint-b"), version, Checkpoint::readFrom));
         lineageFile = StoredFile.read(directory.resolve("lineage"), version, Lineage::readFrom);
+        lineage = lineageFile.content();
         StoredFile<OwnerMark> found = StoredFile.read(logOwnerIn(directory), version, OwnerMark::readFrom);
         outdatedOwner =
                 found.owner() instanceof Identity owner && isOutdated(owner, directory) ? logOwnerIn(directory) : null;
@@ -142,7 +144,7 @@ public final class DataFolder {
         boolean sameNode = owner.cluster().equals(own.cluster()) && owner.node().equals(own.node());
         // A crash can interrupt the step into a new history, which the log takes first.
         boolean entering = lineageFile.content() instanceof Lineage next
-                && next.parent().equals(own.history())
+                && next.forkFrom(own.history()) != null
                 && next.history().equals(owner.history());
         if (sameNode && (owner.history().equals(own.history()) || entering)) return;
         throw new StartupException(
@@ -329,9 +331,16 @@ public final class DataFolder {
         return known == null || known.stage() == Identity.Stage.PLEDGED ? null : known.history();
     }
 
-    /** Null unless this node saw its history begin with an accepted loss. */
+    /** Null if the history has no parent, or this node has yet to hear of one. */
     public @Nullable Lineage lineage() {
-        return lineageFile.content() instanceof Lineage found && found.history().equals(history()) ? found : null;
+        return lineage instanceof Lineage found && found.history().equals(history()) ? found : null;
+    }
+
+    /** For the history that this folder has. */
+    public synchronized void saveLineage(Lineage own) {
+        check(own.history().equals(Objects.requireNonNull(identity).history()), "the lineage is another history's");
+        lineageFile.file().write(own.writeTo(owner()).toBytes());
+        lineage = own;
     }
 
     /** The later of the two, before either has been held against the log. */
@@ -360,7 +369,7 @@ public final class DataFolder {
         checkpointFiles.forEach(_ -> saveCheckpoint(bootCheckpoint.withoutStartsAfter(next.base())));
     }
 
-    /** After an accepted loss its floor is at least the log that was kept, which no leader may lack. */
+    /** After a vouch its floor is at least the log that was kept, which no leader may lack. */
     public Vote bootVote() {
         Vote vote = Stream.concat(
                         voteFiles.stream().flatMap(stored -> Stream.ofNullable(voteIn(stored))),
@@ -379,7 +388,7 @@ public final class DataFolder {
         recalledVote = promised;
     }
 
-    /** A floor from before an accepted loss may name an entry that was given up, and that no candidate will ever hold. */
+    /** A floor from before a vouch may name an entry that was given up, and that no candidate will ever hold. */
     private @Nullable Vote voteIn(StoredFile<Vote> stored) {
         Vote vote = stored.content();
         boolean earlier =

@@ -2,34 +2,77 @@ package io.kestrel.consensus.folder;
 
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.SegmentLog;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A voter's step into a new history, decided while it runs and taken while it is shut down.
+ * A node's step into a new history, decided while it runs and taken while it is shut down.
  *
  * @param trusted whether this process is known to have forgotten nothing of the new history, and so counts in it at once
+ * @param leads whether this node begins the history as the old one's leader. Its log grows until it has shut down.
+ * @param cutAfter the entries after this index are set aside first; {@link #NO_CUT} if none are
  */
-public record HistoryChange(Lineage lineage, boolean trusted) {
+public record HistoryChange(Lineage lineage, boolean trusted, boolean leads, long cutAfter) {
+    public static final long NO_CUT = Long.MAX_VALUE;
+
     private static final Logger LOG = LoggerFactory.getLogger(HistoryChange.class);
 
-    /**
-     * Blocks, and may be repeated. Returns whether the folder is now of the new history. It stays as it was if a leader of
-     * the old one has added to the log since the decision.
-     */
+    public HistoryChange(Lineage lineage, boolean trusted) {
+        this(lineage, trusted, false, NO_CUT);
+    }
+
+    /** The lineage with the base that a leader's log has now. No other node has heard of it yet. */
+    public Lineage settledOn(SegmentLog log) {
+        Fork planned = lineage.fork();
+        LogPoint last = pointAt(log.lastIndex(), log);
+        if (!leads || planned.covers(last) || last.term() != planned.base().term()) return lineage;
+        return lineage.withFork(Fork.at(
+                planned.parent(), planned.cause(), planned.parentDead(), last, log.head(), planned.sharedThrough()));
+    }
+
+    /** False if a leader of that history has added to the log since the decision. */
+    public boolean fits(UUID leaving, SegmentLog log) {
+        return lineage.forkFrom(leaving) instanceof Fork fork
+                && fork.covers(pointAt(Math.min(cutAfter, log.lastIndex()), log));
+    }
+
+    /** Blocks, and may be repeated. Returns whether the folder is now of the new history. */
     public boolean applyTo(DataFolder folder, SegmentLog log) {
         if (lineage.history().equals(folder.history())) return true;
-        LogPoint last = new LogPoint(log.lastIndex(), log.termAt(log.lastIndex()));
-        if (!lineage.parent().equals(folder.history()) || !lineage.covers(last)) return false;
+        if (!(folder.history() instanceof UUID leaving) || !fits(leaving, log)) return false;
         folder.recover(log);
+        if (cutAfter < log.lastIndex()) cut(folder, log);
         // The mark of lost data is in the identity by now, so the log's own can go.
         if (trusted) log.forgetLoss();
         folder.enter(lineage, trusted);
+        announce(leaving);
+        return true;
+    }
+
+    /** The mark comes first: until it has entered, this is a voter of the old history that has lost entries. */
+    private void cut(DataFolder folder, SegmentLog log) {
         LOG.warn(
-                "A loss was accepted. This node leaves history {} for {}, which keeps the log through entry {}.",
-                lineage.parent(),
+                "This node holds entries beyond the fork point, and saw none of their events commit. Those after entry {} are set aside in log/damaged.",
+                cutAfter);
+        folder.setLostData(true);
+        log.setAsideAfter(cutAfter);
+    }
+
+    public void announce(UUID left) {
+        LOG.warn(
+                "{}. This node leaves history {} for {}, which keeps the log through entry {}.",
+                switch (lineage.fork().cause()) {
+                    case VOUCH -> "An operator vouched for the running voters";
+                    case ACCEPTED_LOSS -> "A loss was accepted";
+                    case RESTORE -> "A backup was restored";
+                },
+                left,
                 lineage.history(),
                 lineage.base().index());
-        return true;
+    }
+
+    private static LogPoint pointAt(long index, SegmentLog log) {
+        return new LogPoint(index, log.termAt(index));
     }
 }

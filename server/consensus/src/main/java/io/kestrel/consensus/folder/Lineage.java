@@ -1,88 +1,159 @@
 package io.kestrel.consensus.folder;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
-import io.kestrel.log.batch.ChainHash;
+import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.Ancestor;
+import io.kestrel.model.Ancestor.Cause;
+import io.kestrel.model.Position;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a history came from, if it began when an operator accepted a loss.
+ * Where a history came from, if it began with a vouch, an accepted loss or a restore. It never changes, so any node of
+ * the history can pass it on.
  *
- * @param base the last entry that it took over from its parent
+ * @param forks the latest first. Each one's parent is the history that the next one began.
  * @param willingBoots the processes that agreed to it. They are older than the history, so have forgotten none of it.
  *     Any other may be on a machine that its node has left since, whatever its seal says.
- * @param baseHead the last batch up to the base; null if an earlier release began the history or passed it on
  */
-public record Lineage(
-        UUID history,
-        UUID parent,
-        LogPoint base,
-        Set<Long> willingBoots,
-        @Nullable ChainHead baseHead) {
+public record Lineage(UUID history, List<Fork> forks, Set<Long> willingBoots) {
     public Lineage {
+        check(!forks.isEmpty(), "a lineage has a parent");
+        forks = List.copyOf(forks);
         willingBoots = Set.copyOf(willingBoots);
     }
 
+    /** As the first releases recorded an accepted loss. */
     public Lineage(UUID history, UUID parent, LogPoint base, Set<Long> willingBoots) {
-        this(history, parent, base, willingBoots, null);
+        this(history, List.of(Fork.ofAnEarlierRelease(parent, base, null)), willingBoots);
     }
 
-    /** Whether the base's log ranks at least as high as one that ends at {@code last}. */
-    public boolean covers(LogPoint last) {
-        return last.compareTo(base) <= 0;
+    /** @param parents the lineage of the fork's parent, if that has one */
+    public static Lineage of(UUID history, Fork fork, @Nullable Lineage parents, Set<Long> willingBoots) {
+        List<Fork> forks = new ArrayList<>(List.of(fork));
+        if (parents != null && parents.history.equals(fork.parent())) forks.addAll(parents.forks);
+        return new Lineage(history, forks, willingBoots);
     }
 
-    /** A leader of old disks may have lacked commits, so a later term does not prove that the base's log has them. */
-    public boolean endsBefore(ChainHead head) {
-        return baseHead != null && baseHead.isBefore(head);
+    /** The one that began this history. */
+    public Fork fork() {
+        return forks.getFirst();
+    }
+
+    public UUID parent() {
+        return fork().parent();
+    }
+
+    public LogPoint base() {
+        return fork().base();
+    }
+
+    public Lineage withFork(Fork fork) {
+        List<Fork> changed = new ArrayList<>(forks);
+        changed.set(0, fork);
+        return new Lineage(history, changed, willingBoots);
     }
 
     /** A leader with less than the base would overwrite entries that other voters have applied. */
     public boolean allowsToLead(LogPoint last) {
-        return last.compareTo(base) >= 0;
+        return !base().isAfter(last);
     }
 
+    /** Every fork from that history to this one, taken as one. Null if it is no ancestor, or a restore lies between. */
+    public @Nullable Fork forkFrom(UUID ancestor) {
+        return wholeForks().stream()
+                .filter(whole -> whole.parent().equals(ancestor) && whole.keepsTheLog())
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Whether only plain vouches lead here from that history, and they kept all its batches up to {@code end}, by position. */
+    public boolean carriesOn(UUID ancestor, ChainHead end) {
+        return forkFrom(ancestor) instanceof Fork fork && fork.cause() == Cause.VOUCH && !fork.endsBefore(end);
+    }
+
+    /** As they are published. */
+    public List<Ancestor> ancestors() {
+        List<Fork> wholeForks = wholeForks();
+        List<Ancestor> ancestors = new ArrayList<>();
+        boolean sameCluster = true;
+        for (Fork own : forks) {
+            Fork whole = wholeForks.get(ancestors.size());
+            sameCluster &= own.keepsTheLog() || own.parentDead();
+            ancestors.add(new Ancestor(
+                    own.parent(),
+                    own.cause(),
+                    own.point(),
+                    Position.of(whole.sharedThrough()),
+                    whole.followers(),
+                    sameCluster));
+        }
+        return ancestors;
+    }
+
+    private List<Fork> wholeForks() {
+        List<Fork> whole = new ArrayList<>();
+        for (Fork own : forks) whole.add(whole.isEmpty() ? own : own.then(whole.getLast()));
+        return whole;
+    }
+
+    public byte[] toBytes() {
+        return writeTo(new Encoder()).toBytes();
+    }
+
+    public static Lineage parse(byte[] bytes) {
+        return readFrom(new Decoder(bytes));
+    }
+
+    /** Nothing may follow it. */
     public Encoder writeTo(Encoder out) {
-        return writeHeadTo(writeWithoutHeadTo(out));
+        return writeTailTo(writeStartTo(out));
     }
 
-    /** It must come last, where an earlier release does not look. */
-    public Encoder writeHeadTo(Encoder out) {
-        return baseHead == null
-                ? out
-                : out.number(baseHead.position())
-                        .number(baseHead.hash().high())
-                        .number(baseHead.hash().low())
-                        .number(baseHead.timestampMillis());
+    public static Lineage readFrom(Decoder in) {
+        return readStartFrom(in).withTailFrom(in);
     }
 
-    public Encoder writeWithoutHeadTo(Encoder out) {
-        out.uuid(history).uuid(parent).number(base.index()).number(base.term()).number(willingBoots.size());
+    /** All that the first releases stored: the latest fork, which was always an accepted loss, without its head. */
+    public Encoder writeStartTo(Encoder out) {
+        base().writeTo(out.uuid(history).uuid(parent())).number(willingBoots.size());
         willingBoots.stream().sorted().forEach(out::number);
         return out;
     }
 
-    public static Lineage readFrom(Decoder in) {
-        return readWithoutHeadFrom(in).withHeadFrom(in);
-    }
-
-    public Lineage withHeadFrom(Decoder in) {
-        if (!in.hasMore()) return this;
-        var head = new ChainHead(in.number(), new ChainHash(in.number(), in.number()), in.number());
-        return new Lineage(history, parent, base, willingBoots, head);
-    }
-
-    public static Lineage readWithoutHeadFrom(Decoder in) {
+    public static Lineage readStartFrom(Decoder in) {
         UUID history = in.uuid();
         UUID parent = in.uuid();
-        LogPoint base = new LogPoint(in.number(), in.number());
+        LogPoint base = LogPoint.readFrom(in);
         Set<Long> boots = new HashSet<>();
         for (long left = in.number(); left > 0; left--) boots.add(in.number());
         return new Lineage(history, parent, base, boots);
+    }
+
+    /** What later releases added, each where the one before does not look: that head, and then every fork. */
+    public Encoder writeTailTo(Encoder out) {
+        if (!(fork().head() instanceof ChainHead head)) return out;
+        Fork.writeHead(head, out).number(forks.size());
+        forks.forEach(fork -> fork.writeTo(out));
+        return out;
+    }
+
+    public Lineage withTailFrom(Decoder in) {
+        if (!in.hasMore()) return this;
+        ChainHead head = Fork.readHead(in);
+        if (!in.hasMore()) return withFork(Fork.ofAnEarlierRelease(parent(), base(), head));
+        List<Fork> all = new ArrayList<>();
+        for (long left = in.number(); left > 0; left--) all.add(Fork.readFrom(in));
+        if (all.isEmpty()) throw new MalformedException("a lineage names no parent");
+        return new Lineage(history, all, willingBoots);
     }
 }

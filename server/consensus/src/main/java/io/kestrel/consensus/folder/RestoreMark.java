@@ -1,10 +1,12 @@
 package io.kestrel.consensus.folder;
 
+import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.model.StartupException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -13,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says that a folder's log came from a backup or an import, and belongs to no history yet. It is written empty before the first
@@ -27,6 +31,7 @@ public final class RestoreMark {
     private static final int FORMAT_VERSION = 1;
     private static final int END_BYTES = ChainHead.BYTES + Long.BYTES;
     private static final int ID_BYTES = 36;
+    private static final UUID NOT_FOUNDED_YET = new UUID(0, 0);
 
     private final Path path;
     private final CheckedFile file;
@@ -54,31 +59,67 @@ public final class RestoreMark {
 
     /** Drawn anew each time that a folder is filled. Empty if an earlier release did that. */
     public Optional<String> id() {
+        return idAndSource().map(bytes -> new String(bytes, 0, ID_BYTES, StandardCharsets.UTF_8));
+    }
+
+    /** The lineage of a history that is founded on this log. Empty for an import, or if the backup's history is not known. */
+    public Optional<Lineage> lineageOf(UUID history) {
+        return source().map(source -> new Lineage(history, source.forks(), Set.of()));
+    }
+
+    private Optional<Lineage> source() {
         try {
-            return new CheckedFile(idPath, FORMAT_VERSION)
-                    .readIfShaped(id -> id.length == ID_BYTES)
-                    .map(id -> new String(id, StandardCharsets.UTF_8));
+            return idAndSource()
+                    .filter(bytes -> bytes.length > ID_BYTES)
+                    .map(bytes -> Lineage.parse(Arrays.copyOfRange(bytes, ID_BYTES, bytes.length)));
+        } catch (MalformedException _) {
+            return Optional.empty();
+        }
+    }
+
+    private Optional<byte[]> idAndSource() {
+        try {
+            return new CheckedFile(idPath, FORMAT_VERSION).readIfShaped(RestoreMark::beginsWithAnId);
         } catch (DamagedFileException _) {
             return Optional.empty();
         }
     }
 
-    private void drawId() {
-        new CheckedFile(idPath, FORMAT_VERSION)
-                .write(UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8));
+    private static boolean beginsWithAnId(byte[] bytes) {
+        return bytes.length >= ID_BYTES
+                && new String(bytes, 0, ID_BYTES, StandardCharsets.ISO_8859_1).matches("[0-9a-f-]+");
     }
 
+    private void drawId(@Nullable Lineage source) {
+        var content = new ByteArrayOutputStream();
+        content.writeBytes(UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8));
+        if (source != null) content.writeBytes(source.toBytes());
+        new CheckedFile(idPath, FORMAT_VERSION).write(content.toByteArray());
+    }
+
+    /** For a log that has no parent. */
     public void finish(SegmentLog log) {
-        finish(encode(log.head(), log.lastIndex()));
+        finish(encode(log.head(), log.lastIndex()), null);
+    }
+
+    /**
+     * For a log that is the start of that history's.
+     *
+     * @param parents that history's own lineage, if it is known to have one
+     */
+    public void finish(SegmentLog log, UUID parent, @Nullable Lineage parents, boolean parentDead) {
+        Fork fork = Fork.restoring(parent, log.head(), parentDead);
+        finish(encode(log.head(), log.lastIndex()), Lineage.of(NOT_FOUNDED_YET, fork, parents, Set.of()));
     }
 
     /** For a folder whose log is a copy of that one's. */
     public void copyFrom(Path otherDirectory) {
-        finish(new RestoreMark(otherDirectory).end());
+        var other = new RestoreMark(otherDirectory);
+        finish(other.end(), other.source().orElse(null));
     }
 
-    private void finish(byte[] end) {
-        drawId();
+    private void finish(byte[] end, @Nullable Lineage source) {
+        drawId(source);
         file.write(end);
         copy.write(end);
     }

@@ -28,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether a voter's disk is from another history than its cluster's. Such nodes refuse each other anyway, so
@@ -96,7 +97,7 @@ public final class HistoryFence {
             HistoryStatus own, Collection<String> voters, Duration limit, Predicate<HistoryStatus> enough) {
         List<HistoryStatus> answers = new CopyOnWriteArrayList<>();
         CompletableFuture<Void> done = new CompletableFuture<>();
-        Map<String, String> reachable = reachable(own);
+        Map<String, String> reachable = reachable(own.history());
         CompletableFuture<?>[] calls = Stream.concat(voters.stream(), unknownVoters().stream())
                 .distinct()
                 .filter(peer -> !peer.equals(own.id()) && reachable.containsKey(peer))
@@ -116,9 +117,14 @@ public final class HistoryFence {
         return List.copyOf(answers);
     }
 
+    @Nullable
+    UUID history() {
+        return folder.history();
+    }
+
     /** The address of every node that this one knows of, or that calls it. A log that is being refilled names only some. */
-    Map<String, String> reachable(HistoryStatus own) {
-        Map<String, String> all = new TreeMap<>(network.votersCallingWith(own.history()));
+    Map<String, String> reachable(UUID history) {
+        Map<String, String> all = new TreeMap<>(network.votersCallingWith(history));
         addresses.ids().forEach(id -> all.put(id, Objects.requireNonNull(addresses.of(id))));
         return all;
     }
@@ -127,7 +133,7 @@ public final class HistoryFence {
      * Those of whom a new history needs a majority. A node that lost data may have been refilled only as far as an earlier,
      * smaller membership, so if its command line names more, it needs a majority of those too.
      */
-    Voters votersToAgree(HistoryStatus own, Voters logged) {
+    public Voters votersToAgree(HistoryStatus own, Voters logged) {
         boolean namesMore = configured.keySet().containsAll(logged.all())
                 && configured.size() > logged.all().size();
         return (own.incarnation().standing() == Standing.LOST_DATA || folder.isMarked()) && namesMore
@@ -149,7 +155,7 @@ public final class HistoryFence {
     }
 
     Optional<StartupException> givenUp(HistoryView view) {
-        return view.givenUpBy().map(this::refusalFor);
+        return view.givenUpBy().map(next -> refusalFor(view.own().history(), next));
     }
 
     Optional<StartupException> foreign(HistoryView view) {
@@ -181,17 +187,19 @@ public final class HistoryFence {
                         .formatted(directory, own, cluster, theirs));
     }
 
-    private StartupException refusalFor(Lineage next) {
+    private StartupException refusalFor(UUID own, Lineage next) {
         return new StartupException(
                 ("%s holds history %s, which an operator gave up: cluster %s has gone on as history %s, "
-                                + "from a log that ends at entry %d and lacks entries that this node holds. Nothing was changed. Keep this folder: "
+                                + "from a log that ends at entry %d and lacks entries that this node holds or knows of. Nothing was changed. Keep this folder: "
                                 + "it may be the only copy of acknowledged events. Move it elsewhere and start the node again, and it "
-                                + "will catch up. See docs/membership.md.")
+                                + "will catch up. See docs/histories.md.")
                         .formatted(
                                 directory,
-                                next.parent(),
+                                own,
                                 network.cluster(),
                                 next.history(),
-                                next.base().index()));
+                                Objects.requireNonNull(next.forkFrom(own))
+                                        .base()
+                                        .index()));
     }
 }

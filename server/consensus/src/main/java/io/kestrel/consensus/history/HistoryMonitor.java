@@ -1,11 +1,12 @@
 package io.kestrel.consensus.history;
 
 import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.ConsensusServices;
+import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.SegmentLog;
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.StartupException;
 import java.time.Duration;
@@ -20,8 +21,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares histories with the other voters while this one has no leader, and acts on what {@link HistoryView} finds. */
@@ -30,14 +31,14 @@ public final class HistoryMonitor {
     private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
     private static final int MOST_CALLERS = 64;
 
-    /** Time for the nodes that this one has forgotten to call it. */
-    private static final Duration LISTENS_BEFORE_ACCEPTING = Duration.ofSeconds(1);
+    /** A seal may prove a vouch wrong. But a log that is damaged may be readable only after a repair in the new history. */
+    private static final Duration AWAITS_THE_SEAL = Duration.ofSeconds(10);
 
-    /** A node that has begun a history is silent while it restarts into it, and must not then pass for one that has stopped. */
-    private static final Duration AWAITS_A_BETTER_LOG = Duration.ofSeconds(10);
+    /** Few histories have a parent, and in the others nobody ever has an answer. */
+    private static final Duration BETWEEN_INQUIRIES = Duration.ofSeconds(30);
 
     /** The voter that is monitored. */
-    public interface Subject {
+    public interface Subject extends Vouching.Subject {
         /** Null while it has no history. It may wait for the disk. */
         @Nullable
         HistoryStatus historyStatus(boolean acceptsLoss);
@@ -47,6 +48,13 @@ public final class HistoryMonitor {
         Voters voters();
 
         boolean hasLeader();
+
+        /** Null until it has read its seal. */
+        @Nullable
+        Seen seen();
+
+        /** Blocks. For a node that has none: it joined its history empty, or has lost the file. */
+        void adopt(Lineage lineage);
     }
 
     private final Subject subject;
@@ -54,22 +62,22 @@ public final class HistoryMonitor {
     private final PeerNetwork network;
     private final Executor pool;
     private final BlockingQueue<HistoryStatus> callers = new ArrayBlockingQueue<>(MOST_CALLERS);
-    private final long startedNanos = System.nanoTime();
-    private volatile boolean acceptsLoss;
+    private final Vouching vouching;
+    private volatile @Nullable HistoryChange begun;
     private volatile boolean lacksBase;
     private volatile boolean awaitsComparison;
-    private volatile List<String> moreComplete = List.of();
     private volatile boolean stopped;
-    private volatile BooleanSupplier keepsItsLog = () -> true;
+    private final long startedNanos = System.nanoTime();
     private boolean hadLeader = true;
     private long lastAtHomeNanos = System.nanoTime();
-    private long mayBeginAtNanos = System.nanoTime();
+    private long inquireAtNanos = System.nanoTime();
 
-    public HistoryMonitor(Subject subject, HistoryFence fence, PeerNetwork network, Executor pool) {
+    public HistoryMonitor(Subject subject, HistoryFence fence, PeerNetwork network, Quorum quorum, Executor pool) {
         this.subject = subject;
         this.fence = fence;
         this.network = network;
         this.pool = pool;
+        vouching = new Vouching(subject, fence, network, quorum, pool);
     }
 
     /** At most one of the two is called, and only once. */
@@ -81,6 +89,7 @@ public final class HistoryMonitor {
         network.serve(
                 ConsensusServices.KEPT_BATCHES,
                 request -> CompletableFuture.supplyAsync(() -> answerWhetherKept(request), pool));
+        vouching.start(change -> begun = change);
         Thread.ofPlatform().daemon().name(network.self().id() + "-history").start(() -> {
             try {
                 awaitChange().ifPresent(onChange);
@@ -90,45 +99,32 @@ public final class HistoryMonitor {
         });
     }
 
-    public void beginOnlyIf(BooleanSupplier check) {
-        keepsItsLog = check;
-    }
-
-    /** It holds until this node has a leader again, in the old history or in a new one. */
-    public void acceptLoss() {
-        acceptsLoss = true;
+    public Vouching vouching() {
+        return vouching;
     }
 
     /** What a node that has no leader is waiting for, if that is to do with a change of history. */
     public @Nullable String waitingFor() {
-        if (acceptsLoss) {
-            return "it has been told to accept a loss, and a new history begins once a majority of the voters is vouched for. "
-                    + "Run `kestrel member vouch --connect NODE` on each voter that kept its disk, and see docs/membership.md."
-                    + (moreComplete.isEmpty()
-                            ? " If this node lost data, it also needs a majority of its --voters."
-                            : " It will begin from the longer log of %s. If that log does not name its node as a voter, stop that node."
-                                    .formatted(String.join(" or ", moreComplete)));
-        }
         if (awaitsComparison) {
-            return "a loss was accepted without it, and no voter that it reaches can say whether the new history has all its events. "
+            return "a new history began without it, and no voter that it reaches can say whether the new history has all its events. "
                     + "Start the voter whose log that was begun from. If its disk is gone too, copy this node's folder, and run "
                     + "`kestrel member vouch --accept-loss` here.";
         }
         return lacksBase
                 ? "it cannot reach the voter whose log this history was begun from. Start that one. If its disk is gone too, "
-                        + "accept that loss as docs/membership.md describes."
+                        + "accept that loss as docs/histories.md describes."
                 : null;
     }
 
     public void stop() {
         stopped = true;
+        vouching.stop();
         network.stopServing(ConsensusServices.HISTORY);
         network.stopServing(ConsensusServices.KEPT_BATCHES);
     }
 
     private @Nullable HistoryStatus ownStatus() {
-        return subject.historyStatus(
-                acceptsLoss && System.nanoTime() - startedNanos > LISTENS_BEFORE_ACCEPTING.toNanos());
+        return subject.historyStatus(vouching.acceptsLoss());
     }
 
     private byte[] answer() {
@@ -141,17 +137,17 @@ public final class HistoryMonitor {
                 request, ownStatus() instanceof HistoryStatus own ? own.lineage() : null, subject.log());
     }
 
-    private Map<UUID, Boolean> compareWithLaterHistories(HistoryView view) {
+    private HistoryView compared(HistoryView view) {
         Map<UUID, Boolean> keptBy = new HashMap<>();
         for (HistoryStatus peer : view.toCompareWith()) {
-            String address = fence.reachable(view.own())
+            String address = fence.reachable(view.own().history())
                     .getOrDefault(
                             peer.id(), network.votersCallingWith(peer.history()).get(peer.id()));
             if (address == null || keptBy.containsKey(peer.history())) continue;
             KeptBatches.ask(network, address, peer.history(), view.head(), ASK_LIMIT)
                     .ifPresent(kept -> keptBy.put(peer.history(), kept));
         }
-        return keptBy;
+        return view.knowing(keptBy);
     }
 
     private Optional<HistoryChange> awaitChange() {
@@ -169,6 +165,7 @@ public final class HistoryMonitor {
 
     /** @throws StartupException if this node must stop */
     private Optional<HistoryChange> round() {
+        if (begun instanceof HistoryChange own) return Optional.of(own);
         List<HistoryStatus> called = new ArrayList<>();
         callers.drainTo(called);
         // An ordinary election is over within a round, and is left alone.
@@ -176,37 +173,55 @@ public final class HistoryMonitor {
         boolean led = hasLeader || hadLeader;
         hadLeader = hasLeader;
         if (hasLeader) {
-            acceptsLoss = false;
+            vouching.onLeader();
             lacksBase = false;
             awaitsComparison = false;
         }
         HistoryStatus before = ownStatus();
+        if (before != null && before.lineage() == null && hasLeader) inquire(before);
         if (before == null || (led && fence.unknownVoters().isEmpty())) {
             lastAtHomeNanos = System.nanoTime();
             return Optional.empty();
         }
         Voters voters = subject.voters();
-        List<HistoryStatus> answers =
-                fence.ask(before, led ? List.of() : fence.reachable(before).keySet(), ASK_LIMIT, _ -> false);
+        List<HistoryStatus> answers = fence.ask(
+                before, led ? List.of() : fence.reachable(before.history()).keySet(), ASK_LIMIT, _ -> false);
+        // First, since the status has the seal's floor only once that has been read.
+        Seen seen = subject.seen();
         if (!(ownStatus() instanceof HistoryStatus own)) return Optional.empty();
 
+        if (own.lineage() == null) adoptFrom(own, answers);
         lacksBase = own.lacksBase()
                 && answers.stream().noneMatch(peer -> peer.history().equals(own.history()) && !peer.lacksBase());
-        ChainHead head = subject.log().head();
-        Map<UUID, Boolean> keptBy = compareWithLaterHistories(new HistoryView(own, head, voters, answers, called));
-        var view = new HistoryView(own, head, voters, answers, called, keptBy);
+        boolean hasGoneOn =
+                Stream.concat(answers.stream(), called.stream()).anyMatch(peer -> peer.descendsFrom(own.history()));
+        if (seen == null && hasGoneOn && System.nanoTime() - startedNanos < AWAITS_THE_SEAL.toNanos())
+            return Optional.empty();
+        HistoryView whole = compared(new HistoryView(own, subject.log().head(), voters, answers, called));
+        boolean cuts = seen != null && whole.isBarredByAVouch();
+        HistoryView view = cuts ? compared(whole.keepingOnly(seen)) : whole;
+        long cutAfter = cuts ? view.own().lastEntry().index() : HistoryChange.NO_CUT;
         awaitsComparison = !view.toCompareWith().isEmpty();
         if (fence.givenUp(view).orElse(null) instanceof StartupException refusal) throw refusal;
         Optional<StartupException> foreign = fence.foreign(view);
         if (foreign.isEmpty()) lastAtHomeNanos = System.nanoTime();
         else if (System.nanoTime() - lastAtHomeNanos > HistoryFence.GRACE.toNanos()) throw foreign.get();
         if (led) return Optional.empty();
-        moreComplete = view.moreComplete();
-        var deciding = new HistoryView(own, head, fence.votersToAgree(own, voters), answers, called, keptBy);
-        if (deciding.defersToAnother()) mayBeginAtNanos = System.nanoTime() + AWAITS_A_BETTER_LOG.toNanos();
-        boolean mayBegin = System.nanoTime() - mayBeginAtNanos >= 0;
-        UUID ownId = UUID.randomUUID();
-        return deciding.change(() -> ownId)
-                .filter(next -> !next.lineage().history().equals(ownId) || (mayBegin && keepsItsLog.getAsBoolean()));
+        return view.change(vouching.pledgedTo())
+                .map(next -> new HistoryChange(next.lineage(), next.trusted(), false, cutAfter));
+    }
+
+    private void inquire(HistoryStatus own) {
+        if (System.nanoTime() - inquireAtNanos < 0) return;
+        inquireAtNanos = System.nanoTime() + BETWEEN_INQUIRIES.toNanos();
+        adoptFrom(own, fence.ask(own, subject.voters().all(), ASK_LIMIT, peer -> peer.lineage() != null));
+    }
+
+    private void adoptFrom(HistoryStatus own, List<HistoryStatus> answers) {
+        answers.stream()
+                .filter(peer -> peer.history().equals(own.history()))
+                .flatMap(peer -> Stream.ofNullable(peer.lineage()))
+                .findFirst()
+                .ifPresent(subject::adopt);
     }
 }

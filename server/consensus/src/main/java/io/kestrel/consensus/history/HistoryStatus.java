@@ -1,8 +1,10 @@
 package io.kestrel.consensus.history;
 
+import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import java.util.UUID;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that a voter tells a node of another history.
  *
- * @param lineage null unless this history began with an accepted loss
+ * @param lineage null if this history has no parent, or the node has yet to hear of one
  * @param acceptsLoss whether an operator has told it to, since it last had a leader
  * @param canLead whether its log is readable and names it as a voter
  */
@@ -24,8 +26,18 @@ public record HistoryStatus(
         boolean acceptsLoss,
         boolean hasLeader,
         boolean canLead) {
+    /** The way from that history to this one, if a node can take it with its folder. */
+    @Nullable
+    Fork forkFrom(UUID other) {
+        return lineage == null ? null : lineage.forkFrom(other);
+    }
+
     boolean descendsFrom(UUID other) {
-        return lineage != null && lineage.parent().equals(other);
+        return forkFrom(other) != null;
+    }
+
+    boolean hasCommitted() {
+        return incarnation.standing() == Standing.CONFIRMED;
     }
 
     boolean lacksBase() {
@@ -34,7 +46,7 @@ public record HistoryStatus(
 
     byte[] toBytes() {
         Encoder out = new Encoder().text(id).uuid(history).flag(lineage != null);
-        if (lineage != null) lineage.writeWithoutHeadTo(out);
+        if (lineage != null) lineage.writeStartTo(out);
         incarnation
                 .writeTo(out)
                 .number(lastEntry.index())
@@ -42,7 +54,7 @@ public record HistoryStatus(
                 .flag(acceptsLoss)
                 .flag(hasLeader)
                 .flag(canLead);
-        if (lineage != null) lineage.writeHeadTo(out);
+        if (lineage != null) lineage.writeTailTo(out);
         return out.toBytes();
     }
 
@@ -50,13 +62,13 @@ public record HistoryStatus(
         Decoder in = new Decoder(bytes);
         String id = in.text();
         UUID history = in.uuid();
-        Lineage lineage = in.flag() ? Lineage.readWithoutHeadFrom(in) : null;
+        Lineage lineage = in.flag() ? Lineage.readStartFrom(in) : null;
         Incarnation incarnation = Incarnation.readFrom(in);
         var lastEntry = new LogPoint(in.number(), in.number());
         boolean acceptsLoss = in.flag();
         boolean hasLeader = in.flag();
         boolean canLead = in.flag();
-        if (lineage != null) lineage = lineage.withHeadFrom(in);
+        if (lineage != null) lineage = lineage.withTailFrom(in);
         return new HistoryStatus(id, history, lineage, incarnation, lastEntry, acceptsLoss, hasLeader, canLead);
     }
 }

@@ -1,21 +1,21 @@
 package io.kestrel.consensus.history;
 
+import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
-import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.Ancestor.Cause;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a voter has lately heard of its peers' histories, and what follows from it. No I/O.
@@ -32,9 +32,6 @@ record HistoryView(
         List<HistoryStatus> answers,
         List<HistoryStatus> callers,
         Map<UUID, Boolean> keptBy) {
-    private static final Comparator<HistoryStatus> MOST_COMPLETE_FIRST =
-            Comparator.comparing(HistoryStatus::lastEntry).reversed().thenComparing(HistoryStatus::id);
-
     HistoryView(
             HistoryStatus own,
             ChainHead head,
@@ -52,39 +49,66 @@ record HistoryView(
                 .toList();
     }
 
-    /** A new history that this node can enter, or should begin. */
-    Optional<HistoryChange> change(Supplier<UUID> newId) {
+    /**
+     * A new history that this node can enter.
+     *
+     * @param pledgedTo it leaves that one only for a history that has committed
+     */
+    Optional<HistoryChange> change(@Nullable UUID pledgedTo) {
         if (own.hasLeader()) return Optional.empty();
         // A history that was begun just as the old one found a leader never commits, and nobody should follow it.
-        boolean oldOneGoesOn = ofThisHistory().anyMatch(HistoryStatus::hasLeader);
+        boolean oldOneGoesOn =
+                answers.stream().anyMatch(peer -> peer.history().equals(own.history()) && peer.hasLeader());
         return Stream.concat(answers.stream(), callers.stream())
-                .filter(peer -> peer.descendsFrom(own.history()) && (hasCommitted(peer) || !oldOneGoesOn))
-                .max(Comparator.comparing(HistoryView::hasCommitted))
-                .map(peer -> Optional.ofNullable(peer.lineage()).filter(this::canEnter))
-                .orElseGet(() -> oldOneGoesOn ? Optional.empty() : begin(newId))
+                .filter(peer -> peer.descendsFrom(own.history()))
+                .filter(peer ->
+                        peer.hasCommitted() || (!oldOneGoesOn && (pledgedTo == null || isOrFollows(peer, pledgedTo))))
+                .max(Comparator.comparing(HistoryStatus::hasCommitted)
+                        .thenComparing(peer ->
+                                Objects.requireNonNull(peer.lineage()).forks().size()))
+                .map(HistoryStatus::lineage)
+                .filter(this::canEnter)
                 .map(next -> new HistoryChange(next, agreedTo(next)));
     }
 
-    /** The nodes that hold more than this one. Its own log may be too short to know that they vote. */
-    List<String> moreComplete() {
-        return ofThisHistory()
-                .filter(peer -> peer.lastEntry().isAfter(own.lastEntry()))
-                .map(HistoryStatus::id)
-                .sorted()
-                .toList();
+    private static boolean isOrFollows(HistoryStatus peer, UUID history) {
+        return peer.history().equals(history) || peer.descendsFrom(history);
     }
 
-    /** Whether it is for another node to begin a new history. */
-    boolean defersToAnother() {
-        return !moreComplete().isEmpty()
-                || fellows().anyMatch(peer -> peer.canLead() && MOST_COMPLETE_FIRST.compare(peer, own) < 0);
+    /** Whether a plain vouch has left out some of this log, which it would if the end never committed. */
+    boolean isBarredByAVouch() {
+        return answers.stream()
+                .anyMatch(peer -> peer.forkFrom(own.history()) instanceof Fork fork
+                        && fork.cause() == Cause.VOUCH
+                        && isBarredFrom(Objects.requireNonNull(peer.lineage())));
+    }
+
+    /** As this voter would see things with only that part of its log, and of the histories that plain vouches began. */
+    HistoryView keepingOnly(Seen seen) {
+        var shorter = new HistoryStatus(
+                own.id(),
+                own.history(),
+                own.lineage(),
+                own.incarnation(),
+                seen.lastCommit(),
+                false,
+                own.hasLeader(),
+                own.canLead());
+        Predicate<HistoryStatus> counts =
+                peer -> !(peer.forkFrom(own.history()) instanceof Fork fork) || fork.cause() == Cause.VOUCH;
+        return new HistoryView(
+                shorter, seen.head(), voters, answers.stream().filter(counts).toList(), List.of());
+    }
+
+    HistoryView knowing(Map<UUID, Boolean> kept) {
+        return new HistoryView(own, head, voters, answers, callers, kept);
     }
 
     /** The history in which the cluster has gone on without entries that this node holds. */
     Optional<Lineage> givenUpBy() {
         if (own.hasLeader()) return Optional.empty();
         return answers.stream()
-                .filter(peer -> voters.contains(peer.id()) && peer.descendsFrom(own.history()) && hasCommitted(peer))
+                .filter(peer -> voters.contains(peer.id()) && peer.descendsFrom(own.history()) && peer.hasCommitted())
                 .map(peer -> Objects.requireNonNull(peer.lineage()))
                 .filter(this::isBarredFrom)
                 .findFirst();
@@ -111,15 +135,18 @@ record HistoryView(
 
     /**
      * A voter cannot tell whether its last batches were acknowledged, so it gives them up only if it agreed to that history, whose
-     * majority may need it.
+     * majority may need it. A floor beyond the fork proves a plain vouch wrong, and would be erased by entering.
      */
     private boolean isBarredFrom(Lineage next) {
-        boolean lacksBatches = next.endsBefore(head) || !keptBy.getOrDefault(next.history(), true);
-        return !next.covers(own.lastEntry()) || (lacksBatches && !agreedTo(next));
+        Fork fork = forkTo(next);
+        boolean lacksBatches = fork.endsBefore(head) || !keptBy.getOrDefault(next.history(), true);
+        boolean provesALoss =
+                fork.cause() == Cause.VOUCH && !fork.covers(own.incarnation().floor());
+        return !fork.covers(own.lastEntry()) || ((lacksBatches || provesALoss) && !agreedTo(next));
     }
 
     private boolean isInDoubt(Lineage next) {
-        return next.baseHead() instanceof ChainHead kept
+        return forkTo(next).head() instanceof ChainHead kept
                 && !head.equals(kept)
                 && !head.equals(ChainHead.EMPTY)
                 && !keptBy.containsKey(next.history())
@@ -139,35 +166,7 @@ record HistoryView(
         return !mayYetFollow && !canBeEntered;
     }
 
-    private Optional<Lineage> begin(Supplier<UUID> newId) {
-        if (!own.canLead() || defersToAnother()) return Optional.empty();
-        List<HistoryStatus> willing = Stream.concat(Stream.of(own), fellows())
-                .filter(voter ->
-                        voter.acceptsLoss() || voter.incarnation().standing().trusted())
-                .filter(voter -> voter.lastEntry().compareTo(own.lastEntry()) <= 0)
-                .toList();
-        Set<Long> boots =
-                willing.stream().map(voter -> voter.incarnation().boot()).collect(Collectors.toSet());
-        boolean majority = isMajority(willing, voters.current())
-                && (!voters.isChanging() || isMajority(willing, voters.outgoing()));
-        return majority && willing.stream().anyMatch(HistoryStatus::acceptsLoss)
-                ? Optional.of(new Lineage(newId.get(), own.history(), own.lastEntry(), boots, head))
-                : Optional.empty();
-    }
-
-    private Stream<HistoryStatus> fellows() {
-        return ofThisHistory().filter(peer -> voters.contains(peer.id()));
-    }
-
-    private Stream<HistoryStatus> ofThisHistory() {
-        return answers.stream().filter(peer -> peer.history().equals(own.history()));
-    }
-
-    private static boolean isMajority(List<HistoryStatus> some, List<String> group) {
-        return some.stream().filter(voter -> group.contains(voter.id())).count() > group.size() / 2;
-    }
-
-    private static boolean hasCommitted(HistoryStatus peer) {
-        return peer.incarnation().standing() == Standing.CONFIRMED;
+    private Fork forkTo(Lineage next) {
+        return Objects.requireNonNull(next.forkFrom(own.history()));
     }
 }

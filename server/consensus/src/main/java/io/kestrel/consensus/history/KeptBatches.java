@@ -1,12 +1,12 @@
 package io.kestrel.consensus.history;
 
+import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
-import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import java.time.Duration;
 import java.util.Optional;
@@ -19,13 +19,7 @@ final class KeptBatches {
 
     /** Blocks. Whether that history took over every batch up to {@code head}; empty if that node cannot say. */
     static Optional<Boolean> ask(PeerNetwork network, String address, UUID history, ChainHead head, Duration limit) {
-        byte[] request = new Encoder()
-                .uuid(history)
-                .number(head.position())
-                .number(head.hash().high())
-                .number(head.hash().low())
-                .number(head.timestampMillis())
-                .toBytes();
+        byte[] request = Fork.writeHead(head, new Encoder().uuid(history)).toBytes();
         return network.callAcrossHistories(address, ConsensusServices.KEPT_BATCHES, request, limit)
                 .thenApply(answer -> Optional.of(new Decoder(answer).flag()))
                 .exceptionally(_ -> Optional.empty())
@@ -37,7 +31,7 @@ final class KeptBatches {
         Decoder in = new Decoder(request);
         if (origin == null || !origin.history().equals(in.uuid()) || !holdsBase(origin, log))
             throw new IllegalStateException("this node lacks the log that that history was begun from");
-        var head = new ChainHead(in.number(), new ChainHash(in.number(), in.number()), in.number());
+        var head = Fork.readHead(in);
         long first = 0;
         for (long last = origin.base().index(); first < last; ) {
             long middle = (first + last) >>> 1;
@@ -49,6 +43,6 @@ final class KeptBatches {
 
     private static boolean holdsBase(Lineage origin, SegmentLog log) {
         long base = origin.base().index();
-        return base <= log.lastIndex() && log.chainAt(base).equals(origin.baseHead());
+        return base <= log.lastIndex() && log.chainAt(base).equals(origin.fork().head());
     }
 }

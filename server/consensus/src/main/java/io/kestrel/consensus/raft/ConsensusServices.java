@@ -11,6 +11,7 @@ public final class ConsensusServices {
     public static final int HEARTBEAT = 4;
     public static final int HISTORY = 5;
     public static final int RESTORE_IDS = 6;
+    public static final int VOUCH = 7;
     public static final int ENTRIES = 8;
     public static final int RAFT_HEARTBEAT = 9;
     public static final int VOTE = 10;

@@ -131,7 +131,6 @@ public final class Raft {
         if (sealedAt != null)
             listener.archiveGate().onSealMatched(raftHost.sealer().isCompared());
         rejoin.recall(folder.bootVote().forgotten());
-        if (raftHost.sealer().forgotten() != null) rejoin.onDiskProvedOld();
         votes = new VoteAdapter(
                 folder,
                 raftHost.sealer(),

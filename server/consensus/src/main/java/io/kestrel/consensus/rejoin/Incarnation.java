@@ -7,7 +7,7 @@ import io.kestrel.consensus.wire.Encoder;
  * Which process is speaking, and what its word is worth.
  *
  * @param trustedSince if it is trusted: it answers for all that its node had promised up to this entry. That is its own
- *     barrier, or where the log ended when it was vouched for or its machine's seal was made.
+ *     barrier, its history's base, or where the log ended when its machine's seal was made.
  * @param floor it votes for no candidate whose log ends before this
  */
 public record Incarnation(long boot, Standing standing, LogPoint trustedSince, LogPoint floor) {

@@ -43,7 +43,6 @@ public final class Rejoin<R> {
     private volatile Candidacy candidacy = Candidacy.ORDINARY;
     private volatile LogPoint forgotten = LogPoint.START;
     private volatile LogPoint ownStartAsTold = LogPoint.START;
-    private boolean vouchedByOperator;
     private Standing withoutSeal = Standing.UNCONFIRMED;
 
     private volatile boolean withdrawn;
@@ -85,7 +84,7 @@ public final class Rejoin<R> {
         if (provedOld || !withoutStoredFloor) raiseFloor(floor);
     }
 
-    /** For a founder that is older than its history, or a process that {@linkplain #isDueConfirmation is due}. */
+    /** For a process that is older than its history, or a process that {@linkplain #isDueConfirmation is due}. */
     public void raiseTo(Standing standing) {
         raiseTo(standing, standing == Standing.CONFIRMED && ownBarrier instanceof LogPoint at ? at : FOUNDING);
     }
@@ -98,13 +97,7 @@ public final class Rejoin<R> {
         forfeitIfSuperseded();
     }
 
-    /** An operator's word covers the node's earlier starts, also those that only its peers have told it of. */
-    public synchronized void vouch(LogPoint lastEntry) {
-        vouchedByOperator = true;
-        raiseTo(Standing.VOUCHED, LogPoint.later(lastEntry, LogPoint.later(starts.lastOf(id), ownStartAsTold)));
-    }
-
-    /** What it hears after an operator's word is not covered by that: it may be the start of the process that replaced it. */
+    /** A peer's log has a barrier which says that this node started with no valid seal. */
     public synchronized void onToldOfOwnStart(LogPoint barrier) {
         ownStartAsTold = LogPoint.later(ownStartAsTold, barrier);
     }
@@ -162,13 +155,6 @@ public final class Rejoin<R> {
 
     public LogPoint forgotten() {
         return forgotten;
-    }
-
-    /** An operator may have vouched for the disk before its seal was read. */
-    public synchronized void onDiskProvedOld() {
-        if (!vouchedByOperator) return;
-        vouchedByOperator = false;
-        incarnation = incarnation.withStanding(Standing.UNCONFIRMED);
     }
 
     /** Rule 7: the log, or a checkpoint of it, says that this node started with no valid seal. */

@@ -8,7 +8,7 @@ public enum Standing {
     UNCONFIRMED,
     /** Its seal shows that its disk holds all that the last process on this machine promised. */
     SEALED,
-    /** An operator vouched for its disk, or it has been running since before the cluster was founded. */
+    /** It is older than its history: it founded the cluster, or agreed to the vouch that began this history. */
     VOUCHED,
     /** An entry that names it has committed. It does not hold that entry yet, but votes as if it did. */
     CATCHING_UP,

@@ -6,6 +6,7 @@ import static io.kestrel.consensus.rejoin.Standing.UNCONFIRMED;
 import static io.kestrel.consensus.rejoin.Standing.VOUCHED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.rejoin.Incarnation;
@@ -14,6 +15,7 @@ import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.Ancestor.Cause;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,28 +30,7 @@ class HistoryViewTest {
     private static final UUID NEW = new UUID(0, 2);
     private static final Voters THREE = Voters.of(List.of("n1", "n2", "n3"));
     private static final ChainHead HEAD = new ChainHead(5, new ChainHash(1, 2), 1000);
-    private static final Lineage LINEAGE = new Lineage(NEW, OLD, new LogPoint(10, 2), Set.of(1L, 2L), HEAD);
-
-    @Test
-    void theMostCompleteLogBeginsTheNewHistoryOnceAMajorityIsWilling() {
-        HistoryStatus survivor = inOld(1, VOUCHED, 10, false);
-        HistoryStatus accepting = inOld(2, LOST_DATA, 0, true);
-
-        assertThat(changeOf(survivor, accepting)).contains(new HistoryChange(LINEAGE, true));
-        assertThat(changeOf(accepting, survivor)).as("it holds less").isEmpty();
-        assertThat(changeOf(survivor, accepting, inOld(3, UNCONFIRMED, 11, false)))
-                .as("n3 holds more")
-                .isEmpty();
-        assertThat(changeOf(inOld(1, UNCONFIRMED, 10, false), accepting))
-                .as("no majority")
-                .isEmpty();
-        assertThat(changeOf(survivor, inOld(2, VOUCHED, 3, false)))
-                .as("nobody accepts a loss")
-                .isEmpty();
-        assertThat(changeOf(survivor, inOld(4, LOST_DATA, 0, true)))
-                .as("n4 is no voter")
-                .isEmpty();
-    }
+    private static final Lineage LINEAGE = lineageBy(Cause.ACCEPTED_LOSS);
 
     @Test
     void onlyProcessesOlderThanTheNewHistoryCountInItAtOnce() {
@@ -68,14 +49,61 @@ class HistoryViewTest {
     }
 
     @Test
-    void aNodeThatItsOwnLogDoesNotNameStillKeepsAShorterOneFromBeginning() {
-        HistoryStatus refilling = inOld(1, LOST_DATA, 4, true);
-        Voters alone = Voters.of(List.of("n1"));
-        var led = new HistoryStatus("n3", OLD, null, new Incarnation(3, LOST_DATA), LogPoint.START, false, true, false);
+    void aVoterThatWasAwayForTwoVouchesFollowsIfItIsWithinTheFirstForkPoint() {
+        var fork = Fork.at(NEW, Cause.VOUCH, false, new LogPoint(20, 3), HEAD, 0);
+        Lineage newest = Lineage.of(new UUID(0, 3), fork, lineageBy(Cause.VOUCH), Set.of());
+        HistoryStatus peer = in(newest, 1, CONFIRMED);
 
-        for (HistoryStatus peer : List.of(inOld(2, VOUCHED, 10, false), led))
-            assertThat(new HistoryView(refilling, HEAD, alone, List.of(peer), List.of()).change(() -> NEW))
-                    .isEmpty();
+        assertThat(changeOf(inOld(3, UNCONFIRMED, 10, false), peer)).contains(new HistoryChange(newest, false));
+        assertThat(view(inOld(3, UNCONFIRMED, 11, false), peer).givenUpBy()).contains(newest);
+    }
+
+    @Test
+    void anEndThatAPlainVouchLeftOutIsGivenUpOnlyIfNoEventOfItWasSeenToCommit() {
+        var beyond = new ChainHead(6, new ChainHash(3, 4), 1001);
+        HistoryStatus own = inOld(3, CONFIRMED, 11, false);
+        var vouched = new HistoryView(own, beyond, THREE, List.of(in(lineageBy(Cause.VOUCH), 1, CONFIRMED)), List.of());
+
+        assertThat(vouched.isBarredByAVouch()).isTrue();
+        assertThat(vouched.keepingOnly(new Seen(new LogPoint(10, 2), HEAD)).change(null))
+                .isPresent();
+        assertThat(vouched.keepingOnly(new Seen(new LogPoint(11, 2), beyond)).givenUpBy())
+                .as("it saw that commit")
+                .isPresent();
+        assertThat(vouched.keepingOnly(new Seen(new LogPoint(4, 2), beyond)).givenUpBy())
+                .as("it has no seal")
+                .isPresent();
+        assertThat(view(own, inNew(1, CONFIRMED)).isBarredByAVouch())
+                .as("after an accepted loss it always stops")
+                .isFalse();
+    }
+
+    @Test
+    void noVoterFollowsARestore() {
+        HistoryStatus peer = in(Lineage.of(NEW, Fork.restoring(OLD, HEAD, true), null, Set.of()), 1, CONFIRMED);
+
+        assertThat(changeOf(inOld(3, LOST_DATA, 0, false), peer)).isEmpty();
+    }
+
+    @Test
+    void aVoterWhoseSealProvesAPlainVouchWrongStopsThoughItsLogIsShort() {
+        var knows = new Incarnation(3, UNCONFIRMED, LogPoint.START, new LogPoint(11, 2));
+        var own = new HistoryStatus("n3", OLD, null, knows, new LogPoint(9, 2), false, false, true);
+
+        assertThat(view(own, in(lineageBy(Cause.VOUCH), 1, CONFIRMED)).givenUpBy())
+                .isPresent();
+        assertThat(changeOf(own, inNew(1, CONFIRMED)))
+                .as("the loss was accepted")
+                .isPresent();
+    }
+
+    @Test
+    void aVoterThatIsPledgedElsewhereFollowsOnlyAHistoryThatHasCommitted() {
+        HistoryStatus own = inOld(2, UNCONFIRMED, 10, false);
+
+        assertThat(view(own, inNew(1, VOUCHED)).change(new UUID(0, 9))).isEmpty();
+        assertThat(view(own, inNew(1, VOUCHED)).change(NEW)).isPresent();
+        assertThat(view(own, inNew(1, CONFIRMED)).change(new UUID(0, 9))).isPresent();
     }
 
     @Test
@@ -98,9 +126,9 @@ class HistoryViewTest {
         var willing =
                 new HistoryView(inOld(2, VOUCHED, 9, false), later, THREE, List.of(inNew(1, CONFIRMED)), List.of());
 
-        assertThat(returning.change(() -> NEW)).isEmpty();
+        assertThat(returning.change(null)).isEmpty();
         assertThat(returning.givenUpBy()).contains(LINEAGE);
-        assertThat(willing.change(() -> NEW)).contains(new HistoryChange(LINEAGE, true));
+        assertThat(willing.change(null)).contains(new HistoryChange(LINEAGE, true));
         assertThat(willing.givenUpBy()).isEmpty();
     }
 
@@ -112,9 +140,9 @@ class HistoryViewTest {
         var unanswered = new HistoryView(own, fork, THREE, answers, List.of());
         var returning = new HistoryView(own, fork, THREE, answers, List.of(), Map.of(NEW, false));
 
-        assertThat(unanswered.change(() -> NEW)).isEmpty();
+        assertThat(unanswered.change(null)).isEmpty();
         assertThat(unanswered.toCompareWith()).isEqualTo(answers);
-        assertThat(returning.change(() -> NEW)).isEmpty();
+        assertThat(returning.change(null)).isEmpty();
         assertThat(returning.givenUpBy()).contains(LINEAGE);
     }
 
@@ -127,16 +155,16 @@ class HistoryViewTest {
 
         assertThat(unanswered.givenUpBy()).isEmpty();
         assertThat(unanswered.foreignAmong(THREE.all(), 3)).isEmpty();
-        assertThat(new HistoryView(own, earlier, THREE, answers, List.of(), Map.of(NEW, true)).change(() -> NEW))
+        assertThat(new HistoryView(own, earlier, THREE, answers, List.of(), Map.of(NEW, true)).change(null))
                 .isPresent();
 
         HistoryStatus told = inOld(3, UNCONFIRMED, 9, true);
         var refilling =
                 new HistoryStatus("n2", NEW, LINEAGE, new Incarnation(2, VOUCHED), LogPoint.START, false, false, false);
-        assertThat(new HistoryView(told, earlier, THREE, answers, List.of()).change(() -> NEW))
+        assertThat(new HistoryView(told, earlier, THREE, answers, List.of()).change(null))
                 .as("those may yet answer")
                 .isEmpty();
-        assertThat(new HistoryView(told, earlier, THREE, List.of(refilling), List.of()).change(() -> NEW))
+        assertThat(new HistoryView(told, earlier, THREE, List.of(refilling), List.of()).change(null))
                 .isPresent();
     }
 
@@ -154,7 +182,7 @@ class HistoryViewTest {
     }
 
     private static Optional<HistoryChange> changeOf(HistoryStatus own, HistoryStatus... peers) {
-        return view(own, peers).change(() -> NEW);
+        return view(own, peers).change(null);
     }
 
     private static HistoryView view(HistoryStatus own, HistoryStatus... peers) {
@@ -168,7 +196,22 @@ class HistoryViewTest {
     }
 
     private static HistoryStatus inNew(int node, Standing standing) {
+        return in(LINEAGE, node, standing);
+    }
+
+    private static HistoryStatus in(Lineage lineage, int node, Standing standing) {
         return new HistoryStatus(
-                "n" + node, NEW, LINEAGE, new Incarnation(100 + node, standing), LINEAGE.base(), false, false, true);
+                "n" + node,
+                lineage.history(),
+                lineage,
+                new Incarnation(100 + node, standing),
+                lineage.base(),
+                false,
+                false,
+                true);
+    }
+
+    private static Lineage lineageBy(Cause cause) {
+        return Lineage.of(NEW, Fork.at(OLD, cause, false, new LogPoint(10, 2), HEAD, 0), null, Set.of(1L, 2L));
     }
 }

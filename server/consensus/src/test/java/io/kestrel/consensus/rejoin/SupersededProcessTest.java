@@ -69,7 +69,7 @@ class SupersededProcessTest {
         a.raiseTo(CONFIRMED);
 
         a.onStored(start("a", 2), LATE);
-        a.vouch(LATEST);
+        a.raiseTo(VOUCHED, LATEST);
 
         assertThat(a.hasForfeited()).isTrue();
         assertThat(a.standing()).isEqualTo(UNCONFIRMED);
@@ -86,19 +86,7 @@ class SupersededProcessTest {
     }
 
     @Test
-    void anOperatorsWordCoversWhatPeersHadToldBeforeAndNothingLater() {
-        a.onToldOfOwnStart(LATE);
-
-        a.vouch(EARLY);
-        a.onToldOfOwnStart(LATEST);
-
-        assertThat(a.incarnation()).isEqualTo(process(1, VOUCHED, LATE));
-        a.vouch(EARLY);
-        assertThat(a.incarnation()).isEqualTo(process(1, VOUCHED, LATEST));
-    }
-
-    @Test
-    void aProcessThatEntersANewHistoryLateIsNotCoveredSo() {
+    void aProcessThatEntersANewHistoryLateAnswersForNoLaterStart() {
         a.raiseTo(VOUCHED, EARLY);
 
         a.onToldOfOwnStart(LATE);

@@ -17,6 +17,7 @@ import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.rejoin.UnsealedStart;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.io.PendingReads;
 import java.util.ArrayList;
@@ -205,9 +206,18 @@ final class NodeProcess implements CoreHost, CoreTransport {
         });
     }
 
-    /** Without accepting a loss, so a node that knows of one refuses. */
+    /**
+     * Stands for a plain vouch and the step into its history, after which a process answers for every earlier start of its
+     * node. No history id fences anyone here, so more must hold than in a real cluster. A node that knows of a loss refuses.
+     */
     void vouch() {
-        if (rejoin.standing() != Standing.LOST_DATA) rejoin.vouch(raft.lastEntry());
+        LogPoint since = raft.lastEntry();
+        for (Machine each : cluster.machines) {
+            if (each.process != null
+                    && each.process.rejoin.unsealedStarts().get(machine.id) instanceof UnsealedStart start)
+                since = LogPoint.later(since, start.at());
+        }
+        if (rejoin.standing() != Standing.LOST_DATA) rejoin.raiseTo(Standing.VOUCHED, since);
     }
 
     @Override

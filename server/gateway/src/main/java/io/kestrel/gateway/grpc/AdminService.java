@@ -6,6 +6,7 @@ import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.model.BatchPage;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Vouch;
 import io.kestrel.node.api.Administration;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
@@ -41,7 +42,10 @@ final class AdminService {
                         AdminGrpc.getTransferLeaderMethod(),
                         (request, _) ->
                                 done(admin.transferLeadership(request.getId().isEmpty() ? null : request.getId())))
-                .unary(AdminGrpc.getVouchMethod(), (request, _) -> done(admin.vouch(request.getAcceptLoss())))
+                .unary(
+                        AdminGrpc.getVouchMethod(),
+                        (request, _) -> done(admin.vouch(
+                                Vouch.of(request.getAcceptLoss(), request.getParentDead(), request.getAll()))))
                 .unary(
                         AdminGrpc.getVerifyMethod(),
                         (_, _) -> StatusWire.toWire(AdminRejectedException.await(admin.verify())))
@@ -63,7 +67,9 @@ final class AdminService {
         admission.requireHistory(FromWire.uuid("history", request.getHistory()));
         if (request.getFresh()) call.snapshot(Consistency.FRESH);
         BatchPage found = admin.batchesAfter(request.getAfter().toByteArray());
-        var page = AdminWire.BatchPage.newBuilder().setHeadHash(found.headHash());
+        var page = AdminWire.BatchPage.newBuilder()
+                .setHeadHash(found.headHash())
+                .setLineage(UnsafeByteOperations.unsafeWrap(found.lineage()));
         for (byte[] batch : found.batches()) page.addBatches(UnsafeByteOperations.unsafeWrap(batch));
         return page.build();
     }

@@ -5,12 +5,15 @@ import io.kestrel.model.Ancestor;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Vouch;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.EventStore;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -48,18 +51,16 @@ final class AdminRoutes {
                         "peer"),
                 step("remove-voter", given -> admin.removeVoter(required(given, "id")), "id"),
                 step("transfer-leader", given -> admin.transferLeadership(given.get("id")), "id"),
-                Route.post(
-                        "/v1/admin/vouch",
-                        (request, _, response) -> done(admin.vouch(acceptsLoss(request)), response)));
+                Route.post("/v1/admin/vouch", (request, _, response) -> done(admin.vouch(vouch(request)), response)));
     }
 
-    private static boolean acceptsLoss(Request request) {
-        return request.hasBody()
-                && request.json(in -> {
-                    boolean accepts = false;
-                    for (String _ : in.fields("acceptLoss")) accepts = in.flag();
-                    return accepts;
-                });
+    private static Vouch vouch(Request request) {
+        if (!request.hasBody()) return Vouch.PLAIN;
+        return request.json(in -> {
+            Set<String> set = new HashSet<>();
+            for (String field : in.fields("acceptLoss", "parentDead", "all")) if (in.flag()) set.add(field);
+            return Vouch.of(set.contains("acceptLoss"), set.contains("parentDead"), set.contains("all"));
+        });
     }
 
     private static void cluster(List<NodeStatus> nodes, Response response) {

@@ -170,11 +170,12 @@ paths:
       parameters:
         - {name: after, in: query, schema: {$ref: "#/components/schemas/Position"}}
         - {name: query, in: query, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
+        - {name: history, in: query, description: The one that `after` belongs to., schema: {type: string, format: uuid}}
         - {name: progress, in: query, schema: {enum: [comments, events], default: comments}}
-        - {name: Last-Event-ID, in: header, description: Overrides `after`., schema: {$ref: "#/components/schemas/Position"}}
+        - {name: Last-Event-ID, in: header, description: "An event's id, or a position. It overrides `after`.", schema: {type: string}}
       responses:
         "200":
-          description: Server-sent events. Each has its position as `id` and a StoredEvent as `data`.
+          description: Server-sent events. Each has HISTORY:POSITION as `id` and a StoredEvent as `data`.
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/rules:
@@ -380,9 +381,12 @@ paths:
     post:
       operationId: vouch
       summary: Give your word that this node's disk holds everything it ever acknowledged
-      description: A node that knows it has lost data refuses, and says what is at stake, unless acceptLoss is true.
+      description: >
+        Once a majority is vouched for, a new history begins; the call does not wait for that. It is refused if a seal, a
+        mark or the archive shows a loss, unless acceptLoss is true. With all, the word is for every running voter. With
+        parentDead, readers may carry on after the loss.
       requestBody:
-        content: {application/json: {schema: {type: object, properties: {acceptLoss: {type: boolean}}}}}
+        content: {application/json: {schema: {type: object, properties: {acceptLoss: {type: boolean}, all: {type: boolean}, parentDead: {type: boolean}}}}}
       responses:
         "200": {description: Done.}
         default: {$ref: "#/components/responses/Failure"}

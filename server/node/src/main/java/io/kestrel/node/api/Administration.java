@@ -8,6 +8,7 @@ import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleViolations;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
+import io.kestrel.model.Vouch;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.util.List;
@@ -43,10 +44,10 @@ public interface Administration {
     CompletableFuture<Void> transferLeadership(@Nullable String id);
 
     /**
-     * The operator's word that this node's disk holds everything it ever acknowledged. A node that knows better refuses,
-     * and says what is at stake, unless {@code acceptLoss}.
+     * Completes once the word is taken, and does not wait for the new history. If a seal, a mark or the archive shows a loss,
+     * a plain vouch is refused, and says what is at stake.
      */
-    CompletableFuture<Void> vouch(boolean acceptLoss);
+    CompletableFuture<Void> vouch(Vouch vouch);
 
     /**
      * Gives the position after which the change holds. After an {@link UnavailableException} it may or may not take effect,

@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Tells a history that was restored from this one from another cluster's. A restore records no parent, but it keeps the hash
+ * Tells a history that was restored from this one from another cluster's. A restore by an earlier release records no parent, but any keeps the hash
  * chain, so both logs begin with the same batch.
  *
  * <p>So does the history that this one was restored from, with which a voter's old disk may return. But that has no leader, and

@@ -1,5 +1,8 @@
 package io.kestrel.node.tree;
 
+import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
@@ -15,8 +18,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +54,7 @@ final class ParentSearch implements AutoCloseable {
     private final Feeder feeder;
     private final DivergenceResolver divergenceResolver;
     private final SlowParentDetector slowParentDetector = new SlowParentDetector();
+    private final Consumer<HistoryChange> onHistoryChange;
     private final Loop loop;
     private volatile String lastSetback = "none has been asked yet";
     private volatile @Nullable String superseded;
@@ -61,6 +67,7 @@ final class ParentSearch implements AutoCloseable {
     /** They leave when this node is cut off from above, and may then be the only ones it can reach. */
     private List<Member> recentChildren = List.of();
 
+    private boolean hasAskedForLineage;
     private long retryMillis = FIRST_RETRY_MILLIS;
     private long searchAtNanos = System.nanoTime();
     private long improveAtNanos = System.nanoTime();
@@ -72,7 +79,9 @@ final class ParentSearch implements AutoCloseable {
             TreePosition treePosition,
             Feeder feeder,
             DivergenceResolver divergenceResolver,
+            Consumer<HistoryChange> onHistoryChange,
             Consumer<Throwable> onFatal) {
+        this.onHistoryChange = onHistoryChange;
         this.network = network;
         this.file = file;
         this.firstBatch = firstBatch;
@@ -119,7 +128,7 @@ final class ParentSearch implements AutoCloseable {
             retryMillis = FIRST_RETRY_MILLIS;
             superseded = null;
             behindArchive = null;
-            remember(clusterView);
+            remember(clusterView, null);
             if (isFedTooSlowly(parent)) search(everyLead(), JUST_LEFT);
             else improve(parent, clusterView);
             return jittered(REVIEW_MILLIS);
@@ -132,9 +141,19 @@ final class ParentSearch implements AutoCloseable {
                     "by the word of %s, the archive shows that this cluster has lost what it had committed. It serves again once it hears from a leader. See docs/archive.md."
                             .formatted(voter.id());
         }
-        // The voter that showed it may go away again. Only a parent that hears from a leader of this history undoes it.
-        if (superseded == null) superseded = file.whySuperseded(network, firstBatch);
+        lookAtOtherHistories();
         return moved ? Loop.AGAIN : retryLater();
+    }
+
+    private void lookAtOtherHistories() {
+        Map<String, Descent.Finding> findings = file.judgeOtherHistories(network, treePosition.tip());
+        for (Descent.Finding finding : findings.values()) {
+            if (!(finding instanceof Descent.Finding.Follow(Lineage next))) continue;
+            onHistoryChange.accept(new HistoryChange(next, false));
+            return;
+        }
+        // The voter that showed it may go away again. Only a parent that hears from a leader of this history undoes it.
+        if (superseded == null) superseded = file.whySuperseded(network, firstBatch, findings);
     }
 
     /** Deeper nodes are more patient. When a subtree is cut off its top moves first, and the rest need not. */
@@ -227,9 +246,17 @@ final class ParentSearch implements AutoCloseable {
         }
         if (answer.verdict() == Verdict.DIFFERENT) treePosition.dispute(last.index());
         if (looking || (answer.verdict() != Verdict.SAME && answer.verdict() != Verdict.BEHIND)) return false;
-        if (!remember(clusterView)) return false;
+        if (!remember(clusterView, learnLineage(address, clusterView.history()))) return false;
         treePosition.moveUnder(answer);
         return true;
+    }
+
+    /** Blocks. Before this node serves, so that it never tells a client of its history without the ancestors. */
+    private @Nullable Lineage learnLineage(String address, UUID history) {
+        if (hasAskedForLineage || file.lineage() != null) return null;
+        List<Lineage> shown = new ArrayList<>();
+        hasAskedForLineage = new Descent(network, ASK_LIMIT).askLineage(address, history, shown::add);
+        return shown.isEmpty() ? null : shown.getFirst();
     }
 
     /** Blocks. It uses the connection that is open. */
@@ -241,10 +268,10 @@ final class ParentSearch implements AutoCloseable {
     }
 
     /** The history is on disk before any of its entries, and from then on no node of another history is talked to. */
-    private boolean remember(ClusterView clusterView) {
+    private boolean remember(ClusterView clusterView, @Nullable Lineage learnt) {
         boolean first = file.history() == null;
         try {
-            file.remember(clusterView.history(), clusterView.voters());
+            file.remember(clusterView.history(), clusterView.voters(), learnt);
         } catch (UncheckedIOException failure) {
             if (!Disk.isFull(Objects.requireNonNull(failure.getCause()))) throw failure;
             lastSetback = "this node's disk is full";

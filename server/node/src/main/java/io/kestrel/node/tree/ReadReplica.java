@@ -1,6 +1,8 @@
 package io.kestrel.node.tree;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.raft.CommitListener;
@@ -8,6 +10,7 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Vouch;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.heal.Resync;
@@ -75,7 +78,19 @@ public final class ReadReplica implements Consensus {
         Feeder below = Objects.requireNonNull(feeder, "a read replica starts after its tree");
         var fetcher = new ReplicaFetcher(network, tail, treePosition, below, listener, config);
         var search = new ParentSearch(
-                network, file, new FirstBatch(network, log), treePosition, below, divergenceResolver, config.onFatal());
+                network,
+                file,
+                new FirstBatch(network, log),
+                treePosition,
+                below,
+                divergenceResolver,
+                listener::onHistoryChange,
+                config.onFatal());
+        Descent.serve(
+                network,
+                file::lineage,
+                log,
+                Thread.ofPlatform().name("kestrel-descent").daemon()::start);
         treePosition.onChange(() -> {
             fetcher.onPlaceChanged();
             search.onPlaceChanged();
@@ -139,6 +154,11 @@ public final class ReadReplica implements Consensus {
     @Override
     public @Nullable UUID history() {
         return file.history();
+    }
+
+    @Override
+    public @Nullable Lineage lineage() {
+        return file.lineage();
     }
 
     @Override
@@ -212,7 +232,7 @@ public final class ReadReplica implements Consensus {
     }
 
     @Override
-    public CompletableFuture<Void> vouch(boolean acceptLoss) {
+    public CompletableFuture<Void> vouch(Vouch vouch) {
         return onlyOnVoters();
     }
 

@@ -1,5 +1,8 @@
 package io.kestrel.node.tree;
 
+import io.kestrel.consensus.folder.Fork;
+import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -7,15 +10,21 @@ import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
+import io.kestrel.model.Ancestor.Followers;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import io.kestrel.node.config.NodeConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,7 +44,12 @@ public final class ReplicaFile {
     private static final int FORMAT_VERSION = 1;
     private static final Duration ASK_LIMIT = Duration.ofSeconds(2);
 
-    private record Content(String cluster, String node, UUID history, List<String> voters) {}
+    private record Content(
+            String cluster,
+            String node,
+            UUID history,
+            List<String> voters,
+            @Nullable Lineage lineage) {}
 
     private final NodeConfig config;
     private final CheckedFile file;
@@ -48,7 +62,8 @@ public final class ReplicaFile {
         try {
             content = file.readIfShaped(_ -> true)
                     .map(Decoder::new)
-                    .map(in -> new Content(in.name(), in.name(), in.uuid(), in.texts()))
+                    .map(in -> new Content(
+                            in.name(), in.name(), in.uuid(), in.texts(), in.hasMore() ? Lineage.readFrom(in) : null))
                     .orElse(null);
         } catch (DamagedFileException | MalformedException _) {
             damaged = true;
@@ -85,7 +100,7 @@ public final class ReplicaFile {
     }
 
     /**
-     * Asks the members in turn until one holds this folder's history. Only reads.
+     * Asks the members in turn until one holds this folder's history, or one that its readers may follow into. Only reads.
      *
      * @throws StartupException if none does, and a voter holds another
      */
@@ -99,11 +114,37 @@ public final class ReplicaFile {
                     .join();
             network.hangUp(address, PeerNetwork.Lane.BULK);
             UUID theirs = network.historyAt(address);
-            if (own.equals(theirs)) return;
+            if (own.equals(theirs) || (theirs != null && mayBeFollowedAt(address, theirs, own, network))) return;
             if (theirs != null && network.memberAt(address) instanceof Member member && member.voter()) other = theirs;
         }
         if (other == null) return;
         throw HistoryFence.refusal(config.folder(), own, network.cluster(), other);
+    }
+
+    /** Whether this log is within the fork point is seen once it is open. */
+    private static boolean mayBeFollowedAt(String address, UUID theirs, UUID own, PeerNetwork network) {
+        List<Lineage> shown = new ArrayList<>();
+        new Descent(network, ASK_LIMIT).askLineage(address, theirs, shown::add);
+        return shown.stream()
+                .anyMatch(next -> next.forkFrom(own) instanceof Fork fork && fork.followers() != Followers.NOBODY);
+    }
+
+    /** For a replica that is shut down. It stays as it was if its log has grown beyond the fork point since the decision. */
+    public void enter(HistoryChange change, SegmentLog log) {
+        if (!(content instanceof Content known) || !change.fits(known.history, log)) return;
+        save(new Content(known.cluster, known.node, change.lineage().history(), known.voters, change.lineage()));
+        change.announce(known.history);
+    }
+
+    /** Blocks. What each contact that has shown another history means for a replica whose log ends there, by address. */
+    Map<String, Descent.Finding> judgeOtherHistories(PeerNetwork network, Fingerprint last) {
+        Map<String, Descent.Finding> findings = new LinkedHashMap<>();
+        if (!(history() instanceof UUID own)) return findings;
+        for (String address : contacts()) {
+            if (network.historyAt(address) instanceof UUID theirs && !theirs.equals(own))
+                findings.put(address, new Descent(network, ASK_LIMIT).judge(address, own, last));
+        }
+        return findings;
     }
 
     /**
@@ -112,22 +153,23 @@ public final class ReplicaFile {
      * voter.
      */
     @Nullable
-    String whySuperseded(PeerNetwork network, FirstBatch firstBatch) {
+    String whySuperseded(PeerNetwork network, FirstBatch firstBatch, Map<String, Descent.Finding> findings) {
         if (!(content instanceof Content known)) return null;
-        Predicate<String> differs =
-                address -> network.historyAt(address) instanceof UUID theirs && !theirs.equals(known.history);
-        boolean outvoted = known.voters.stream().filter(differs).count() > known.voters.size() / 2;
+        Predicate<String> differs = findings::containsKey;
+        boolean mayYetFollow = findings.containsValue(new Descent.Finding.Undecided());
+        boolean outvoted =
+                !mayYetFollow && known.voters.stream().filter(differs).count() > known.voters.size() / 2;
         // A cluster that was restored from this one at other addresses may be a mere copy, so only a voter of this one
         // counts.
-        Predicate<String> followsThis = address -> Descent.isShownAt(address, known.history, network, ASK_LIMIT)
-                || (known.voters.contains(address) && firstBatch.showsARestoreAt(address, ASK_LIMIT));
+        Predicate<String> followsThis = address -> findings.get(address) instanceof Descent.Finding.Stop
+                || (!mayYetFollow && known.voters.contains(address) && firstBatch.showsARestoreAt(address, ASK_LIMIT));
         return (outvoted ? known.voters : contacts())
                 .stream()
                         .filter(differs)
                         .filter(address -> outvoted || followsThis.test(address))
                         .findFirst()
                         .map(address ->
-                                "it holds history %s, but its voters now have history %s. If a backup was restored or a loss accepted, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."
+                                "it holds history %s, but its voters now have history %s. If a backup was restored, a loss accepted or disks vouched for that lack some of its events, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."
                                         .formatted(known.history, network.historyAt(address)))
                         .orElse(null);
     }
@@ -135,6 +177,11 @@ public final class ReplicaFile {
     @Nullable
     UUID history() {
         return content instanceof Content known ? known.history : null;
+    }
+
+    @Nullable
+    Lineage lineage() {
+        return content instanceof Content known ? known.lineage : null;
     }
 
     /** The members given at the start, and then the voters. */
@@ -145,21 +192,23 @@ public final class ReplicaFile {
                 .toList();
     }
 
-    synchronized void remember(UUID history, List<Member> voters) {
-        Content next = new Content(
-                config.peer().cluster(),
-                config.id(),
-                history,
-                voters.stream().map(Member::peerAddress).toList());
+    /** @param learnt null if there is no news of the history's lineage */
+    synchronized void remember(UUID history, List<Member> voters, @Nullable Lineage learnt) {
+        List<String> addresses = voters.stream().map(Member::peerAddress).toList();
+        save(new Content(
+                config.peer().cluster(), config.id(), history, addresses, learnt == null ? lineage() : learnt));
+    }
+
+    private synchronized void save(Content next) {
         if (next.equals(content)) return;
         if (damaged) LOG.warn("A damaged file is being replaced. Its bytes are now in {}.", file.setAside());
         damaged = false;
-        file.write(new Encoder()
+        Encoder out = new Encoder()
                 .text(next.cluster)
                 .text(next.node)
-                .uuid(history)
-                .texts(next.voters)
-                .toBytes());
+                .uuid(next.history)
+                .texts(next.voters);
+        file.write((next.lineage == null ? out : next.lineage.writeTo(out)).toBytes());
         content = next;
     }
 

@@ -5,6 +5,7 @@ import io.kestrel.lab.check.Call;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
@@ -12,6 +13,7 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
@@ -29,6 +31,7 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -224,8 +227,16 @@ final class Calls {
     void askForStatus(DirectDoor door) {
         ask(door, null, () -> door.handle().status(TIMEOUT).join(), (call, status) -> {
             if (status.ready())
-                history.record(new Fact.Ready(call, status.head().value(), String.valueOf(status.history())));
+                history.record(new Fact.Ready(call, status.head().value(), vouchedPathTo(status)));
         });
+    }
+
+    private static String vouchedPathTo(NodeStatus status) {
+        return status.ancestors().reversed().stream()
+                        .filter(ancestor -> ancestor.followers() == Ancestor.Followers.EVERYONE)
+                        .map(ancestor -> ancestor.history() + "/")
+                        .collect(Collectors.joining())
+                + status.history();
     }
 
     /** From now on requests are recorded as they stand, settled or not. */

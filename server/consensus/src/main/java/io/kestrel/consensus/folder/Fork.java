@@ -1,0 +1,116 @@
+package io.kestrel.consensus.folder;
+
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.Ancestor;
+import io.kestrel.model.Ancestor.Cause;
+import io.kestrel.model.Ancestor.Followers;
+import io.kestrel.model.Position;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a history left an earlier one.
+ *
+ * @param parentDead whether an operator has declared that the earlier one will never serve again
+ * @param base the last entry that was taken over. {@link LogPoint#START} for a restore, which numbers the entries anew.
+ * @param head the last batch that was taken over; null if an earlier release did not record it
+ * @param sharedThrough the last position that a reader of the parent can only have seen as it is here
+ */
+public record Fork(
+        UUID parent,
+        Cause cause,
+        boolean parentDead,
+        LogPoint base,
+        @Nullable ChainHead head,
+        long sharedThrough) {
+    /**
+     * The end of the base's log may never have committed, and the parent may have given its positions to other events. Those
+     * would be on a majority of the disks, so a plain vouch rules that out. An accepted loss does not.
+     *
+     * @param committedPosition as far as the base knows
+     */
+    public static Fork at(
+            UUID parent, Cause cause, boolean parentDead, LogPoint base, ChainHead head, long committedPosition) {
+        return new Fork(
+                parent, cause, parentDead, base, head, cause == Cause.VOUCH ? head.position() : committedPosition);
+    }
+
+    /** As earlier releases recorded an accepted loss. */
+    public static Fork ofAnEarlierRelease(UUID parent, LogPoint base, @Nullable ChainHead head) {
+        return new Fork(parent, Cause.ACCEPTED_LOSS, false, base, head, 0);
+    }
+
+    public static Fork restoring(UUID parent, ChainHead head, boolean parentDead) {
+        return new Fork(parent, Cause.RESTORE, parentDead, LogPoint.START, head, head.position());
+    }
+
+    /** Whether the log runs on with the same indexes and terms, so that a node can cross this fork with its folder. */
+    public boolean keepsTheLog() {
+        return cause != Cause.RESTORE;
+    }
+
+    /** Whether the base's log ranks at least as high as one that ends at {@code last}. */
+    public boolean covers(LogPoint last) {
+        return !last.isAfter(base);
+    }
+
+    /** A leader of old disks may have lacked commits, so a later term does not prove that the base's log has them. */
+    public boolean endsBefore(ChainHead other) {
+        return head != null && head.isBefore(other);
+    }
+
+    public Followers followers() {
+        if (cause == Cause.VOUCH) return Followers.EVERYONE;
+        return parentDead ? Followers.READERS : Followers.NOBODY;
+    }
+
+    /** This fork and a later one as one: the parent shares with the last history only what got across both. */
+    Fork then(Fork later) {
+        boolean headIsLater = later.head == null || (head != null && later.head.isBefore(head));
+        return new Fork(
+                parent,
+                cause.compareTo(later.cause) >= 0 ? cause : later.cause,
+                followers() != Followers.NOBODY && later.followers() != Followers.NOBODY,
+                base.isAfter(later.base) ? later.base : base,
+                headIsLater ? later.head : head,
+                Math.min(sharedThrough, later.sharedThrough));
+    }
+
+    Ancestor.ForkPoint point() {
+        return head == null
+                ? new Ancestor.ForkPoint(base.index(), Position.START, "")
+                : new Ancestor.ForkPoint(
+                        base.index(), Position.of(head.position()), head.hash().toString());
+    }
+
+    void writeTo(Encoder out) {
+        base.writeTo(out.uuid(parent).choice(cause).flag(parentDead)).flag(head != null);
+        if (head != null) writeHead(head, out);
+        out.number(sharedThrough);
+    }
+
+    static Fork readFrom(Decoder in) {
+        return new Fork(
+                in.uuid(),
+                in.choice(Cause.values()),
+                in.flag(),
+                LogPoint.readFrom(in),
+                in.flag() ? readHead(in) : null,
+                in.number());
+    }
+
+    public static Encoder writeHead(ChainHead head, Encoder out) {
+        return out.number(head.position())
+                .number(head.hash().high())
+                .number(head.hash().low())
+                .number(head.timestampMillis());
+    }
+
+    public static ChainHead readHead(Decoder in) {
+        return new ChainHead(in.number(), new ChainHash(in.number(), in.number()), in.number());
+    }
+}

@@ -1,0 +1,12 @@
+package io.kestrel.consensus.history;
+
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.log.batch.ChainHead;
+
+/**
+ * How much of its log a voter may have seen commit. It follows a plain vouch only if the new history has all of that.
+ *
+ * @param lastCommit the last entry of its log that it knows to be committed
+ * @param head the last batch up to that entry, if a seal proves that it knew of no later commit. Otherwise its very last.
+ */
+public record Seen(LogPoint lastCommit, ChainHead head) {}

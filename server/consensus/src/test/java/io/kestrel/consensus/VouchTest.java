@@ -1,0 +1,168 @@
+package io.kestrel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.peer.Versions;
+import io.kestrel.consensus.raft.ConsensusServices;
+import io.kestrel.model.Ancestor;
+import io.kestrel.model.Vouch;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every vouch that is needed begins exactly one history, and the voters that were away find their way into it. */
+@Tag("slow")
+@EnabledOnOs(OS.LINUX)
+class VouchTest {
+    private static final Vouch FOR_ALL = Vouch.of(false, false, true);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commandsThatRunAtOnceBeginOneHistory(boolean acceptLoss) {
+        try (var cluster = TestCluster.founded(directory, 5)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            cluster.await(
+                    "the logs to be level",
+                    () -> cluster.nodes.stream()
+                                    .map(node -> node.log().lastIndex())
+                                    .distinct()
+                                    .count()
+                            == 1);
+            UUID old = cluster.leader().consensus().history();
+            cluster.nodes.forEach(node -> node.network().close());
+            cluster.nodes.forEach(TestNode::stop);
+            List<TestNode> left = cluster.nodes.subList(0, 4);
+            // Each of the two is the best log that it can see, and has a majority with the other two.
+            cluster.cut(left.get(0), left.get(1));
+            left.forEach(TestNode::start);
+
+            left.stream()
+                    .map(node -> node.consensus().vouch(Vouch.of(acceptLoss, false, true)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            cluster.followIntoNewHistory();
+            cluster.wires.mend();
+            cluster.commitAmong(left, "b");
+
+            assertThat(left.stream().map(VouchTest::lineageOf).distinct())
+                    .singleElement()
+                    .matches(lineage ->
+                            lineage.ancestors().size() == 1 && lineage.parent().equals(old));
+        }
+    }
+
+    @Test
+    void aVouchForAClusterThatCommitsChangesNothing() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("a");
+
+            Eventually.result(cluster.leader().consensus().vouch(FOR_ALL));
+
+            Eventually.throughout(
+                    TestCluster.A_WHILE,
+                    () -> assertThat(cluster.nodes)
+                            .noneMatch(node -> node.applied().historyChange.isDone()));
+        }
+    }
+
+    @Test
+    void aVoterThatWasAwayForTwoVouchesFollowsAndAnEmptiedOneLearnsEveryAncestor() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode away = cluster.nodes.getLast();
+            List<TestNode> left = cluster.others(away);
+            for (String name : List.of("b", "c")) {
+                cluster.nodes.forEach(TestNode::kill);
+                left.forEach(TestNode::start);
+                cluster.vouchFor(left);
+                cluster.commitAmong(left, name);
+            }
+            Lineage lineage = lineageOf(left.getFirst());
+            assertThat(lineage.ancestors())
+                    .extracting(each -> each.sharedThrough().value())
+                    .containsExactly(2L, 1L);
+            assertThat(lineage.ancestors()).allMatch(each -> each.followers() == Ancestor.Followers.EVERYONE);
+
+            away.start().changeHistory();
+            cluster.awaitAllConfirmed();
+            away.wipe();
+            away.start();
+            cluster.awaitAllConfirmed();
+
+            assertThat(lineageOf(away)).isEqualTo(lineage);
+            cluster.assertAllHold("a", "b", "c");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaderThatDiedWithAnEventThatNeverCommittedFollowsOnlyIfItsSealProvesThat(boolean reboots) {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode leader = cluster.leader();
+            List<TestNode> left = cluster.others(leader);
+            long before = leader.log().lastIndex();
+            left.forEach(TestNode::kill);
+            leader.offer("never committed");
+            cluster.await("it to be stored", () -> leader.log().lastIndex() > before);
+            leader.kill();
+            left.forEach(TestNode::loseSeal);
+            left.forEach(TestNode::start);
+            cluster.vouchFor(left);
+            cluster.commitAmong(left, "b");
+            if (reboots) leader.loseSeal();
+
+            leader.start();
+
+            if (reboots) {
+                cluster.await("it to stop", () -> !leader.fatal.isEmpty());
+                assertThat(leader.fatal.removeFirst()).hasMessageContaining("Keep this folder");
+                assertThat(leader.log().head().position()).isEqualTo(2);
+            } else {
+                leader.changeHistory();
+                cluster.awaitAllConfirmed();
+                cluster.assertAllHold("a", "b");
+                assertThat(leader.directory.resolve("log/damaged")).isNotEmptyDirectory();
+            }
+        }
+    }
+
+    @Test
+    void aVouchBesideAVoterOfThePreviousReleaseIsRefusedWithAdvice() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.nodes.forEach(TestNode::kill);
+            TestNode asked = cluster.nodes.getFirst().start();
+            TestNode earlier = cluster.nodes.getLast();
+            earlier.versions = new Versions("previous", 3, 3, Versions.CURRENT.newestFormat());
+            earlier.start().network().stopServing(ConsensusServices.VOUCH);
+            cluster.await(
+                    "them to meet",
+                    () -> String.valueOf(asked.consensus().details().get("votersHeard"))
+                            .contains(earlier.id));
+
+            assertThatThrownBy(() -> Eventually.result(asked.consensus().vouch(FOR_ALL)))
+                    .hasMessageContainingAll(earlier.id + " still runs the previous release", "Nothing was changed");
+        }
+    }
+
+    private static Lineage lineageOf(TestNode node) {
+        return Objects.requireNonNull(node.consensus().lineage());
+    }
+}
