@@ -76,7 +76,7 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
 
     @Override
     public CompletableFuture<TrackingToken> firstToken(@Nullable ProcessingContext context) {
-        return head().thenApplyAsync(head -> translation.firstToken(), HANDLERS);
+        return head().thenApplyAsync(head -> translation.token(Position.START), HANDLERS);
     }
 
     @Override
@@ -100,15 +100,8 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
         return client.read(Read.of()).thenApply(ReadResult::head);
     }
 
-    /** It reads the event there, for its time of commit. */
     private CompletableFuture<TrackingToken> tokenOf(CompletableFuture<Position> position) {
-        return position.thenCompose(at ->
-                        client.read(Read.of(Selection.latest(Query.ALL).before(Position.of(at.value() + 1)))
-                                .with(Consistency.atLeast(at))))
-                .thenApply(result -> result.first().events())
-                .thenApplyAsync(
-                        events -> events.isEmpty() ? translation.firstToken() : translation.token(events.getFirst()),
-                        HANDLERS);
+        return position.thenApplyAsync(translation::token, HANDLERS);
     }
 
     private CompletableFuture<Position> positionOf(@Nullable TrackingToken token) {
@@ -122,10 +115,15 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
         Position after = Position.of(Math.max(0, position));
         if (token == null || !(WrappedToken.unwrapLowerBound(token) instanceof KestrelTrackingToken own))
             return CompletableFuture.completedFuture(after);
-        return client.read(Read.of().with(Consistency.ANY)).thenApply(answered -> {
-            translation.requireOwn(own);
-            return after;
-        });
+        return client.read(Read.of().with(Consistency.ANY))
+                .thenApplyAsync(
+                        answered -> {
+                            translation.requireValid(own);
+                            if (WrappedToken.unwrapUpperBound(token) instanceof KestrelTrackingToken upper)
+                                translation.requireValid(upper);
+                            return after;
+                        },
+                        HANDLERS);
     }
 
     /** A binary search. Every event through {@code low} is earlier than the moment, and none after {@code high} is. */

@@ -3,6 +3,7 @@ package io.kestrel.axon;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import java.time.DateTimeException;
@@ -39,9 +40,11 @@ final class Translation {
 
     private final EventConverter converter;
     private final KestrelClient client;
+    private final Ancestry ancestry;
 
     Translation(EventConverter converter, KestrelClient client) {
         this.client = client;
+        this.ancestry = new Ancestry(client);
         this.converter = converter;
     }
 
@@ -77,28 +80,27 @@ final class Translation {
                 event.data().toByteArray(),
                 metadata,
                 timeOr(time, stored.timestamp()));
-        return new SimpleEntry<>(message, Context.with(TrackingToken.RESOURCE_KEY, token(stored)));
-    }
-
-    TrackingToken token(StoredEvent lastSeen) {
-        return new KestrelTrackingToken(
-                client.history().orElseThrow(),
-                lastSeen.position().value(),
-                lastSeen.timestamp().toEpochMilli());
+        return new SimpleEntry<>(message, Context.with(TrackingToken.RESOURCE_KEY, token(stored.position())));
     }
 
     /** Once a node has answered, by when the client knows the history. */
-    TrackingToken firstToken() {
-        return new KestrelTrackingToken(client.history().orElseThrow(), 0);
+    TrackingToken token(Position lastSeen) {
+        return new KestrelTrackingToken(client.history().orElseThrow(), lastSeen.value(), ancestry, null);
     }
 
-    /** Throws unless the token belongs to the history that a node has answered from. The start is the same in all. */
-    void requireOwn(KestrelTrackingToken token) {
+    /** May block. Throws unless the token's reader may carry on in the history that a node has answered from. */
+    void requireValid(KestrelTrackingToken token) {
         UUID history = client.history().orElseThrow();
-        if (token.getHistory().equals(history) || token.getGlobalIndex() <= 0) return;
-        throw new EventStoreException(
-                "This token is at %s, but the cluster's history is %s. Check the address. After a restore, stop the processor, store ReplayToken.createReplayToken(its token, the engine's first token) for each segment, and rebuild what it feeds. See docs/integrations.md."
-                        .formatted(token, history));
+        token.checkpoints().forEach((earlier, position) -> {
+            // The start is the same in all.
+            if (earlier.equals(history) || position <= 0) return;
+            if (ancestry.find(earlier, history)
+                    .filter(ancestor -> ancestor.allowsReader(Position.of(position)))
+                    .isPresent()) return;
+            throw new EventStoreException(
+                    "This token is at position %d of history %s, but the cluster's history is %s. Check the address. After a restore or a loss, stop the processor, store ReplayToken.createReplayToken(its token, the engine's first token) for each segment, and rebuild what it feeds. See docs/integrations.md."
+                            .formatted(position, earlier, history));
+        });
     }
 
     private static String orElse(@Nullable String given, String otherwise) {

@@ -206,23 +206,20 @@ class EngineTest {
         }
     }
 
-    /** The other cluster stands for a restored one, which gives the positions that were lost to new events. */
+    /** The lost events are committed after the new ones, as they seem to be if the restored cluster's clock is slow. */
     @Test
-    void aResetAfterARestoreReplaysOnlyWhatWasCommittedBeforeItsToken() throws IOException {
-        try (ThreeNodes restored = ThreeNodes.start()) {
-            restored.client().append(Append.of(Event.of("Kept", "seat:" + seat.value())));
+    void aResetAfterARestoreReplaysOnlyWhatLiesBeforeTheForkPointWhateverTheClocksSay() throws IOException {
+        append(AppendCondition.none(), List.of(event("Kept", seat)));
+        try (ThreeNodes restored = nodes.restored(false)) {
+            restored.client().append(Append.of(Collections.nCopies(2, Event.of("New", "seat:" + seat.value()))));
             Awaitility.await().until(aLaterMillisecond());
             append(AppendCondition.none(), Collections.nCopies(5, event("Lost", seat)));
-            TrackingToken streamed = tokensOf(engine, 5).getLast();
+            TrackingToken streamed = tokensOf(engine, 6).getLast();
             TrackingToken latest = engine.latestToken(null).join();
-            Awaitility.await().until(aLaterMillisecond());
-            restored.client().append(Append.of(Collections.nCopies(2, Event.of("New", "seat:" + seat.value()))));
 
-            var converter = new JacksonConverter();
             for (TrackingToken seen : List.of(streamed, latest)) {
                 TrackingToken token = ReplayToken.createReplayToken(
-                        converter.convert(converter.convert(seen, byte[].class), seen.getClass()),
-                        restored.engine().firstToken(null).join());
+                        stored(seen), restored.engine().firstToken(null).join());
                 List<Boolean> replays = new ArrayList<>();
                 for (TrackingToken next : tokensOf(restored.engine(), 3)) {
                     token = WrappedToken.advance(token, next);
@@ -230,11 +227,48 @@ class EngineTest {
                 }
                 assertThat(replays).containsExactly(true, false, false);
             }
+            assertStreamIsRefused(restored, stored(tokensOf(engine, 1).getFirst()));
         }
     }
 
     @Test
-    void aResetFromATokenWithoutItsTimeIsRefusedUntilItSaysWhatTheRestoreKept() {
+    void aProcessorCarriesOnAfterItsParentWasDeclaredDeadUnlessOneOfItsSegmentsSawMore() throws IOException {
+        append(AppendCondition.none(), List.of(event("Kept", seat)));
+        try (ThreeNodes restored = nodes.restored(true)) {
+            append(AppendCondition.none(), List.of(event("Lost", seat)));
+            restored.client().append(Append.of(Event.of("New", "seat:" + seat.value())));
+            List<TrackingToken> old =
+                    tokensOf(engine, 2).stream().map(EngineTest::stored).toList();
+
+            MessageStream.Entry<EventMessage> next = firstOf(restored, old.getFirst());
+
+            assertThat(next.message().type().name()).isEqualTo("New");
+            TrackingToken own = Objects.requireNonNull(next.getResource(TrackingToken.RESOURCE_KEY));
+            assertThat(own.covers(old.getFirst())).isTrue();
+            assertThat(old.getFirst().covers(own)).isFalse();
+            assertStreamIsRefused(restored, old.getLast());
+            assertStreamIsRefused(restored, old.getFirst().lowerBound(old.getLast()));
+            assertStreamIsRefused(restored, own.lowerBound(old.getLast()));
+        }
+    }
+
+    private void assertStreamIsRefused(ThreeNodes cluster, TrackingToken token) {
+        assertThatThrownBy(() -> firstOf(cluster, token)).hasMessageContaining("After a restore");
+    }
+
+    private MessageStream.Entry<EventMessage> firstOf(ThreeNodes cluster, TrackingToken after) {
+        return all(FluxUtils.of(cluster.engine().stream(StreamingCondition.conditionFor(after, ofSeat), null))
+                        .take(1))
+                .getFirst();
+    }
+
+    private static TrackingToken stored(TrackingToken token) {
+        var converter = new JacksonConverter();
+        return Objects.requireNonNull(converter.convert(converter.convert(token, byte[].class), token.getClass()));
+    }
+
+    @Test
+    void aResetFromATokenOfNoKnownAncestorIsRefusedUntilItSaysWhatTheRestoreKept() {
         append(AppendCondition.none(), List.of(event("Kept", seat), event("New", seat), event("New", seat)));
         List<TrackingToken> tokens = tokensOf(engine, 3);
         long kept = tokens.getFirst().position().orElseThrow();
@@ -244,7 +278,7 @@ class EngineTest {
 
         TrackingToken unknown = ReplayToken.createReplayToken(old, first);
         assertThatThrownBy(() -> WrappedToken.advance(unknown, tokens.getLast()))
-                .hasMessageContaining("has no time");
+                .hasMessageContaining("No fork point is known");
 
         TrackingToken token = ReplayToken.createReplayToken(
                 new KestrelTrackingToken(first.getHistory(), Math.min(old.getGlobalIndex(), kept)), first);
@@ -257,12 +291,14 @@ class EngineTest {
     }
 
     @Test
-    void aTokenThatWasStoredWithoutItsTimeStillResumes() {
+    void aTokenThatAnEarlierReleaseStoredStillResumes() {
         UUID history = UUID.randomUUID();
-        String stored = "{\"history\":\"%s\",\"globalIndex\":7}".formatted(history);
 
-        assertThat(new JacksonConverter().convert(stored.getBytes(UTF_8), KestrelTrackingToken.class))
-                .isEqualTo(new KestrelTrackingToken(history, 7));
+        for (String time : List.of("", ",\"committedMillis\":1700000000000")) {
+            String stored = "{\"history\":\"%s\",\"globalIndex\":7%s}".formatted(history, time);
+            assertThat(new JacksonConverter().convert(stored.getBytes(UTF_8), KestrelTrackingToken.class))
+                    .isEqualTo(new KestrelTrackingToken(history, 7));
+        }
     }
 
     @Test

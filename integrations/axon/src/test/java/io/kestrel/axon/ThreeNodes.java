@@ -3,10 +3,19 @@ package io.kestrel.axon;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.node.BackupRestorer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import org.axonframework.conversion.ChainingContentTypeConverter;
 import org.axonframework.messaging.eventhandling.conversion.DelegatingEventConverter;
 
@@ -15,11 +24,43 @@ record ThreeNodes(LocalCluster cluster, KestrelClient client) implements AutoClo
     static final Duration PATIENCE = Duration.ofMinutes(2);
 
     static ThreeNodes start() throws IOException {
-        LocalCluster cluster = LocalCluster.start(
-                ClusterOptions.in(Files.createTempDirectory("kestrel-axon")).light());
+        return startIn(Files.createTempDirectory("kestrel-axon"));
+    }
+
+    private static ThreeNodes startIn(Path dir) {
+        LocalCluster cluster = LocalCluster.start(ClusterOptions.in(dir).light());
         return new ThreeNodes(
                 cluster,
                 KestrelClient.builder(cluster.grpcAddresses()).timeout(PATIENCE).build());
+    }
+
+    /** Another cluster, restored from what this one holds now. */
+    ThreeNodes restored(boolean parentDead) throws IOException {
+        Path dir = Files.createTempDirectory("kestrel-axon");
+        UUID history = client.status().history();
+        try (LocalCluster empty = LocalCluster.prepare(ClusterOptions.in(dir).light())) {
+            for (LocalNode node : empty.nodes()) {
+                try (BackupRestorer restorer = BackupRestorer.begin(node.dataDir())) {
+                    ChainHead head = ChainHead.EMPTY;
+                    for (boolean more = true; more; ) {
+                        byte[] after = head.writeTo(ByteBuffer.allocate(ChainHead.BYTES))
+                                .array();
+                        List<byte[]> page = client.admin()
+                                .batchesAfter(Objects.requireNonNull(history), after, true)
+                                .batches();
+                        for (byte[] bytes : page) {
+                            Batch batch = Batch.parse(bytes);
+                            restorer.add(batch);
+                            head = batch.head();
+                        }
+                        more = !page.isEmpty();
+                    }
+                    restorer.finish(history, null, parentDead);
+                }
+            }
+            empty.save();
+        }
+        return startIn(dir);
     }
 
     KestrelEventStorageEngine engine() {
