@@ -102,7 +102,7 @@ final class Terminal implements AutoCloseable {
                 .directory(dir.toFile())
                 .redirectOutput(out.toFile())
                 .redirectError(err.toFile());
-        builder.environment().clear();
+        builder.environment().keySet().retainAll(List.of("RUNTIME_DIRECTORY")); // the test looks for seals there
         builder.environment().put("PATH", dir + ":" + System.getenv("PATH"));
         builder.environment().putAll(exported);
         try {
