@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  * @param length how long to measure, if not the scenario's own time
  * @param warmUp how long to warm up, if not the scenario's own time
  * @param rate committed appends a second, if not the scenario's own rate; it is not scaled
+ * @param servers application servers, if not the scenario's own number; it is not scaled
  * @param dir where the run makes its own temporary folder
  * @param connect the gRPC addresses of a running cluster; if empty, the run starts its own
  * @param jvmFlags for each node that the run starts, after the usual ones
@@ -30,6 +32,7 @@ public record BenchOptions(
         Optional<Duration> length,
         Optional<Duration> warmUp,
         OptionalDouble rate,
+        OptionalInt servers,
         int nodes,
         Path dir,
         List<String> connect,
@@ -43,11 +46,18 @@ public record BenchOptions(
     /** The on-sale that these options ask for, before {@link OnSalePlan#lasting} fits it to a length. */
     public OnSalePlan plan() {
         OnSalePlan plan = OnSalePlan.scaled(scale, seed);
-        return plan.withRate(rate.orElse(plan.rate())).withWarmUp(warmUp.orElse(plan.warmUp()));
+        return plan.withRate(rate.orElse(plan.rate()))
+                .withServers(servers.orElse(plan.servers()))
+                .withWarmUp(warmUp.orElse(plan.warmUp()));
     }
 
     public List<String> nodeJvmFlags() {
-        List<String> usual = scale < LIGHT_SCALE ? JvmFlags.light() : JvmFlags.trainedForSpeed(nodes);
+        return nodeJvmFlags(nodes);
+    }
+
+    /** For each of so many nodes on one machine. */
+    List<String> nodeJvmFlags(int sharing) {
+        List<String> usual = scale < LIGHT_SCALE ? JvmFlags.light() : JvmFlags.trainedForSpeed(sharing);
         return Stream.concat(usual.stream(), jvmFlags.stream()).toList();
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.lab.bench;
 
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.Folders;
+import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
 import io.kestrel.lab.bench.report.HtmlReport;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +26,7 @@ public final class Run implements AutoCloseable {
 
     private final BenchOptions options;
     private final Consumer<String> progress;
+    private final Machines machines;
     private final Report report;
     private final Path folder;
     private final Path reports;
@@ -32,9 +35,10 @@ public final class Run implements AutoCloseable {
     private int folders;
 
     /** @param reports a folder for what is kept: the page with the plots, and the nodes' output */
-    public Run(String scenario, BenchOptions options, Path reports, Consumer<String> progress) {
+    public Run(String scenario, BenchOptions options, Machines machines, Path reports, Consumer<String> progress) {
         this.reports = reports;
         this.options = options;
+        this.machines = machines;
         this.progress = progress;
         report = new Report(scenario, options.seed());
         try {
@@ -48,6 +52,10 @@ public final class Run implements AutoCloseable {
 
     public BenchOptions options() {
         return options;
+    }
+
+    public Machines machines() {
+        return machines;
     }
 
     public Report report() {
@@ -82,6 +90,16 @@ public final class Run implements AutoCloseable {
                         .formatted(diskBytesFor(events, dataBytes) / 1e9, options.dir(), freeDiskBytes() / 1e9));
     }
 
+    /** Together with any other machines, after the scenario. Only a subscriber's lag depends on their clocks. */
+    public void reportMachines() {
+        if (!machines.areSeveral()) return;
+        DoubleSummaryStatistics clocks =
+                machines.fromAll(machines.compareClocks().toFirstWallMillis(), Double.class).stream()
+                        .mapToDouble(Double::doubleValue)
+                        .summaryStatistics();
+        report.figure("machines", clocks.getCount()).figure("clockSkewMs", clocks.getMax() - clocks.getMin());
+    }
+
     public Path writeHtml() {
         try {
             return Files.writeString(
@@ -98,6 +116,7 @@ public final class Run implements AutoCloseable {
 
     /** The nodes run in their folder of logs, so it also holds whatever a profiler wrote. */
     public void keepLogs(Path cluster) {
+        if (!Files.isDirectory(cluster.resolve("logs"))) return;
         try {
             Folders.copy(
                     cluster.resolve("logs"), Files.createDirectories(reports).resolve(cluster.getFileName()));
@@ -118,7 +137,7 @@ public final class Run implements AutoCloseable {
     }
 
     private double diskBytesFor(double events, int dataBytes) {
-        return events * (dataBytes + OVERHEAD_BYTES) * options.nodes();
+        return events * (dataBytes + OVERHEAD_BYTES) * machines.votersHere(options.nodes());
     }
 
     private double freeDiskBytes() {

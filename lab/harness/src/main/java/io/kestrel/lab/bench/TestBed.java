@@ -1,7 +1,6 @@
 package io.kestrel.lab.bench;
 
 import io.kestrel.cli.common.ClusterException;
-import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
@@ -11,9 +10,11 @@ import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.audit.Ledger;
+import io.kestrel.lab.bench.audit.LedgerExtract;
 import io.kestrel.lab.bench.audit.LogAudit;
 import io.kestrel.lab.bench.audit.NodeCopy;
 import io.kestrel.lab.bench.audit.TicketRules;
+import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -38,7 +40,8 @@ public final class TestBed implements AutoCloseable {
     private static final int PROCESSES_PLOTTED = 6;
 
     private final ClientRuntime runtime;
-    private final @Nullable LocalCluster cluster;
+    private final @Nullable Deployment voters;
+    private final Machines machines;
     private final List<String> addresses;
     private final Credentials credentials;
     private final Timeline timeline;
@@ -50,17 +53,18 @@ public final class TestBed implements AutoCloseable {
     private List<Rule> rulesSet = List.of();
 
     private TestBed(
-            @Nullable LocalCluster cluster,
+            @Nullable Deployment voters,
             List<String> addresses,
             Credentials credentials,
             Timeline timeline,
             double scale) {
-        this.cluster = cluster;
+        this.voters = voters;
+        machines = voters == null ? Machines.alone() : voters.machines();
         this.addresses = addresses;
         this.credentials = credentials;
         this.timeline = timeline;
         // With fewer, the crowd fills the servers' own loops, and its wait is mostly for the driver.
-        int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+        int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() * (machines.areSeveral() ? 3 : 2) / 4);
         runtime = ClientRuntime.start(
                 Integer.getInteger("kestrel.bench.threads", Math.clamp(Math.round(16 * scale), 1, mostThreads)));
         processes = new ProcessUse(this::pids, this::allocatedBytes);
@@ -73,63 +77,62 @@ public final class TestBed implements AutoCloseable {
 
     /** On a cluster that the caller started, and will stop. */
     public static TestBed on(LocalCluster cluster, Timeline timeline, double scale) {
-        return new TestBed(cluster, cluster.grpcAddresses(), cluster.credentials(), timeline, scale);
+        return new TestBed(Deployment.of(cluster), cluster.grpcAddresses(), cluster.credentials(), timeline, scale);
     }
 
     /** On the cluster that the run is to connect to, or else on a new one that {@link #close} deletes. */
     public static TestBed open(Run run, String title) {
         BenchOptions options = run.options();
-        if (options.connect().isEmpty()) return start(run, title, spec -> spec, NodeSpec::grpc);
+        if (options.connect().isEmpty()) return start(run, title, spec -> spec, _ -> Optional.empty());
         return new TestBed(null, options.connect(), options.credentials(), run.newTimeline(title), options.scale());
     }
 
-    /** On a new cluster, whose nodes the clients reach at {@code clientAddress}. */
+    /** On a new cluster. Clients reach a node through {@code proxy}, if it has one. */
     public static TestBed start(
-            Run run, String title, UnaryOperator<NodeSpec> customiser, Function<NodeSpec, String> clientAddress) {
-        BenchOptions options = run.options();
-        run.say("Starting " + options.nodes() + " nodes for " + title);
-        LocalCluster cluster = LocalCluster.start(clusterOptions(run).customise(customiser));
+            Run run, String title, UnaryOperator<NodeSpec> customiser, Function<NodeSpec, Optional<String>> proxy) {
+        run.say("Starting " + run.options().nodes() + " nodes for " + title);
+        Deployment voters = Deployment.prepare(run, customiser);
         try {
-            List<String> addresses = cluster.nodes().stream()
-                    .map(LocalNode::spec)
-                    .map(clientAddress)
-                    .toList();
-            var bed = new TestBed(cluster, addresses, cluster.credentials(), run.newTimeline(title), options.scale());
-            bed.owner = run;
-            return bed;
+            voters.found();
+            return owning(run, voters, title, node -> proxy.apply(node.spec()).orElse(voters.grpcAddress(node)));
         } catch (RuntimeException e) {
-            cluster.close();
+            voters.close();
             throw e;
         }
     }
 
     /** On a running cluster that {@link #close} deletes, whose log is the past of this run's own seats and fans. */
-    public static TestBed withPast(Run run, LocalCluster cluster, String title) {
-        TestBed bed = on(cluster, run.newTimeline(title), run.options().scale());
+    public static TestBed withPast(Run run, Deployment voters, String title) {
+        TestBed bed = owning(run, voters, title, voters::grpcAddress);
+        bed.continuesPast = true;
+        return bed;
+    }
+
+    private static TestBed owning(Run run, Deployment voters, String title, Function<LocalNode, String> address) {
+        LocalCluster cluster = voters.cluster();
+        List<String> addresses = cluster.nodes().stream().map(address).toList();
+        var bed = new TestBed(
+                voters,
+                addresses,
+                cluster.credentials(),
+                run.newTimeline(title),
+                run.options().scale());
         bed.owner = run;
-        return bed.continuingPast();
-    }
-
-    /** The log so far is the past of this run's own seats and fans. */
-    public TestBed continuingPast() {
-        continuesPast = true;
-        return this;
-    }
-
-    /** The cluster that the run asks for, in a new folder. */
-    public static ClusterOptions clusterOptions(Run run) {
-        BenchOptions options = run.options();
-        return ClusterOptions.in(run.newFolder("cluster"))
-                .nodes(options.nodes())
-                .secure(options.secure())
-                .customise(spec -> spec.withJvmFlags(options.nodeJvmFlags())
-                        .plusArguments(options.nodeArguments().toArray(String[]::new)));
+        return bed;
     }
 
     public LocalCluster cluster() {
-        if (cluster == null)
+        return voters().cluster();
+    }
+
+    public Deployment voters() {
+        if (voters == null)
             throw new ClusterException("This scenario needs a cluster of its own. Leave out --connect.");
-        return cluster;
+        return voters;
+    }
+
+    public Machines machines() {
+        return machines;
     }
 
     public Timeline timeline() {
@@ -169,19 +172,29 @@ public final class TestBed implements AutoCloseable {
 
     /** On a cluster that outlives the run, {@link #close} removes them again. */
     public void setRules(Rules rules) {
-        rules.setIn(observer.admin());
+        machines.on(0, () -> rules.setIn(observer.admin()));
         rulesSet = rules.forTheStore();
     }
 
     /** The size of one node's log on its disk, offset indexes included. NaN for a cluster that the run did not start. */
     public double logBytes() {
-        if (cluster == null) return Double.NaN;
+        if (voters == null) return Double.NaN;
+        File folder = cluster().nodes().getFirst().dataDir().resolve("log").toFile();
         // The node renames files meanwhile, and such a one counts as empty.
-        File[] files =
-                cluster.nodes().getFirst().dataDir().resolve("log").toFile().listFiles();
-        return files == null
-                ? Double.NaN
-                : (double) Arrays.stream(files).mapToLong(File::length).sum();
+        return machines.on(
+                0,
+                () -> folder.listFiles() instanceof File[] files
+                        ? (double) Arrays.stream(files).mapToLong(File::length).sum()
+                        : Double.NaN,
+                Double.class);
+    }
+
+    /** NaN for a node that the run did not start. */
+    public double peakResidentMiB(String node) {
+        return machines.fromAll(processes.peakResidentMiB(node), Double.class).stream()
+                .filter(mib -> !mib.isNaN())
+                .findAny()
+                .orElse(Double.NaN);
     }
 
     /** Of any one node. */
@@ -195,18 +208,25 @@ public final class TestBed implements AutoCloseable {
         List<NodeCopy> copies = nodesToAudit().stream()
                 .map(address -> new NodeCopy(runtime, address, credentials))
                 .toList();
+        if (machines.areSeveral()) {
+            ledger.awaitSubscribers(
+                    machines.on(0, () -> observer.read(NodeCopy.HEAD).head().value(), Long.class), TIMEOUT);
+            machines.fromTheOthers(LedgerExtract.of(ledger), LedgerExtract.class)
+                    .forEach(extract -> extract.addTo(ledger));
+        }
         var audit = new LogAudit(ledger, copies, new TicketRules(rules));
         timeline.rate(Chart.RATE, "events audited", audit::eventsRead);
-        return audit.run(TIMEOUT);
+        return List.of(machines.on(0, () -> audit.run(TIMEOUT).toArray(String[]::new), String[].class));
     }
 
     @Override
     public void close() {
         timeline.close();
-        if (cluster == null) rulesSet.forEach(rule -> observer.admin().removeRule(rule.name()));
+        if (voters == null) rulesSet.forEach(rule -> observer.admin().removeRule(rule.name()));
         observer.close();
         runtime.close();
-        if (owner == null || cluster == null) return;
+        if (owner == null || voters == null) return;
+        LocalCluster cluster = voters.cluster();
         for (LocalNode node : cluster.nodes()) {
             if (node.endedByItself()) owner.report().note(node + " ended by itself. " + node.describe());
         }
@@ -218,34 +238,37 @@ public final class TestBed implements AutoCloseable {
     }
 
     private List<String> nodesToAudit() {
-        if (cluster == null) {
+        if (voters == null) {
             List<Member> members = status().members();
             return members.stream().map(Member::grpcAddress).toList();
         }
         // This fails if a node has crashed, so a run never passes on the survivors alone.
-        cluster.awaitReady();
-        return cluster.nodes().stream()
+        voters.awaitReady();
+        String[] here = voters.here().stream()
                 .filter(LocalNode::isAlive)
-                .map(node -> node.spec().grpc())
+                .map(voters::grpcAddress)
+                .toArray(String[]::new);
+        return machines.fromAll(here, String[].class).stream()
+                .flatMap(Arrays::stream)
                 .toList();
     }
 
     private Map<String, Long> pids() {
-        if (cluster == null) return Map.of();
-        return cluster.nodes().stream()
+        if (voters == null) return Map.of();
+        return voters.here().stream()
                 .filter(LocalNode::isAlive)
                 .collect(Collectors.toMap(LocalNode::id, LocalNode::pid));
     }
 
     private Map<String, Double> allocatedBytes() {
         Map<String, NodeHttp> nodes = new HashMap<>();
-        if (cluster == null) {
+        if (voters == null) {
             // A voter that has been away from the start has told nobody its address.
             status().members().stream()
                     .filter(member -> !member.httpAddress().isEmpty())
                     .forEach(member -> nodes.put(member.id(), new NodeHttp(member.httpAddress())));
         } else {
-            cluster.nodes().forEach(node -> nodes.put(node.id(), node.http()));
+            voters.here().forEach(node -> nodes.put(node.id(), node.http()));
         }
         Map<String, Double> bytes = new HashMap<>();
         nodes.forEach(

@@ -12,10 +12,8 @@ import io.kestrel.lab.bench.peers.*;
 import io.kestrel.lab.bench.peers.Etcd;
 import io.kestrel.lab.bench.peers.Postgres;
 import io.kestrel.lab.bench.peers.UmaDb;
-import io.kestrel.lab.bench.scale.CatchUpPlan;
 import io.kestrel.lab.bench.scale.CatchUpScenario;
 import io.kestrel.lab.bench.scale.HistoryScenario;
-import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.lab.bench.spread.OverloadScenario;
 import io.kestrel.lab.bench.spread.Protocol;
 import io.kestrel.lab.bench.spread.SpreadScenario;
@@ -23,14 +21,11 @@ import io.kestrel.lab.bench.storm.BuyingStrategy;
 import io.kestrel.lab.bench.storm.MovingStormScenario;
 import io.kestrel.lab.bench.storm.StormScenario;
 import io.kestrel.lab.bench.views.ViewsScenario;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +49,7 @@ public final class BenchCommand {
     @Command(description = "The main job: 120,000 appends a second from 400 servers, while a hot show opens.")
     int onsale(
             @Mixin BenchRunner runner,
+            @Mixin HostsOptions hosts,
             @Mixin RulesOption rules,
             // Saves the time that the floor takes. Off because the targets for latency are multiples of the floor. Turn
             // it on to compare builds with each other. The gain was not measured, and no journal entry covers it.
@@ -68,7 +64,7 @@ public final class BenchCommand {
             // and lengthen the tails. Turn it on to judge a change. See journal/profile.md.
             @Option(names = "--profile", description = "Print where an append's time goes, and what else it costs.")
                     boolean profile) {
-        return runner.run(new OnSaleScenario(!noFloor, dataBytes, rules.checks(), profile));
+        return runner.run(new OnSaleScenario(!noFloor, dataBytes, rules.checks(), profile), hosts);
     }
 
     @Command(description = "The same bytes a second through bare replication.")
@@ -166,13 +162,15 @@ public final class BenchCommand {
     @Command(description = "The longest pause in commits when a node is killed, frozen, cut off or stopped.")
     int failover(
             @Mixin BenchRunner runner,
+            @Mixin HostsOptions hosts,
             @Mixin RulesOption rules,
             @Option(
                             names = "--faults",
                             split = ",",
                             paramLabel = "FAULT",
-                            defaultValue = "kill,pause,partition,planned,follower,rolling",
-                            description = "Default: ${DEFAULT-VALUE}.")
+                            description =
+                                    "Default: kill,pause,partition,planned,follower,rolling; with --hosts, all but partition.")
+                    @Nullable
                     List<Fault> faults,
             @Option(
                             names = "--times",
@@ -181,7 +179,13 @@ public final class BenchCommand {
                             description = "How often each. Default: 5.")
                     int times) {
         if (times < 1) throw CommandFailure.invalid("--times must be 1 or more.");
-        return runner.run(new FailoverScenario(faults, times, rules.checks()));
+        List<Fault> possible = Arrays.stream(Fault.values())
+                .filter(fault -> fault != Fault.PARTITION || !hosts.given())
+                .toList();
+        if (faults != null && !possible.containsAll(faults))
+            throw CommandFailure.invalid(
+                    "The fault 'partition' needs all processes on one machine. Leave it out, or --hosts.");
+        return runner.run(new FailoverScenario(faults == null ? possible : faults, times, rules.checks()), hosts);
     }
 
     @Command(description = "The on-sale feeds a read view in PostgreSQL on two instances, and one is killed.")
@@ -192,6 +196,7 @@ public final class BenchCommand {
     @Command(description = "The on-sale on logs of 1, 10 and 100 million events, with cold caches.")
     int history(
             @Mixin BenchRunner runner,
+            @Mixin HostsOptions hosts,
             @Option(
                             names = "--events",
                             split = ",",
@@ -235,15 +240,18 @@ public final class BenchCommand {
         if (aged && cgroup != null)
             throw CommandFailure.invalid("--aged keeps the model out of the page cache by itself. Leave out --cgroup.");
         if (!aged && history != null) throw CommandFailure.invalid("--history goes with --aged.");
-        if (!aged) return runner.run(new HistoryScenario(sizes == null ? List.of() : sizes, cgroup, memoryMib));
-        return runner.run(new AgedScenario(
-                sizes == null ? OptionalLong.empty() : OptionalLong.of(Collections.max(sizes)),
-                history == null ? runner.dir.resolve("aged-history") : history));
+        if (!aged) return runner.run(new HistoryScenario(sizes == null ? List.of() : sizes, cgroup, memoryMib), hosts);
+        return runner.run(
+                new AgedScenario(
+                        sizes == null ? OptionalLong.empty() : OptionalLong.of(Collections.max(sizes)),
+                        history == null ? runner.dir.resolve("aged-history") : history),
+                hosts);
     }
 
     @Command(description = "The on-sale while a voter returns 20 million events behind.")
     int catchup(
             @Mixin BenchRunner runner,
+            @Mixin HostsOptions hosts,
             @Mixin CatchUpOptions catchUpPlan,
             // Also tests copying files: 30 million small events took 31.0 s so, and 47.2 s as entries. Off because the
             // usual case is a voter that has kept its disk. Turn it on after a change to copying. See
@@ -252,47 +260,7 @@ public final class BenchCommand {
                             names = "--empty",
                             description =
                                     "It returns with an empty disk, and is compared with a plain copy of the files.")
-                    boolean empty,
-            @Option(
-                            names = "--returning",
-                            paramLabel = "HOST:PORT",
-                            description = "With --connect: the gRPC address of the voter that is away.")
-                    @Nullable
-                    String returning,
-            @Option(names = "--at", paramLabel = "TIME", description = "When you will start it: 2027-01-04T18:00:00Z.")
-                    @Nullable
-                    Instant at) {
-        if ((returning == null) != (at == null)) throw CommandFailure.invalid("--returning and --at go together.");
-        if (empty && returning != null)
-            throw CommandFailure.invalid("--empty needs a cluster of its own, whose files it can copy.");
-        var elsewhere = returning == null || at == null ? null : new CatchUpScenario.Elsewhere(returning, at);
-        return runner.run(new CatchUpScenario(catchUpPlan.behind(), empty, elsewhere));
-    }
-
-    @Command(name = "catchup-folder", description = "Write one voter's data folder, for catchup on several machines.")
-    int catchupFolder(
-            @Mixin BenchRunner runner,
-            @Mixin CatchUpOptions options,
-            @Option(names = "--data", required = true, paramLabel = "DIR", description = "A new folder.") Path data,
-            @Option(names = "--cluster", required = true, paramLabel = "NAME", description = "As for 'kestrel node'.")
-                    String cluster,
-            @Option(names = "--id", required = true, paramLabel = "ID", description = "As for 'kestrel node'.")
-                    String id,
-            @Option(
-                            names = "--voters",
-                            required = true,
-                            split = ",",
-                            paramLabel = "ID=HOST:PORT",
-                            description = "As for 'kestrel node'.")
-                    Map<String, String> voters,
-            @Option(names = "--away", description = "This is the voter that has missed the events.") boolean away) {
-        if (!voters.containsKey(id)) throw CommandFailure.invalid("--id must be one of --voters.");
-        if (Files.exists(data.resolve("log"))) throw CommandFailure.invalid(data + " holds a log already.");
-        return runner.assist("catchup", run -> {
-            CatchUpPlan catchUpPlan = CatchUpPlan.of(run.options(), options.behind());
-            var past = new Past(cluster, new TreeMap<>(voters), catchUpPlan.plan(), catchUpPlan.dataBytes());
-            past.writeEvents(data, away ? 0 : catchUpPlan.missedEvents(), run::say);
-            past.assign(data, id);
-        });
+                    boolean empty) {
+        return runner.run(new CatchUpScenario(catchUpPlan.behind(), empty), hosts);
     }
 }

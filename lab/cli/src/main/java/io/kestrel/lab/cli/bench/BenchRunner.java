@@ -9,6 +9,7 @@ import io.kestrel.client.Credentials;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
+import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.report.Report;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,14 @@ final class BenchRunner {
             description = "Committed appends a second. In spread, the one rate to try.")
     @Nullable
     Double rate;
+
+    @Option(
+            names = "--servers",
+            paramLabel = "N",
+            description =
+                    "How many application servers. Default: 400, scaled; in spread 32; in fleet, 40%% of --nodes.")
+    @Nullable
+    Integer servers;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")
     long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
@@ -98,11 +108,18 @@ final class BenchRunner {
     ClientSecurity security;
 
     int run(Scenario scenario) {
+        return run(scenario, new HostsOptions());
+    }
+
+    /** On several machines, each gives the whole report, with plots of its own share. */
+    int run(Scenario scenario, HostsOptions hosts) {
         BenchOptions options = options();
         Path folder = folderFor(scenario.name());
         output.note("Running " + scenario.name() + " with seed " + seed);
-        try (var run = new Run(scenario.name(), options, folder, output::note)) {
+        try (Machines machines = hosts.meet(options, output::note);
+                var run = new Run(scenario.name(), options, machines, folder, output::note)) {
             scenario.run(run);
+            run.reportMachines();
             Report report = run.report();
             output.note("The report is in " + run.writeHtml());
             output.result(report::toText, report::toJson);
@@ -112,7 +129,7 @@ final class BenchRunner {
 
     /** For a part of a scenario that another machine reports on. */
     int assist(String scenario, Consumer<Run> part) {
-        try (var run = new Run(scenario, options(), folderFor(scenario), output::note)) {
+        try (var run = new Run(scenario, options(), Machines.alone(), folderFor(scenario), output::note)) {
             part.accept(run);
             return ExitCode.OK;
         }
@@ -128,6 +145,7 @@ final class BenchRunner {
         if (rate != null && !(rate > 0)) throw CommandFailure.invalid("--rate must be above 0.");
         if (seconds != null && seconds < 1) throw CommandFailure.invalid("--seconds must be 1 or more.");
         if (warmUp != null && warmUp < 0) throw CommandFailure.invalid("--warm-up must be 0 or more.");
+        if (servers != null && servers < 1) throw CommandFailure.invalid("--servers must be 1 or more.");
         if (nodes < 1) throw CommandFailure.invalid("--nodes must be 1 or more.");
         if (secure && !connect.isEmpty())
             throw CommandFailure.invalid(
@@ -143,6 +161,7 @@ final class BenchRunner {
                 Optional.ofNullable(seconds).map(Duration::ofSeconds),
                 Optional.ofNullable(warmUp).map(Duration::ofSeconds),
                 rate == null ? OptionalDouble.empty() : OptionalDouble.of(rate),
+                servers == null ? OptionalInt.empty() : OptionalInt.of(servers),
                 nodes,
                 dir,
                 addresses,

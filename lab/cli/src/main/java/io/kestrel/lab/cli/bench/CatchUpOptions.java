@@ -5,7 +5,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** What {@code catchup} and {@code catchup-folder} must agree on, besides the seed and the scale. */
+/** How far behind the voter of {@code catchup} is. */
 final class CatchUpOptions {
     @Option(
             names = "--behind",

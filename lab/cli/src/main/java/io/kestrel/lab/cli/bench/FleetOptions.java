@@ -4,8 +4,6 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.fleet.FleetPlan;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How a fleet is spread over machines. Every machine is given the same. */
@@ -45,13 +43,6 @@ final class FleetOptions {
             description = "Size every process for speed, as a high --rate needs. Otherwise all are small.")
     boolean large;
 
-    @Option(
-            names = "--servers",
-            paramLabel = "N",
-            description = "How many of the nodes are application servers. Default: 40%%.")
-    @Nullable
-    Integer servers;
-
     FleetPlan plan(BenchOptions options) {
         if (options.nodes() < FleetPlan.LEAST_NODES)
             throw CommandFailure.invalid(
@@ -62,7 +53,7 @@ final class FleetOptions {
         if (voterHosts < 1 || voterHosts > Math.min(hosts.size(), voters))
             throw CommandFailure.invalid(
                     "--voter-hosts must be 1 or more, and no more than there are voters or --hosts.");
-        int serverCount = Objects.requireNonNullElse(servers, options.nodes() * 2 / 5);
+        int serverCount = options.servers().orElse(options.nodes() * 2 / 5);
         if (serverCount < 1 || serverCount > options.nodes() - voters - 1)
             throw CommandFailure.invalid(
                     "--servers must be 1 or more, and leave room for the voters and a read replica.");

@@ -92,7 +92,8 @@ class BenchCommandTest {
 
     @Test
     void theStoresRulesAloneKeepTheOnSaleRight() throws IOException {
-        JsonNode result = bench("onsale --rules --no-floor --nodes 1 --scale 0.002 --warm-up 1 --seconds 4");
+        JsonNode result =
+                bench("onsale --rules --no-floor --servers 40 --nodes 1 --scale 0.002 --warm-up 1 --seconds 4");
 
         assertThat(result.get("checks").asText()).isEqualTo("rules");
         assertThat(result.get("hotSold").asInt()).isEqualTo(20);
@@ -164,7 +165,7 @@ class BenchCommandTest {
                 .allSatisfy(field ->
                         assertThat(result.get(field).asDouble()).as(field).isPositive());
         assertThat(result.get("firstSecond").get("p99Ms").asDouble()).isPositive();
-        assertThat(result.get("diskReadBytesPerAppend")).hasSize(4);
+        assertThat(result.get("diskReadBytesPerAppend")).hasSize(3);
         assertThat(result.has("diskReadsPerAppend") && result.has("slowdown")).isTrue();
     }
 

@@ -1,11 +1,10 @@
 package io.kestrel.lab.bench.aged;
 
 import io.kestrel.cli.common.ClusterException;
-import io.kestrel.cli.local.Folders;
-import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.BenchOptions;
+import io.kestrel.lab.bench.Deployment;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
@@ -15,11 +14,13 @@ import io.kestrel.lab.bench.load.Mix;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.measure.DiskReads;
 import io.kestrel.lab.bench.measure.Phase;
+import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
 import io.kestrel.lab.bench.scale.Episodes;
+import io.kestrel.lab.bench.scale.FolderSize;
 import io.kestrel.lab.bench.scale.HistoryScenario;
 import io.kestrel.lab.bench.scale.PageCache;
 import io.kestrel.lab.bench.scale.Past;
@@ -50,6 +51,15 @@ public final class AgedScenario implements Scenario {
     private static final double MOST_COLD_MS = 250;
     private static final double MOST_WORST_MS = 50;
     private static final double MOST_READS_PER_APPEND = 1;
+
+    /** Of one machine's voters. */
+    record Reads(double requests, Map<String, Double> bytesByVoter, double sweepMs) {
+        static Reads of(Deployment voters, DiskReads reads, PageCacheSweeper sweeper) {
+            Map<String, Double> bytes = new TreeMap<>(reads.bytesByProcess());
+            bytes.remove(ProcessUse.DRIVER);
+            return new Reads(voters.here().isEmpty() ? 0 : reads.ownRequests(), bytes, sweeper.periodMs());
+        }
+    }
 
     private final OptionalLong events;
     private final Path history;
@@ -103,27 +113,20 @@ public final class AgedScenario implements Scenario {
     }
 
     private Phase onTheModel(Run run, AgedModel model, OnSalePlan plan, Duration length, Duration episode) {
-        try (LocalCluster cluster =
-                LocalCluster.prepare(TestBed.clusterOptions(run).customise(spec -> AgedNode.of(model, spec)))) {
-            var files = new AgedHistory(history, model, Past.of(cluster, plan, plan.dataBytes()));
-            int sortedRuns = files.provide(run::say);
+        try (Deployment voters = Deployment.prepare(run, spec -> AgedNode.of(model, spec))) {
+            List<Path> sharedFiles = layOut(run, voters, model, plan);
             run.requireDiskFor(
                     Mix.events(plan.rate(), plan.warmUp(), length.plus(episode.multipliedBy(3))), plan.dataBytes());
-            for (LocalNode node : cluster.nodes()) files.giveTo(node.dataDir(), node.id());
-            PageCache.writeBack(cluster.dir());
-            describe(run.report(), model, sortedRuns);
-
             Fans fans = Fans.of(model, plan);
-            try (var sweeper = new PageCacheSweeper(files.sharedFiles())) {
-                cluster.startAll();
-                cluster.awaitReady();
-                try (TestBed bed = TestBed.withPast(run, cluster, "the aged log");
+            try (var sweeper = new PageCacheSweeper(sharedFiles)) {
+                voters.resume();
+                try (TestBed bed = TestBed.withPast(run, voters, "the aged log");
                         OnSale sale = OnSale.startCold(bed, plan, fans.ofWarmUp(), fans.ofOnSale())) {
                     sale.warmUp();
                     DiskReads before = DiskReads.now(history, bed.processes().pids());
                     Phase phase = sale.measureWithHotShow(length);
                     DiskReads reads =
-                            DiskReads.now(history, bed.processes().pids()).perAppendSince(before, phase.committed());
+                            DiskReads.now(history, bed.processes().pids()).since(before);
                     requireTheModel(bed);
                     Episodes after = Episodes.play(bed, sale, episode);
                     sale.stop();
@@ -131,12 +134,31 @@ public final class AgedScenario implements Scenario {
                     askAboutThePast(bed, model, fans);
                     run.report().audited(sale.stopAndAudit());
                     reportWaits(run.report(), plan, phase, after);
-                    reportReads(run.report(), reads, sweeper);
+                    reportReads(run, Reads.of(voters, reads, sweeper), phase.committed());
                     Figures.noteFailures(run.report(), sale.meter());
                     return phase;
                 }
             }
         }
+    }
+
+    /** Gives the voters of this machine their folders, and returns the files that they share. */
+    private List<Path> layOut(Run run, Deployment voters, AgedModel model, OnSalePlan plan) {
+        var files = new AgedHistory(history, model, Past.of(voters.cluster(), plan, plan.dataBytes()));
+        int sortedRuns = voters.here().isEmpty() ? 0 : files.provide(run::say);
+        for (LocalNode node : voters.here()) files.giveTo(node.dataDir(), node.id());
+        PageCache.writeBack(voters.cluster().dir());
+        FolderSize size = run.machines().on(0, () -> FolderSize.of(history, model.events()), FolderSize.class);
+        run.report()
+                .figure("events", model.events())
+                .figure("sortedRuns", run.machines().on(0, () -> sortedRuns, Integer.class))
+                .figure("indexFiles", size.indexFiles())
+                .figure("segments", size.segments())
+                .figure("indexBytesPerEvent", size.indexBytesPerEvent())
+                .figure("indexCacheMiB", model.cacheBytes() >> 20)
+                .note("The model is 1/%s of 30 billion events, and stays in %s."
+                        .formatted(Numbers.format((double) AgedModel.REAL_EVENTS / model.events()), history));
+        return voters.here().isEmpty() ? List.of() : files.sharedFiles();
     }
 
     /** A store that had overlooked the made-up entries would sell just as well, and far more easily. */
@@ -159,7 +181,7 @@ public final class AgedScenario implements Scenario {
 
     /** An index that is rebuilt from the log has lost the model, and its node would have an easy time. */
     private static void requireTheModel(TestBed bed) {
-        for (LocalNode node : bed.cluster().nodes()) {
+        for (LocalNode node : bed.voters().here()) {
             NodeStatus status = node.await("answering", _ -> true);
             if (!(status.details().get("indexRebuilds") instanceof Number rebuilds) || rebuilds.longValue() > 0)
                 bed.ledger().wrongAnswer(node + " has rebuilt its index, and so lost the model. " + node.describe());
@@ -179,17 +201,6 @@ public final class AgedScenario implements Scenario {
     /** Of bystanders, once the cold start is over. NaN if the phase was no longer than that. */
     private static double settledP99Ms(Phase phase) {
         return phase.bystanderP99Ms(COLD, Duration.ofSeconds((long) phase.seconds()));
-    }
-
-    private void describe(Report report, AgedModel model, int sortedRuns) {
-        report.figure("events", model.events())
-                .figure("sortedRuns", sortedRuns)
-                .figure("indexFiles", HistoryScenario.count(history.resolve("index"), ".sst"))
-                .figure("segments", HistoryScenario.count(history.resolve("log"), ".log"))
-                .figure("indexBytesPerEvent", (double) Folders.bytes(history.resolve("index")) / model.events())
-                .figure("indexCacheMiB", model.cacheBytes() >> 20)
-                .note("The model is 1/%s of 30 billion events, and stays in %s."
-                        .formatted(Numbers.format((double) AgedModel.REAL_EVENTS / model.events()), history));
     }
 
     private static void reportWaits(Report report, OnSalePlan plan, Phase phase, Episodes after) {
@@ -213,6 +224,7 @@ public final class AgedScenario implements Scenario {
                                 phase.bystanderP99Ms(Duration.ZERO, FIRST_SECOND))))
                 .figure("coldP99Ms", coldMs)
                 .figure("p99Ms", p99Ms)
+                .figure("p999Ms", Figures.percentile(phase.groups(), 99.9))
                 .figure("worstP99Ms", worstMs)
                 .figure("hotSold", phase.hotSales().count() - phase.hotSales().unanswered())
                 .figure("subscriberLagP99Ms", phase.subscriberLag().p99Ms())
@@ -233,12 +245,19 @@ public final class AgedScenario implements Scenario {
                         .formatted(Numbers.format(rate), Numbers.format(coldMs), Numbers.format(worstMs)));
     }
 
-    private static void reportReads(Report report, DiskReads reads, PageCacheSweeper sweeper) {
-        report.figure("diskReadsPerAppend", reads.ownRequests())
-                .figure("diskReadBytesPerAppend", reads.bytesByProcess())
-                .figure("pageCacheSweepMs", sweeper.periodMs())
-                .target(Target.atMost("disk reads an append", reads.ownRequests(), MOST_READS_PER_APPEND));
-        if (Double.isNaN(reads.ownRequests()))
-            report.note("Reads were not counted: other programs read the same disk, or it is no block device.");
+    private static void reportReads(Run run, Reads own, long appends) {
+        List<Reads> all = run.machines().fromAll(own, Reads.class);
+        double requests = all.stream().mapToDouble(Reads::requests).sum() / appends;
+        Map<String, Double> bytes = new TreeMap<>();
+        for (Reads reads : all) reads.bytesByVoter.forEach((voter, read) -> bytes.put(voter, read / appends));
+        run.report()
+                .figure("diskReadsPerAppend", requests)
+                .figure("diskReadBytesPerAppend", bytes)
+                .figure(
+                        "pageCacheSweepMs",
+                        all.stream().mapToDouble(Reads::sweepMs).max().orElseThrow())
+                .target(Target.atMost("disk reads an append", requests, MOST_READS_PER_APPEND));
+        if (Double.isNaN(requests))
+            run.report().note("Reads were not counted: other programs read the same disk, or it is no block device.");
     }
 }

@@ -6,6 +6,7 @@ import io.kestrel.model.Position;
 import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Refusal;
 import io.kestrel.tickets.Rules;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,6 +148,15 @@ public final class Ledger {
         var subscriberDigest = new SubscriberDigest(tag, start);
         subscriberDigests.add(subscriberDigest);
         return subscriberDigest;
+    }
+
+    /** Returns once each has reached {@code head} or has failed, or after {@code timeout}. */
+    public void awaitSubscribers(long head, Duration timeout) {
+        long deadline = System.nanoTime() + timeout.toNanos();
+        for (SubscriberDigest subscriberDigest : subscriberDigests) {
+            while (!subscriberDigest.isDone(head) && System.nanoTime() - deadline < 0)
+                LockSupport.parkNanos(10_000_000);
+        }
     }
 
     int fingerprintAt(long position) {

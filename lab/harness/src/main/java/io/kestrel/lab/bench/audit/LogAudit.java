@@ -14,7 +14,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -72,10 +71,8 @@ public final class LogAudit {
         }
         rules.violations().forEach(violations::add);
         checkUnansweredAppends();
-        long deadline = System.nanoTime() + timeout.toNanos();
+        ledger.awaitSubscribers(head, timeout);
         for (SubscriberDigest subscriberDigest : ledger.subscriberDigests()) {
-            while (!subscriberDigest.isDone(head) && System.nanoTime() - deadline < 0)
-                LockSupport.parkNanos(10_000_000);
             subscriberDigest.compare(byTag.getOrDefault(subscriberDigest.tag(), whole), head, violations);
         }
         return violations.list();

@@ -8,6 +8,7 @@ import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.audit.LogDigest;
 import io.kestrel.lab.bench.audit.NodeCopy;
 import io.kestrel.lab.bench.fleet.FleetPlan.Stage;
+import io.kestrel.lab.bench.hosts.HostBarrier;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.measure.Waits;
@@ -32,6 +33,7 @@ import java.util.concurrent.Executors;
 /** One machine's processes, and its part in each stage. */
 public final class Host implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration TIME_FOR_A_STEP = Duration.ofMinutes(10);
     private static final int AUDITS_AT_ONCE = 6;
 
     private final Run run;
@@ -51,7 +53,7 @@ public final class Host implements AutoCloseable {
         this.number = number;
         folder = run.newFolder("host" + number);
         layout = new Layout(plan, run.options(), folder);
-        barrier = new HostBarrier(plan, number);
+        barrier = new HostBarrier(plan.hosts(), plan.basePort(), number, plan.toString(), TIME_FOR_A_STEP);
         observer = KestrelClient.builder(layout.voterAddresses())
                 .runtime(runtime)
                 .timeout(TIMEOUT)

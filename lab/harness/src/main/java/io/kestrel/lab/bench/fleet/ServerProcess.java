@@ -6,6 +6,7 @@ import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.audit.LedgerExtract;
+import io.kestrel.lab.bench.hosts.HostBarrier;
 import io.kestrel.lab.bench.load.ApplicationServers;
 import io.kestrel.lab.bench.load.LoneServer;
 import io.kestrel.lab.bench.measure.Phase;

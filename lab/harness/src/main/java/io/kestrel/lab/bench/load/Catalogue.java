@@ -2,6 +2,7 @@ package io.kestrel.lab.bench.load;
 
 import io.kestrel.lab.bench.measure.Zipf;
 import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.lab.bench.plan.Share;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,7 +14,6 @@ import java.util.random.RandomGenerator;
 final class Catalogue {
     private static final int STADIUMS = 5;
     private static final double STADIUM_SHARE = 0.03;
-    private static final int SMALLEST_HALL = 6;
     private static final int FANS_PER_BOT = 4_000;
 
     private final String prefix;
@@ -25,10 +25,10 @@ final class Catalogue {
 
     /** @param prefix starts every id, to keep this run apart from earlier ones on the same log */
     Catalogue(OnSalePlan plan, String prefix) {
-        this(plan, Ids.startingWith(prefix));
+        this(plan, Ids.startingWith(prefix), Share.WHOLE);
     }
 
-    Catalogue(OnSalePlan plan, Ids ids) {
+    Catalogue(OnSalePlan plan, Ids ids, Share share) {
         prefix = ids.prefix();
         fanIds = ids.fans();
         fans = plan.fans();
@@ -37,7 +37,7 @@ final class Catalogue {
         var random = new SplittableRandom(plan.seed());
         for (int rank = 0; rank < plan.shows(); rank++) {
             int seats = seats(plan, rank, random::nextInt);
-            byDemand.add(new Show(ids.show(rank), seats));
+            byDemand.add(new Show(ids.show(rank), seats, share));
         }
     }
 
@@ -45,7 +45,8 @@ final class Catalogue {
     static int seats(OnSalePlan plan, int rank, IntUnaryOperator draw) {
         int stadiumSeats = (int) (plan.seats() * STADIUM_SHARE);
         int hallSeats = (plan.seats() - STADIUMS * stadiumSeats) / (plan.shows() - STADIUMS);
-        return Math.max(SMALLEST_HALL, rank < STADIUMS ? stadiumSeats : hallSeats / 2 + draw.applyAsInt(hallSeats + 1));
+        return Math.max(
+                Show.LEAST_SEATS, rank < STADIUMS ? stadiumSeats : hallSeats / 2 + draw.applyAsInt(hallSeats + 1));
     }
 
     String id(String name) {

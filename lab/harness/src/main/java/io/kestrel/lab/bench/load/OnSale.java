@@ -1,11 +1,14 @@
 package io.kestrel.lab.bench.load;
 
 import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
+import io.kestrel.lab.bench.measure.PhaseExtract;
 import io.kestrel.lab.bench.measure.WarmUp;
 import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.lab.bench.plan.Share;
 import io.kestrel.tickets.BoxOffice;
 import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Rules;
@@ -13,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  *     List<String> violations = sale.stopAndAudit();   // only now are the phases' waits complete
  * }
  * }</pre>
+ *
+ * On several {@link Machines}, each drives its share and takes the same course. Once they stop, each has the phases of all.
  */
 public final class OnSale implements AutoCloseable {
     /** Arrivals are random, so aiming at the rate itself would miss it in every second run. */
@@ -40,6 +46,8 @@ public final class OnSale implements AutoCloseable {
 
     private final TestBed bed;
     private final OnSalePlan plan;
+    private final Machines machines;
+    private final Share share;
     private final Rules rules;
     private final SplittableRandom random;
     /** The last is the measured one. If there are two, the first serves the warm-up. */
@@ -53,24 +61,32 @@ public final class OnSale implements AutoCloseable {
     private final long startNanos;
     private volatile Catalogue catalogue;
     private int hotShows;
+    private boolean stopped;
+
+    record Findings(List<PhaseExtract> phases, Map<String, Long> failures) {}
 
     private OnSale(TestBed bed, OnSalePlan plan, Checks checks, @Nullable Supplier<String> keys, List<Ids> ids) {
         this.bed = bed;
         this.plan = plan;
+        machines = bed.machines();
+        share = machines.shareOfLoad();
+        long ownSeed = plan.seed() + ((long) share.index() << Integer.SIZE);
         rules = plan.rules();
         if (checks == Checks.RULES) bed.setRules(rules);
-        random = new SplittableRandom(plan.seed());
-        catalogues = ids.stream().map(each -> new Catalogue(plan, each)).toList();
+        random = new SplittableRandom(ownSeed);
+        catalogues = ids.stream().map(each -> new Catalogue(plan, each, share)).toList();
         catalogue = catalogues.getFirst();
-        int mostInFlight = (int) (plan.rate() * LONGEST_BACKLOG_SECONDS) + plan.crowd() + 10_000;
+        int mostInFlight = (int) (plan.rate() * LONGEST_BACKLOG_SECONDS + plan.crowd()) / share.count() + 10_000;
         meter = new Meter(bed.timeline(), bed.processes(), mostInFlight);
         servers = new ApplicationServers(
-                bed, plan.servers(), rules, client -> new BoxOffice(client, rules, checks, keys), meter);
+                bed, share.of(plan.servers()), rules, client -> new BoxOffice(client, rules, checks, keys), meter);
         subscribers = new Subscribers(plan, catalogues, servers.clients(), meter, bed);
-        var payloads = new Payloads(plan.seed(), plan.dataBytes());
+        var payloads = new Payloads(ownSeed, plan.dataBytes());
         for (ScheduledExecutorService loop : servers.loops()) {
             shoppers.add(new Shoppers(Pacer.on(loop, random.split()), () -> catalogue, payloads, servers));
         }
+        // Every ledger has its start before the first append.
+        machines.waitForAll();
         startNanos = System.nanoTime();
     }
 
@@ -92,7 +108,7 @@ public final class OnSale implements AutoCloseable {
     }
 
     private static OnSale start(OnSale sale) {
-        for (Shoppers share : sale.shoppers) share.start(nanos -> sale.rateAt(nanos) / sale.shoppers.size());
+        for (Shoppers some : sale.shoppers) some.start(nanos -> sale.rateAt(nanos) / sale.shoppers.size());
         return sale;
     }
 
@@ -116,6 +132,7 @@ public final class OnSale implements AutoCloseable {
 
     /** Half way, the crowd arrives within a second. */
     public Phase measureWithHotShow(Duration time) {
+        machines.waitForAll();
         Phase phase = meter.measureCosts(() -> {
             long end = System.nanoTime() + time.toNanos();
             catalogue = catalogues.getLast();
@@ -129,6 +146,7 @@ public final class OnSale implements AutoCloseable {
 
     /** The phase lasts as long as {@code course} runs. */
     public Phase measure(Runnable course) {
+        machines.waitForAll();
         Phase phase = meter.measure(course);
         phases.add(phase);
         return phase;
@@ -139,21 +157,21 @@ public final class OnSale implements AutoCloseable {
      * once.
      */
     public void openHotShow(Duration window) {
-        int buyers = plan.crowd();
+        int buyers = share.of(plan.crowd());
         bed.timeline().mark("hot show");
         String name = catalogue.id("hot" + hotShows++);
-        var stadium = new Show(name, buyers * 6 / 5);
+        var stadium = new Show(name, plan.crowd() * 6 / 5, share);
         // A little ahead, so that the time it takes to schedule the buyers is not counted as their wait.
         long opening = System.nanoTime() + Duration.ofMillis(100).toNanos();
         meter.rush(opening, opening + window.plusSeconds(1).toNanos());
         long[] arrivals = LongStream.generate(() -> opening + random.nextLong(window.toNanos() + 1))
                 .limit(buyers)
                 .toArray();
-        int shares = shoppers.size();
-        for (int share = 0; share < shares; share++) {
-            shoppers.get(share)
+        int parts = shoppers.size();
+        for (int part = 0; part < parts; part++) {
+            shoppers.get(part)
                     .joinCrowd(
-                            Arrays.copyOfRange(arrivals, buyers * share / shares, buyers * (share + 1) / shares),
+                            Arrays.copyOfRange(arrivals, buyers * part / parts, buyers * (part + 1) / parts),
                             stadium,
                             Cohort.crowdWith(name));
         }
@@ -161,9 +179,12 @@ public final class OnSale implements AutoCloseable {
 
     /** Stops the arrivals and waits for the answers. */
     public void stop() {
+        if (stopped) return;
+        stopped = true;
         shoppers.forEach(Shoppers::close);
         meter.awaitIdle(TIMEOUT);
         for (Phase phase : phases) meter.awaitAnswers(phase, Duration.ZERO);
+        if (machines.areSeveral()) mergePhases();
     }
 
     /** Stops, audits the log on every node that is up, and returns the violations. */
@@ -179,7 +200,27 @@ public final class OnSale implements AutoCloseable {
         servers.close();
     }
 
+    private void mergePhases() {
+        int own = machines.own();
+        long toFirstNanos = machines.compareClocks().toFirstNanos();
+        List<PhaseExtract> extracts = phases.stream()
+                .map(phase -> PhaseExtract.of(phase, own, !share.isEmpty(), toFirstNanos))
+                .toList();
+        List<Findings> all = machines.fromAll(new Findings(extracts, meter.failures()), Findings.class);
+        for (int i = 0; i < phases.size(); i++) {
+            int number = i;
+            PhaseExtract.merge(
+                    phases.get(i),
+                    all.stream().map(one -> one.phases.get(number)).toList(),
+                    own,
+                    toFirstNanos);
+        }
+        for (int machine = 0; machine < all.size(); machine++) {
+            if (machine != own) meter.addFailures(all.get(machine).failures);
+        }
+    }
+
     private double rateAt(long nanos) {
-        return plan.rate() * HEADROOM * WarmUp.share(nanos - startNanos, plan.warmUp());
+        return plan.rate() / share.count() * HEADROOM * WarmUp.share(nanos - startNanos, plan.warmUp());
     }
 }

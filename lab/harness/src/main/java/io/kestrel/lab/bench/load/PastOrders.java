@@ -62,7 +62,7 @@ public final class PastOrders {
     private Order order(String fan, String show, int seatsInShow, RandomGenerator random) {
         int wanted = Mix.seatsInOrder(random);
         int first = random.nextInt(seatsInShow - wanted + 1);
-        List<String> seats = Show.seatIds(IntStream.range(first, first + wanted).toArray());
+        List<String> seats = Show.seatIds(IntStream.range(first, first + wanted).toArray(), 0);
         return new Order(fan, show, seats, null, payloads.numbered(random.nextLong(), random), null);
     }
 }

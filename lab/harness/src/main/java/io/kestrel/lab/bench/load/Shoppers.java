@@ -146,7 +146,7 @@ final class Shoppers implements AutoCloseable {
             this.seats = seats;
             this.cohort = cohort;
             this.fate = fate;
-            seatIds = Show.seatIds(seats);
+            seatIds = show.idsOf(seats);
         }
 
         void hold(long intended, Origin why) {

@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench.load;
 
+import io.kestrel.lab.bench.plan.Share;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -18,7 +19,11 @@ final class Show {
     /** Random tries before the offered seats are counted off instead. */
     private static final int TRIES = 4;
 
+    /** The largest order. */
+    static final int LEAST_SEATS = 6;
+
     private final String id;
+    private final int firstSeat;
 
     /** For each seat, the orders that have it or are asking for it. */
     private final AtomicIntegerArray claims;
@@ -29,7 +34,14 @@ final class Show {
     private final AtomicInteger offered;
 
     Show(String id, int size) {
+        this(id, size, Share.WHOLE);
+    }
+
+    /** Only that share's section of a show with so many seats. A map cannot span machines, so each sells its own section. */
+    Show(String id, int seats, Share share) {
         this.id = id;
+        int size = Math.max(LEAST_SEATS, seats / share.count());
+        firstSeat = Math.max(0, share.index()) * size;
         claims = new AtomicIntegerArray(size);
         var all = new BitSet(size);
         all.set(0, size);
@@ -41,9 +53,14 @@ final class Show {
         return id;
     }
 
-    static List<String> seatIds(int[] numbers) {
+    /** Of seats that were claimed here. */
+    List<String> idsOf(int[] numbers) {
+        return seatIds(numbers, firstSeat);
+    }
+
+    static List<String> seatIds(int[] numbers, int firstSeat) {
         var ids = new String[numbers.length];
-        for (int i = 0; i < ids.length; i++) ids[i] = Integer.toString(numbers[i]);
+        for (int i = 0; i < ids.length; i++) ids[i] = Integer.toString(firstSeat + numbers[i]);
         return List.of(ids);
     }
 

@@ -9,6 +9,7 @@ import io.kestrel.lab.bench.audit.Ledger;
 import io.kestrel.lab.bench.audit.SubscriberDigest;
 import io.kestrel.lab.bench.measure.Meter;
 import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.lab.bench.plan.Share;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
@@ -30,17 +31,19 @@ final class Subscribers implements AutoCloseable {
     Subscribers(OnSalePlan plan, List<Catalogue> catalogues, List<KestrelClient> clients, Meter meter, TestBed bed) {
         this.meter = meter;
         ledger = bed.ledger();
-        readersThreads = ClientRuntime.start(Math.max(1, plan.readers()));
-        for (int i = 0; i < plan.readers(); i++) {
+        Share share = bed.machines().shareOfLoad();
+        readersThreads = ClientRuntime.start(Math.max(1, share.of(plan.readers())));
+        for (int i = 0; i < share.of(plan.readers()); i++) {
             followEverything(KestrelClient.builder(bed.addresses())
                     .credentials(bed.credentials())
                     .runtime(readersThreads)
                     .build());
         }
         for (int i = 0; i < plan.followers(); i++) {
+            if (!share.has(i)) continue;
             for (Catalogue catalogue : catalogues)
                 subscribe(
-                        clients.get(i % clients.size()),
+                        clients.get(i / share.count() % clients.size()),
                         TicketEvents.showTag(catalogue.show(i).id()));
         }
     }

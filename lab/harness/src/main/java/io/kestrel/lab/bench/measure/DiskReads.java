@@ -33,12 +33,11 @@ public record DiskReads(double requests, double deviceBytes, Map<String, Double>
         }
     }
 
-    /** What was read between {@code earlier} and this, for each of so many appends. */
-    public DiskReads perAppendSince(DiskReads earlier, long appends) {
+    /** What was read between {@code earlier} and this. */
+    public DiskReads since(DiskReads earlier) {
         Map<String, Double> bytes = new TreeMap<>(bytesByProcess);
-        bytes.replaceAll((name, now) -> (now - earlier.bytesByProcess.getOrDefault(name, Double.NaN)) / appends);
-        return new DiskReads(
-                (requests - earlier.requests) / appends, (deviceBytes - earlier.deviceBytes) / appends, bytes);
+        bytes.replaceAll((name, now) -> now - earlier.bytesByProcess.getOrDefault(name, Double.NaN));
+        return new DiskReads(requests - earlier.requests, deviceBytes - earlier.deviceBytes, bytes);
     }
 
     /** The device's requests, or NaN if other processes made too many of them. */

@@ -77,10 +77,10 @@ public final class Meter {
         long committedBefore = committed();
         Phase phase = measure(course);
         Map<String, Double> bytes = processes.allocatedBytes();
-        long appends = committed() - committedBefore;
+        phase.commitsOfAllocations.add(committed() - committedBefore);
         bytes.keySet().retainAll(before.keySet());
-        bytes.replaceAll((name, after) -> (after - before.getOrDefault(name, 0.0)) / appends);
-        phase.allocatedBytesPerAppend = bytes;
+        bytes.replaceAll((name, after) -> after - before.getOrDefault(name, 0.0));
+        phase.allocatedBytes = bytes;
         return phase;
     }
 
@@ -119,6 +119,12 @@ public final class Meter {
         Map<String, Long> counts = new TreeMap<>();
         failures.forEach((reason, count) -> counts.put(reason, count.sum()));
         return counts;
+    }
+
+    /** Takes in another machine's {@link #failures}. */
+    public void addFailures(Map<String, Long> others) {
+        others.forEach((reason, calls) ->
+                failures.computeIfAbsent(reason, _ -> new LongAdder()).add(calls));
     }
 
     /** Null if too many calls are open. This one then counts as unanswered, and must not be made. */

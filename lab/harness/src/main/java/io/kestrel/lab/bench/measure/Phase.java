@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /**
  * The figures of one stretch of a run. A call belongs to the phase in which it was meant to start, however late its
@@ -33,15 +35,20 @@ public final class Phase {
     final Map<Step, LongAdder> commitsByKind = new EnumMap<>(Step.class);
     final Gaps gaps;
 
-    Map<String, Double> allocatedBytesPerAppend = Map.of();
+    /** The commits between the two scrapes that {@code allocatedBytes} comes from. */
+    final LongAdder commitsOfAllocations = new LongAdder();
+
+    Map<String, Double> allocatedBytes = Map.of();
+    Map<String, Double> cores = Map.of();
+    List<Gaps.Pause> pauses = List.of();
+    double busiestDriverThread;
 
     private final ProcessUse processes;
     private final Map<String, Double> cpuSecondsBefore;
     private final Map<Long, Long> threadNanosBefore = ProcessUse.threadNanos();
-    private double busiestDriverThread;
     private long endNanos;
     private double longestGapMs;
-    private Map<String, Double> cores = Map.of();
+    private long resumedNanos;
 
     Phase(ProcessUse processes) {
         this.processes = processes;
@@ -105,7 +112,7 @@ public final class Phase {
 
     /** For a phase that begins with a fault: how many seconds after commits resumed had a p99 over {@code limitMs}. */
     public long slowSeconds(double limitMs) {
-        return Arrays.stream(bystandersOverTime.p99MsBySecond(gaps.resumedNanos(), endNanos))
+        return Arrays.stream(bystandersOverTime.p99MsBySecond(resumedNanos, endNanos))
                 .filter(p99 -> p99 > limitMs)
                 .count();
     }
@@ -173,7 +180,9 @@ public final class Phase {
 
     /** On the heap of each process that told. Empty unless the phase came from {@link Meter#measureCosts}. */
     public Map<String, Double> allocatedBytesPerAppend() {
-        return allocatedBytesPerAppend;
+        Map<String, Double> bytes = new TreeMap<>(allocatedBytes);
+        bytes.replaceAll((_, all) -> all / commitsOfAllocations.sum());
+        return bytes;
     }
 
     /** As a share of one core. Near 1, the run has measured the driver and not the store. */
@@ -181,9 +190,29 @@ public final class Phase {
         return busiestDriverThread;
     }
 
+    List<Waits> allWaits() {
+        return List.of(otherBystanders, bystandersInRush, hotSales, hotRefusals, subscriberLag, lateness);
+    }
+
+    List<LongAdder> allCounts() {
+        return Stream.concat(
+                        Stream.of(attempts, declined, events, committedInFirstSecond, commitsOfAllocations),
+                        commitsByKind.values().stream())
+                .toList();
+    }
+
+    /** In place of this machine's own. */
+    void adoptPauses(List<Gaps.Pause> ofAll) {
+        Gaps seenByAll = Gaps.of(startNanos, ofAll);
+        longestGapMs = seenByAll.longestMs(startNanos);
+        resumedNanos = seenByAll.resumedNanos();
+    }
+
     void end(long nowNanos) {
         endNanos = nowNanos;
         longestGapMs = gaps.longestMs(nowNanos);
+        resumedNanos = gaps.resumedNanos();
+        pauses = gaps.pausesUntil(nowNanos);
         cores = processes.coresSince(cpuSecondsBefore, seconds());
         ProcessUse.threadNanos().forEach((id, nanos) -> {
             double share = (nanos - threadNanosBefore.getOrDefault(id, 0L)) / 1e9 / seconds();

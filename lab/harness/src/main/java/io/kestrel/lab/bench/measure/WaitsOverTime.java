@@ -1,6 +1,8 @@
 package io.kestrel.lab.bench.measure;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -10,10 +12,13 @@ import java.util.stream.IntStream;
  * Waits by the moment at which their calls were meant to start, to about 3%. The seconds can be cut afterwards, from any
  * moment on. Thread-safe.
  */
-final class WaitsOverTime {
+public final class WaitsOverTime {
     private static final long SECOND_NANOS = 1_000_000_000;
     private static final int SLICES_PER_SECOND = 20;
     private static final long SLICE_NANOS = SECOND_NANOS / SLICES_PER_SECOND;
+
+    /** So many calls that began in one slice of time waited about equally long. */
+    public record Count(int slice, int bucket, int calls) {}
 
     private final long startNanos;
     private final Map<Integer, AtomicIntegerArray> slices = new ConcurrentHashMap<>();
@@ -45,12 +50,29 @@ final class WaitsOverTime {
         return p99Ms((int) (from.toNanos() / SLICE_NANOS), (int) Math.ceilDiv(until.toNanos(), SLICE_NANOS));
     }
 
+    List<Count> counts() {
+        List<Count> all = new ArrayList<>();
+        slices.forEach((slice, counts) -> {
+            for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+                if (counts.get(bucket) > 0) all.add(new Count(slice, bucket, counts.get(bucket)));
+            }
+        });
+        return all;
+    }
+
+    /** From another that began at the same moment. */
+    void add(List<Count> counts) {
+        for (Count count : counts) countsOf(count.slice).addAndGet(count.bucket, count.calls);
+    }
+
     private void count(long intendedNanos, int bucket) {
-        Integer slice = (int) ((intendedNanos - startNanos) / SLICE_NANOS);
+        countsOf((int) ((intendedNanos - startNanos) / SLICE_NANOS)).incrementAndGet(bucket);
+    }
+
+    private AtomicIntegerArray countsOf(Integer slice) {
         // Unlike computeIfAbsent, get never takes a lock.
         AtomicIntegerArray counts = slices.get(slice);
-        if (counts == null) counts = slices.computeIfAbsent(slice, _ -> new AtomicIntegerArray(Buckets.COUNT));
-        counts.incrementAndGet(bucket);
+        return counts != null ? counts : slices.computeIfAbsent(slice, _ -> new AtomicIntegerArray(Buckets.COUNT));
     }
 
     private double p99Ms(int firstSlice, int endSlice) {

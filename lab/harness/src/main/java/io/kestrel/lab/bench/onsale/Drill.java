@@ -1,9 +1,10 @@
 package io.kestrel.lab.bench.onsale;
 
 import io.kestrel.cli.common.ClusterException;
-import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.lab.bench.Deployment;
 import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
@@ -19,23 +20,27 @@ final class Drill {
     private static final Duration CALM = Duration.ofSeconds(2);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+    /** @param settled the leader's term when it was last looked at */
+    record Terms(long settled, long withoutFault) {}
+
     private final Fault fault;
     private final TestBed bed;
-    private final LocalCluster cluster;
+    private final Deployment voters;
+    private final Machines machines;
     private final NodeProxies proxies;
     private final OnSale sale;
     private final double eventsPerSecond;
-    private long settledTerm;
-    private long electionsWithoutFault;
+    private Terms terms;
 
     Drill(Fault fault, TestBed bed, NodeProxies proxies, OnSale sale, double eventsPerSecond) {
         this.fault = fault;
         this.bed = bed;
-        this.cluster = bed.cluster();
+        this.voters = bed.voters();
+        this.machines = bed.machines();
         this.proxies = proxies;
         this.sale = sale;
         this.eventsPerSecond = eventsPerSecond;
-        settledTerm = leaderTerm();
+        terms = machines.on(0, () -> new Terms(leaderTerm(), 0), Terms.class);
     }
 
     /** Each phase holds one fault, the node's return, and the calm after it. */
@@ -43,20 +48,26 @@ final class Drill {
         sale.warmUp();
         List<Phase> phases = new ArrayList<>();
         for (int i = 0; i < times; i++) {
-            for (LocalNode victim : victims()) phases.add(sale.measure(() -> outage(victim)));
+            for (String id : machines.on(
+                    0, () -> victims().stream().map(LocalNode::id).toArray(String[]::new), String[].class)) {
+                LocalNode victim = voters.cluster().node(id);
+                bed.timeline().mark(fault.label() + " " + id);
+                phases.add(sale.measure(
+                        () -> terms = machines.on(voters.machineOf(victim), () -> outage(victim), Terms.class)));
+            }
         }
-        countElections();
+        terms = machines.on(0, this::withNewElections, Terms.class);
         return phases;
     }
 
     /** Terms that began while no leader was being harmed. One that a returning node causes counts too. */
     long electionsWithoutFault() {
-        return electionsWithoutFault;
+        return terms.withoutFault;
     }
 
     private List<LocalNode> victims() {
-        LocalNode leader = cluster.leader();
-        List<LocalNode> followers = cluster.allBut(leader);
+        LocalNode leader = voters.cluster().node(voters.leaderStatus().node());
+        List<LocalNode> followers = voters.cluster().allBut(leader);
         return switch (fault) {
             case KILL, PAUSE, PARTITION, PLANNED -> List.of(leader);
             case FOLLOWER -> List.of(followers.get(ThreadLocalRandom.current().nextInt(followers.size())));
@@ -64,19 +75,18 @@ final class Drill {
         };
     }
 
-    private void outage(LocalNode node) {
-        countElections();
-        boolean leads = cluster.leader().id().equals(node.id());
-        bed.timeline().mark(fault.label() + " " + node.id());
+    /** On the node's own machine. */
+    private Terms outage(LocalNode node) {
+        Terms before = withNewElections();
+        boolean leads = voters.leaderStatus().node().equals(node.id());
         Runnable restore = harm(node);
         if (fault != Fault.ROLLING) Pacer.sleep(OUTAGE);
-        if (leads) {
-            if (!Pacer.await(() -> leaderTerm() > settledTerm, TIMEOUT)) throw stuck("No other node took over");
-            settledTerm = leaderTerm();
-        }
+        if (leads && !Pacer.await(() -> leaderTerm() > before.settled, TIMEOUT)) throw stuck("No other node took over");
+        Terms after = leads ? new Terms(leaderTerm(), before.withoutFault) : before;
         restore.run();
         if (!Pacer.await(() -> hasCaughtUp(node), TIMEOUT)) throw stuck(node + " did not catch up");
         Pacer.sleep(CALM);
+        return after;
     }
 
     /** Returns what brings the node back. */
@@ -100,23 +110,22 @@ final class Drill {
 
     private boolean hasCaughtUp(LocalNode node) {
         Pacer.sleep(Duration.ofMillis(100));
-        long goal = cluster.leader().awaitReady().head().value() - (long) (eventsPerSecond / 10);
+        long goal = voters.leaderStatus().head().value() - (long) (eventsPerSecond / 10);
         return node.status()
                 .filter(status -> status.ready() && status.head().value() >= goal)
                 .isPresent();
     }
 
-    private void countElections() {
+    private Terms withNewElections() {
         long term = leaderTerm();
-        electionsWithoutFault += term - settledTerm;
-        settledTerm = term;
+        return new Terms(term, terms.withoutFault + term - terms.settled);
     }
 
     private long leaderTerm() {
-        return cluster.leader().awaitReady().term();
+        return voters.leaderStatus().term();
     }
 
     private ClusterException stuck(String what) {
-        return new ClusterException(what + " within " + TIMEOUT.toSeconds() + " s.\n" + cluster.describe());
+        return new ClusterException(what + " within " + TIMEOUT.toSeconds() + " s.\n" + voters.describe());
     }
 }

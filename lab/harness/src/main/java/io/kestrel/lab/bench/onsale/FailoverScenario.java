@@ -65,7 +65,7 @@ public final class FailoverScenario implements Scenario {
                             run,
                             fault.label(),
                             fault == Fault.PARTITION ? proxies::wire : spec -> spec,
-                            proxies::clientAddress);
+                            proxies::forClients);
                     OnSale sale = OnSale.start(bed, plan, checks)) {
                 var drill = new Drill(fault, bed, proxies, sale, plan.rate() * Mix.EVENTS_PER_APPEND);
                 phases.put(fault, drill.run(rounds));

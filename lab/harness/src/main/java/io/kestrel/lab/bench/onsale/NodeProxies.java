@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Puts a proxy before each node's peer port and client port, so that a node can be cut off without root. */
 final class NodeProxies implements AutoCloseable {
@@ -26,8 +27,8 @@ final class NodeProxies implements AutoCloseable {
         return spec.withAdvertisedPeer(proxy(index, spec.peer())).plusArguments("--advertise-grpc", forClients);
     }
 
-    String clientAddress(NodeSpec spec) {
-        return clientAddresses.getOrDefault(spec.id(), spec.grpc());
+    Optional<String> forClients(NodeSpec spec) {
+        return Optional.ofNullable(clientAddresses.get(spec.id()));
     }
 
     /** Returns what mends it. */

@@ -65,10 +65,12 @@ public final class OnSaleScenario implements Scenario {
         BenchOptions options = run.options();
         Duration length = options.length().orElse(LENGTH);
         OnSalePlan plan = options.plan().withDataBytes(dataBytes).lasting(length);
-        if (profiled && !options.connect().isEmpty())
-            throw new ClusterException("--profile needs a cluster of its own. Leave out --connect.");
+        boolean apart = run.machines().areSeveral();
+        if (profiled && (apart || !options.connect().isEmpty()))
+            throw new ClusterException(
+                    "--profile needs all processes on this machine. Leave out --connect and --hosts.");
         run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), length), plan.dataBytes());
-        double floorMs = withFloor ? floorMs(run, plan, length) : Double.NaN;
+        double floorMs = withFloor && !apart ? floorMs(run, plan, length) : Double.NaN;
         try (TestBed bed = TestBed.open(run, "the on-sale")) {
             measure(run, bed, plan, length, floorMs);
         }
@@ -85,14 +87,15 @@ public final class OnSaleScenario implements Scenario {
                     : profile.watch(sale.meter(), () -> sale.measureWithHotShow(length), run.report());
             sale.stop();
             NodeStatus status = bed.status();
-            String leader = Objects.requireNonNullElse(status.leader(), "unknown");
-            double leaderMiB = bed.processes().peakResidentMiB(leader);
+            String leader =
+                    run.machines().on(0, () -> Objects.requireNonNullElse(status.leader(), "unknown"), String.class);
+            double leaderMiB = bed.peakResidentMiB(leader);
             run.report().audited(sale.stopAndAudit());
             double logBytesPerEvent = (bed.logBytes() - logBytesBefore)
                     / (bed.status().head().value() - bed.ledger().start().value());
             Map<String, Waits> groups = phase.groups();
             report(run.report(), phase, groups, floorMs);
-            setTargets(run, plan, phase, groups, floorMs);
+            setTargets(run, plan, phase, leader, floorMs);
             if (length.compareTo(LONG_RUN) >= 0) run.report().target(Target.atMost("drift", phase.drift(), MOST_DRIFT));
             run.report()
                     .figure("checks", Figures.name(checks))
@@ -123,6 +126,9 @@ public final class OnSaleScenario implements Scenario {
         Figures.addWaits(report, groups);
         report.figure("worstP99Ms", worstMs)
                 .figure("hotSold", phase.hotSales().count() - phase.hotSales().unanswered())
+                .figure(
+                        "hotRefused",
+                        phase.hotRefusals().count() - phase.hotRefusals().unanswered())
                 .figure("subscriberLagP99Ms", lagMs)
                 .figure("drift", phase.drift())
                 .figure("longestGapMs", phase.longestGapMs())
@@ -143,13 +149,18 @@ public final class OnSaleScenario implements Scenario {
                 .summary(String.format(Locale.ROOT, "worst p99 %.1f ms", worstMs));
     }
 
-    private void setTargets(Run run, OnSalePlan plan, Phase phase, Map<String, Waits> groups, double floorMs) {
+    private void setTargets(Run run, OnSalePlan plan, Phase phase, String leader, double floorMs) {
+        Map<String, Waits> groups = phase.groups();
         Report report = run.report()
                 .target(Target.atLeast("committed appends a second", phase.committedPerSecond(), plan.rate()))
                 .target(Target.atMost("calls with no answer", (double) phase.unanswered(), 0));
         boolean byRules = checks == Checks.RULES;
         boolean twiceThePeak =
                 plan.rate() >= 2 * OnSalePlan.FULL_RATE * run.options().scale();
+        if (run.machines().areSeveral()) {
+            setTargetsApart(report, phase, leader, twiceThePeak);
+            return;
+        }
         if (twiceThePeak) {
             groups.forEach((name, waits) -> report.target(p99Within(name, waits, 50)));
             return;
@@ -170,6 +181,16 @@ public final class OnSaleScenario implements Scenario {
         });
         report.target(p99Within("subscriberLag", phase.subscriberLag(), 3 * yardstick))
                 .target(Target.atMost("median of bystander", phase.bystanders().percentileMs(50), yardstick));
+    }
+
+    /** There is no floor on several machines, so these are in milliseconds. */
+    private static void setTargetsApart(Report report, Phase phase, String leader, boolean isBurst) {
+        phase.groups().forEach((name, waits) -> {
+            report.target(p99Within(name, waits, isBurst ? 100 : 50));
+            if (!isBurst) report.target(Target.atMost("p99.9 of " + name, waits.percentileMs(99.9), 250));
+        });
+        double leaderMicros = Figures.cpuMicrosPerAppend(phase).getOrDefault(leader, Double.NaN);
+        if (isBurst) report.target(Target.atMost("the leader's microseconds an append", leaderMicros, 15));
     }
 
     private static Target p99Within(String group, Waits waits, double boundMs) {

@@ -59,6 +59,11 @@ public record OnSalePlan(
                 seed, perSecond, servers, fans, seats, shows, crowd, promoUses, readers, followers, dataBytes, warmUp);
     }
 
+    public OnSalePlan withServers(int count) {
+        return new OnSalePlan(
+                seed, rate, count, fans, seats, shows, crowd, promoUses, readers, followers, dataBytes, warmUp);
+    }
+
     public OnSalePlan withDataBytes(int bytes) {
         return new OnSalePlan(
                 seed, rate, servers, fans, seats, shows, crowd, promoUses, readers, followers, bytes, warmUp);

@@ -42,7 +42,7 @@ final class Sampler {
     }
 
     void start() {
-        tellAll(_ -> "start,quiet,event=cpu,interval=5ms,threads");
+        tellAll(_ -> "start,quiet,log=stderr,event=cpu,interval=5ms,threads");
     }
 
     /** Returns each process's samples by their stacks. */
@@ -70,7 +70,7 @@ final class Sampler {
 
     /** The profiler's options have no way to quote a comma, so it writes to a folder of our own choosing. */
     private void dump() {
-        tellAll(name -> "stop,quiet,collapsed,file=" + library.resolveSibling(name));
+        tellAll(name -> "stop,quiet,log=stderr,collapsed,file=" + library.resolveSibling(name));
     }
 
     private void tellAll(UnaryOperator<String> commandFor) {

@@ -4,10 +4,12 @@ import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.lab.bench.BenchOptions;
+import io.kestrel.lab.bench.Deployment;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
 import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.load.Mix;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.measure.Pacer;
@@ -20,40 +22,30 @@ import io.kestrel.lab.bench.report.Target;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** {@code bench catchup}: the on-sale, while a voter returns that has missed millions of events. */
 public final class CatchUpScenario implements Scenario {
-    /** The gRPC address of a voter on another machine, which someone else starts at the given time. */
-    public record Elsewhere(String address, Instant startsAt) {}
-
-    /**
-     * @param awaitCalm returns when the calm is to begin
-     * @param requireAlive throws if the node is known to have ended
-     */
-    private record Absentee(String address, Runnable awaitCalm, Runnable start, Runnable requireAlive) {}
-
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Chart BEHIND = new Chart("Events that the returning node has yet to index", false);
 
     private static final double MOST_SLOWDOWN = 1.5;
     private static final double LEAST_EVENTS_PER_SECOND = 2_000_000;
+    /** On separate machines, for 200 million events. */
+    private static final double MOST_SECONDS_APART = 180;
+
     private static final double LONGEST_GAP_MS = 100;
     private static final double LEAST_SHARE_OF_PLAIN_COPY = 0.7;
 
     private final OptionalLong behind;
     private final boolean empty;
-    private final @Nullable Elsewhere elsewhere;
 
-    public CatchUpScenario(OptionalLong behind, boolean empty, @Nullable Elsewhere elsewhere) {
+    public CatchUpScenario(OptionalLong behind, boolean empty) {
         this.empty = empty;
-        this.elsewhere = elsewhere;
         this.behind = behind;
     }
 
@@ -65,31 +57,11 @@ public final class CatchUpScenario implements Scenario {
     @Override
     public void run(Run run) {
         BenchOptions options = run.options();
-        if (options.connect().isEmpty() != (elsewhere == null) || options.nodes() < 3)
-            throw new ClusterException("Catching up needs 3 nodes or more: its own, or --connect with --returning.");
+        if (!options.connect().isEmpty() || options.nodes() < 3)
+            throw new ClusterException("Catching up needs a cluster of its own, with 3 nodes or more.");
+        if (empty && run.machines().areSeveral())
+            throw new ClusterException("--empty compares with a copy on one disk. Leave out --hosts.");
         CatchUpPlan catchUpPlan = CatchUpPlan.of(options, behind);
-        if (elsewhere == null) runHere(run, catchUpPlan);
-        else runAcross(run, catchUpPlan, elsewhere);
-    }
-
-    private static void runAcross(Run run, CatchUpPlan catchUpPlan, Elsewhere away) {
-        try (TestBed bed = TestBed.open(run, "the return").continuingPast();
-                OnSale sale = OnSale.start(bed, catchUpPlan.plan())) {
-            sale.warmUp();
-            Runnable awaitCalm = () -> sleepUntil(away.startsAt.minus(catchUpPlan.calm()));
-            measure(run, bed, sale, new Absentee(away.address, awaitCalm, () -> {}, () -> {}), catchUpPlan);
-        }
-    }
-
-    private static void sleepUntil(Instant time) {
-        Duration spare = Duration.between(Instant.now(), time);
-        if (spare.isNegative())
-            throw new ClusterException(
-                    "The warm-up and the calm end " + (1 - spare.toSeconds()) + " s after --at. Give a later time.");
-        Pacer.sleep(spare);
-    }
-
-    private void runHere(Run run, CatchUpPlan catchUpPlan) {
         OnSalePlan plan = catchUpPlan.plan();
         long missed = catchUpPlan.missedEvents();
         int dataBytes = catchUpPlan.dataBytes();
@@ -98,28 +70,24 @@ public final class CatchUpScenario implements Scenario {
         run.requireDiskFor(missed + saleEvents, (int)
                 ((missed * dataBytes + saleEvents * plan.dataBytes()) / (missed + saleEvents)));
 
-        try (LocalCluster cluster = LocalCluster.prepare(TestBed.clusterOptions(run))) {
+        try (Deployment voters = Deployment.prepare(run, spec -> spec)) {
+            LocalCluster cluster = voters.cluster();
             LocalNode away = cluster.nodes().getLast();
-            if (!empty) Past.give(cluster, List.of(away), plan, dataBytes, 0, run::say);
-            Past.give(cluster, cluster.allBut(away), plan, dataBytes, missed, run::say);
+            List<LocalNode> present =
+                    cluster.allBut(away).stream().filter(voters::isHere).toList();
+            if (!empty && voters.isHere(away)) Past.give(cluster, List.of(away), plan, dataBytes, 0, run::say);
+            if (!present.isEmpty()) Past.give(cluster, present, plan, dataBytes, missed, run::say);
             PageCache.writeBack(cluster.dir());
             PlainCopy plain = empty ? PlainCopy.of(cluster.nodes().getFirst().dataDir(), cluster.dir()) : null;
-            if (!cluster.allBut(away).stream().allMatch(node -> PageCache.evict(node.dataDir()))) {
+            if (!present.stream().allMatch(node -> PageCache.evict(node.dataDir()))) {
                 run.report().note("The page cache could not be emptied, so the missed events were read from memory.");
             }
-            startWithout(cluster, away);
-            try (TestBed bed = TestBed.withPast(run, cluster, "the return");
+            startAlone(voters, present);
+
+            try (TestBed bed = TestBed.withPast(run, voters, "the return");
                     OnSale sale = OnSale.start(bed, plan)) {
                 sale.warmUp();
-                Runnable requireAlive = () -> {
-                    if (away.endedByItself()) throw new ClusterException(away + " ended by itself. " + away.describe());
-                };
-                double seconds = measure(
-                        run,
-                        bed,
-                        sale,
-                        new Absentee(away.spec().grpc(), () -> {}, away::start, requireAlive),
-                        catchUpPlan);
+                double seconds = measure(run, bed, sale, away, catchUpPlan);
                 if (plain != null) compare(run.report(), plain, PlainCopy.bytesIn(away.dataDir()) / seconds);
             }
         }
@@ -134,12 +102,11 @@ public final class CatchUpScenario implements Scenario {
     }
 
     /** A start needs every voter, unless someone vouches for the disks of those that are there. */
-    private static void startWithout(LocalCluster cluster, LocalNode away) {
-        cluster.allBut(away).forEach(LocalNode::start);
-        for (LocalNode node : cluster.allBut(away)) {
-            node.await("vouched for", status -> status.ready() || vouchFor(node));
-        }
-        cluster.awaitReady();
+    private static void startAlone(Deployment voters, List<LocalNode> present) {
+        voters.machines().waitForAll();
+        present.forEach(LocalNode::start);
+        for (LocalNode node : present) node.await("vouched for", status -> status.ready() || vouchFor(node));
+        voters.awaitReady();
     }
 
     private static boolean vouchFor(LocalNode node) {
@@ -151,42 +118,49 @@ public final class CatchUpScenario implements Scenario {
     }
 
     /** Returns how many seconds it took to catch up. */
-    private static double measure(Run run, TestBed bed, OnSale sale, Absentee away, CatchUpPlan catchUpPlan) {
+    private static double measure(Run run, TestBed bed, OnSale sale, LocalNode away, CatchUpPlan catchUpPlan) {
         Report report = run.report();
+        Machines machines = run.machines();
         Duration timeout = catchUpPlan.timeout();
+        // It must be a machine that hears acknowledgements.
+        int watcher = machines.firstWithLoad();
         var reached = new AtomicLong();
         Phase before;
         Phase during;
         long termBefore;
         long missed;
-        try (var catchUpReader = new CatchUpReader(bed, away.address)) {
+        try (var catchUpReader = new CatchUpReader(bed, bed.voters().grpcAddress(away))) {
             termBefore = bed.status().term();
-            away.awaitCalm.run();
             before = sale.measure(catchUpPlan.calm());
-            missed = bed.ledger().highestAcknowledged();
-            bed.timeline()
-                    .gauge(BEHIND, away.address, () -> (double) bed.ledger().highestAcknowledged() - reached.get());
+            missed = machines.on(watcher, () -> bed.ledger().highestAcknowledged(), Long.class);
+            if (machines.own() == watcher)
+                bed.timeline()
+                        .gauge(BEHIND, away.id(), () -> (double) bed.ledger().highestAcknowledged() - reached.get());
             bed.timeline().mark("the voter returns");
-
             during = sale.measure(() -> {
-                catchUpReader.start();
-                away.start.run();
-                if (!Pacer.await(() -> hasCaughtUp(bed, away, catchUpReader, reached), timeout))
-                    throw new ClusterException(
-                            "The voter did not catch up in " + timeout.toSeconds() + " s: " + catchUpReader.status());
+                machines.on(watcher, catchUpReader::start);
+                machines.on(bed.voters().machineOf(away), away::start);
+                reached.set(machines.on(
+                        watcher,
+                        () -> {
+                            if (Pacer.await(() -> hasCaughtUp(bed, away, catchUpReader, reached), timeout))
+                                return reached.get();
+                            throw new ClusterException("The voter did not catch up in " + timeout.toSeconds() + " s: "
+                                    + catchUpReader.status());
+                        },
+                        Long.class));
             });
             bed.timeline().mark("caught up");
-            run.say("Caught up %,d events in %.1f s. The p99 so far: %.1f ms before, %.1f during"
-                    .formatted(
-                            reached.get(),
-                            during.seconds(),
-                            before.bystanders().p99Ms(),
-                            during.bystanders().p99Ms()));
-            if (!Pacer.await(() -> catchUpReader.answered() > 0, timeout))
-                bed.ledger().wrongAnswer("the returning voter is ready, but answers no read");
-            report.figure(
-                    "readsOfReturningNode",
-                    Map.of("right", catchUpReader.answered(), "refused", catchUpReader.refused()));
+            run.say("Caught up %,d events in %.1f s".formatted(reached.get(), during.seconds()));
+            long[] reads = machines.on(
+                    watcher,
+                    () -> {
+                        if (!Pacer.await(() -> catchUpReader.answered() > 0, timeout))
+                            bed.ledger().wrongAnswer("the returning voter is ready, but answers no read");
+                        return new long[] {catchUpReader.answered(), catchUpReader.refused()};
+                    },
+                    long[].class);
+            report.figure("readsOfReturningNode", Map.of("right", reads[0], "refused", reads[1]));
         }
         long elections = bed.status().term() - termBefore;
         report.audited(sale.stopAndAudit());
@@ -201,12 +175,16 @@ public final class CatchUpScenario implements Scenario {
         Figures.addWaits(report, waits);
         report.figure("unanswered", unanswered)
                 .figure("behind", missed)
+                .figure("readySeconds", during.seconds())
                 .figure("catchUpEventsPerSecond", rate)
                 .figure("slowdown", slowdown)
                 .figure("longestGapMs", during.longestGapMs())
                 .figure("elections", elections)
                 .figure("missedEventDataBytes", catchUpPlan.dataBytes())
-                .target(Target.atLeast("events caught up a second", rate, LEAST_EVENTS_PER_SECOND))
+                .target(
+                        machines.areSeveral()
+                                ? Target.atMost("seconds until it is ready", during.seconds(), MOST_SECONDS_APART)
+                                : Target.atLeast("events caught up a second", rate, LEAST_EVENTS_PER_SECOND))
                 .target(Target.atMost("slowdown", slowdown, MOST_SLOWDOWN))
                 .target(Target.atMost("longest gap (ms)", during.longestGapMs(), LONGEST_GAP_MS))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0));
@@ -215,10 +193,10 @@ public final class CatchUpScenario implements Scenario {
     }
 
     /** It is ready, and has indexed all that had been acknowledged a moment ago. */
-    private static boolean hasCaughtUp(TestBed bed, Absentee away, CatchUpReader catchUpReader, AtomicLong reached) {
+    private static boolean hasCaughtUp(TestBed bed, LocalNode away, CatchUpReader catchUpReader, AtomicLong reached) {
         long goal = bed.ledger().highestAcknowledged();
         Pacer.sleep(POLL);
-        away.requireAlive.run();
+        if (away.endedByItself()) throw new ClusterException(away + " ended by itself. " + away.describe());
         NodeStatus status = catchUpReader.status();
         if (status == null) return false;
         reached.set((long) Double.parseDouble(String.valueOf(status.details().get("indexHead"))));

@@ -1,9 +1,10 @@
 package io.kestrel.lab.bench.scale;
 
-import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.lab.bench.Deployment;
 import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.load.ApplicationServers;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.measure.Pacer;
@@ -31,40 +32,49 @@ public record Episodes(
 
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
+    record Return(double readySeconds, double votesSeconds) {}
+
     public static Episodes play(TestBed bed, OnSale sale, Duration each) {
-        LocalCluster cluster = bed.cluster();
-        LocalNode leader = cluster.leader();
+        Deployment voters = bed.voters();
+        Machines machines = bed.machines();
+        LocalNode leader = voters.agreeOnLeader();
         double[] scanRate = {0};
         bed.timeline().mark("whole-log read");
-        Phase duringScan = sale.measure(() -> scanRate[0] = WholeLogRead.eventsPerSecond(leader, each, bed));
+        Phase duringScan = sale.measure(() -> scanRate[0] = machines.on(
+                machines.firstWithLoad(), () -> WholeLogRead.eventsPerSecond(leader, each, bed), Double.class));
 
         // Or the calls that the kill holds up would count against the read.
         sale.meter().awaitAnswers(duringScan, ApplicationServers.DEADLINE);
+        machines.waitForAll();
         bed.timeline().mark("kill " + leader.id());
-        leader.kill();
-        PageCache.evict(leader.dataDir());
-        if (cluster.nodes().size() > 1) cluster.leader();
+        machines.on(voters.machineOf(leader), () -> {
+            leader.kill();
+            PageCache.evict(leader.dataDir());
+            if (voters.cluster().nodes().size() > 1) voters.leaderStatus();
+        });
+        Return[] back = new Return[1];
+        Phase newLeader = sale.measure(
+                () -> back[0] = machines.on(voters.machineOf(leader), () -> restart(leader, each), Return.class));
+        return new Episodes(duringScan, scanRate[0], newLeader, back[0].readySeconds, back[0].votesSeconds);
+    }
+
+    private static Return restart(LocalNode node, Duration atLeast) {
         long start = System.nanoTime();
         Map<String, Double> seconds = new HashMap<>();
-        Phase newLeader = sale.measure(() -> {
-            leader.start();
-            Pacer.await(
-                    () -> {
-                        leader.status().ifPresent(status -> {
-                            double now = (System.nanoTime() - start) / 1e9;
-                            if (status.ready()) seconds.putIfAbsent("ready", now);
-                            if (votes(status)) seconds.putIfAbsent("votes", now);
-                        });
-                        Pacer.sleep(BETWEEN_LOOKS);
-                        return seconds.size() == 2 || !leader.isAlive();
-                    },
-                    PATIENCE);
-            Pacer.sleepUntil(start + each.toNanos());
-        });
-        return new Episodes(
-                duringScan,
-                scanRate[0],
-                newLeader,
+        node.start();
+        Pacer.await(
+                () -> {
+                    node.status().ifPresent(status -> {
+                        double now = (System.nanoTime() - start) / 1e9;
+                        if (status.ready()) seconds.putIfAbsent("ready", now);
+                        if (votes(status)) seconds.putIfAbsent("votes", now);
+                    });
+                    Pacer.sleep(BETWEEN_LOOKS);
+                    return seconds.size() == 2 || !node.isAlive();
+                },
+                PATIENCE);
+        Pacer.sleepUntil(start + atLeast.toNanos());
+        return new Return(
                 seconds.getOrDefault("ready", Double.POSITIVE_INFINITY),
                 seconds.getOrDefault("votes", Double.POSITIVE_INFINITY));
     }

@@ -1,9 +1,9 @@
 package io.kestrel.lab.bench.scale;
 
 import io.kestrel.cli.common.ClusterException;
-import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.lab.bench.BenchOptions;
+import io.kestrel.lab.bench.Deployment;
 import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
@@ -14,16 +14,12 @@ import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code bench history}: the same on-sale on logs of very different lengths, whose files are not in memory. */
@@ -39,14 +35,7 @@ public final class HistoryScenario implements Scenario {
     public static final double MOST_RESTART_SECONDS = 5;
     private static final double MOST_INDEX_BYTES = 60;
 
-    private record Outcome(
-            long events,
-            double indexBytesPerEvent,
-            double dataMiB,
-            long indexFiles,
-            long segments,
-            Phase sale,
-            Episodes after) {
+    private record Outcome(FolderSize size, Phase sale, Episodes after) {
         long unanswered() {
             return sale.unanswered() + after.unanswered();
         }
@@ -103,43 +92,33 @@ public final class HistoryScenario implements Scenario {
 
     private Outcome measure(Run run, OnSalePlan plan, long size, Duration length, Duration episode) {
         try (var cap = new MemoryCap(cgroup, memoryMib);
-                LocalCluster cluster =
-                        LocalCluster.prepare(TestBed.clusterOptions(run).customise(cap::applyTo))) {
-            long events = Past.of(cluster, plan, PAST_DATA_BYTES).give(cluster.nodes(), size, run::say);
+                Deployment voters = Deployment.prepare(run, cap::applyTo)) {
+            LocalCluster cluster = voters.cluster();
+            long head = voters.here().isEmpty()
+                    ? 0
+                    : Past.give(cluster, voters.here(), plan, PAST_DATA_BYTES, size, run::say);
             Path folder = cluster.nodes().getFirst().dataDir();
-            double indexBytesPerEvent = (double) Folders.bytes(folder.resolve("index")) / events;
-            double dataMiB = Folders.bytes(folder) / (double) (1 << 20);
-            long indexFiles = count(folder.resolve("index"), ".sst");
-            long segments = count(folder.resolve("log"), ".log");
+            FolderSize before = run.machines().on(0, () -> FolderSize.of(folder, head), FolderSize.class);
             PageCache.writeBack(cluster.dir());
-            if (!evict(cluster)) run.report().note("The page cache could not be emptied, so the files were not cold.");
-            cluster.startAll();
-            cluster.awaitReady();
+            if (!evict(voters)) run.report().note("The page cache could not be emptied, so the files were not cold.");
+            voters.resume();
 
-            try (TestBed bed = TestBed.withPast(run, cluster, "%,d events".formatted(events));
+            try (TestBed bed = TestBed.withPast(run, voters, "%,d events".formatted(before.events()));
                     OnSale sale = OnSale.start(bed, plan)) {
                 sale.warmUp();
-                evict(cluster);
+                evict(voters);
                 Phase main = sale.measureWithHotShow(length);
 
                 Episodes after = Episodes.play(bed, sale, episode);
                 run.report().audited(sale.stopAndAudit());
                 Figures.noteFailures(run.report(), sale.meter());
-                return new Outcome(events, indexBytesPerEvent, dataMiB, indexFiles, segments, main, after);
+                return new Outcome(before, main, after);
             }
         }
     }
 
-    public static long count(Path folder, String suffix) {
-        try (Stream<Path> files = Files.list(folder)) {
-            return files.filter(file -> file.toString().endsWith(suffix)).count();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static boolean evict(LocalCluster cluster) {
-        return cluster.nodes().stream().allMatch(node -> PageCache.evict(node.dataDir()));
+    private static boolean evict(Deployment voters) {
+        return voters.here().stream().allMatch(node -> PageCache.evict(node.dataDir()));
     }
 
     private void report(Report report, OnSalePlan plan, List<Outcome> outcomes) {
@@ -158,15 +137,15 @@ public final class HistoryScenario implements Scenario {
                         outcomes.stream()
                                 .mapToLong(one -> one.after.newLeader().unanswered())
                                 .sum())
-                .figure("events", largest.events)
+                .figure("events", largest.size.events())
                 .figure("slowdown", slowdown)
                 .figure("restartSeconds", restartSeconds)
-                .figure("indexBytesPerEvent", largest.indexBytesPerEvent)
-                .figure("indexFiles", largest.indexFiles)
-                .figure("segments", largest.segments)
+                .figure("indexBytesPerEvent", largest.size.indexBytesPerEvent())
+                .figure("indexFiles", largest.size.indexFiles())
+                .figure("segments", largest.size.segments())
                 .figure("memoryCapMiB", cgroup == null ? Double.NaN : (double) memoryMib)
-                .figure("sizes", outcomes.stream().map(Outcome::events).toList())
-                .figure("dataMiBBySize", each(outcomes, Outcome::dataMiB))
+                .figure("sizes", outcomes.stream().map(one -> one.size.events()).toList())
+                .figure("dataMiBBySize", each(outcomes, one -> one.size.dataMiB()))
                 .figure(
                         "p50MsBySize",
                         each(outcomes, one -> one.sale.bystanders().percentileMs(50)))
@@ -186,12 +165,12 @@ public final class HistoryScenario implements Scenario {
                         "newLeaderP99MsBySize",
                         each(outcomes, one -> one.after.newLeader().bystanders().p99Ms()))
                 .figure("restartSecondsBySize", each(outcomes, one -> one.after.restartSeconds()))
-                .figure("indexBytesPerEventBySize", each(outcomes, Outcome::indexBytesPerEvent))
+                .figure("indexBytesPerEventBySize", each(outcomes, one -> one.size.indexBytesPerEvent()))
                 .target(Target.atLeast("committed appends a second", largest.sale.committedPerSecond(), plan.rate()))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0))
                 .target(Target.atMost("slowdown on the longest log", slowdown, MOST_SLOWDOWN))
                 .target(Target.atMost("seconds until a killed node is ready", restartSeconds, MOST_RESTART_SECONDS))
-                .target(Target.atMost("index bytes an event", largest.indexBytesPerEvent, MOST_INDEX_BYTES));
+                .target(Target.atMost("index bytes an event", largest.size.indexBytesPerEvent(), MOST_INDEX_BYTES));
         if (cgroup == null)
             report.note("Only the heap was capped, so files stayed in the page cache once read. Use --cgroup.");
     }

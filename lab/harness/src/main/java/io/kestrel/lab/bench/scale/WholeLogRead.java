@@ -20,7 +20,7 @@ final class WholeLogRead {
         long start = System.nanoTime();
         long read = 0;
         try (ClientRuntime runtime = ClientRuntime.start(1);
-                NodeHandle handle = NodeHandle.open(runtime, node.spec().grpc(), bed.credentials());
+                NodeHandle handle = NodeHandle.open(runtime, bed.voters().grpcAddress(node), bed.credentials());
                 Scan log = handle.scan(Selection.events(Query.ALL), Consistency.FRESH)) {
             for (StoredEvent event : log) {
                 if (event.position().value() != ++read) {

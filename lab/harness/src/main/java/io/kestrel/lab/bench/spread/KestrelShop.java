@@ -9,14 +9,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 
 final class KestrelShop extends TestBedShop {
-    private static final int SERVERS = 32;
+    static final int USUAL_SERVERS = 32;
 
     private final ApplicationServers servers;
     private final String prefix;
-
-    KestrelShop(TestBed bed) {
-        this(bed, SERVERS);
-    }
 
     KestrelShop(TestBed bed, int serverCount) {
         super(bed);

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /** {@code bench overload}: far more than the peak rate, first on a healthy cluster and then while its leader dies. */
 public final class OverloadScenario implements Scenario {
@@ -56,8 +57,9 @@ public final class OverloadScenario implements Scenario {
         boolean bare = protocol != Protocol.CLIENT;
         if (bare && run.options().secure())
             throw new ClusterException("Bare servers speak no TLS. Leave out --secure.");
-        int servers = (int) Math.max(1, Math.round(SERVERS * run.options().scale()));
-        try (TestBed bed = TestBed.start(run, name(), this::pin, NodeSpec::grpc);
+        int servers = run.options().servers().orElse((int)
+                Math.max(1, Math.round(SERVERS * run.options().scale())));
+        try (TestBed bed = TestBed.start(run, name(), this::pin, _ -> Optional.empty());
                 Shop shop = bare ? new BareShop(bed, servers, protocol) : new KestrelShop(bed, servers);
                 var rush = new Rush(shop, run.options().seed())) {
             new Course(run, bed, shop.meter(), rush, servers * BUYERS_PER_SERVER_AT_PEAK, protocol).run();

@@ -75,7 +75,8 @@ public final class SpreadScenario implements Scenario {
             report.note("A cluster that the run did not start keeps the events of every trial.");
         Trials trials = trials(run, WARM_UP, () -> {
             TestBed bed = TestBed.open(run, "Kestrel");
-            return OwningShop.open(() -> new KestrelShop(bed), bed::close);
+            return OwningShop.open(
+                    () -> new KestrelShop(bed, run.options().servers().orElse(KestrelShop.USUAL_SERVERS)), bed::close);
         });
         Phase best = search(run, trials, FIRST_RATE * run.options().scale());
         report.audited(trials.violations());

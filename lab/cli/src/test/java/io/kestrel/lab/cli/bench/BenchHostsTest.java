@@ -1,0 +1,137 @@
+package io.kestrel.lab.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.cli.local.FreePorts;
+import io.kestrel.cli.local.JvmFlags;
+import io.kestrel.cli.local.NodeSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The scenarios that take {@code --hosts}, with a process for each of four machines: two for the voters, two for the load. */
+@Tag("slow")
+class BenchHostsTest {
+    private static final int MACHINES = 4;
+    private static final String HOSTS = " --hosts 127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1 --voter-hosts 2";
+
+    @TempDir
+    Path folder;
+
+    private final int port = FreePorts.claim();
+    private final List<Process> processes = new ArrayList<>();
+
+    @AfterEach
+    void endAll() {
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        FreePorts.release(port);
+    }
+
+    @Test
+    void theOnSalesLoadIsSharedOutAndAddedUp() throws IOException {
+        JsonNode result = bench("onsale --servers 7 --warm-up 2 --seconds 5");
+
+        assertThat(result.get("committedPerSecond").asDouble())
+                .as("each has only half of 240")
+                .isBetween(1.0, 1.6 * 240);
+        assertThat(result.get("hotRefused").asInt())
+                .as("the rest of both halves of the crowd")
+                .isEqualTo(80);
+        assertThat(result.get("hotSold").asInt()).isEqualTo(20);
+        assertThat(result.get("cores").fieldNames())
+                .toIterable()
+                .containsExactly("driver0", "driver1", "driver2", "driver3", "n1", "n2", "n3");
+        assertThat(List.of("subscriberLagP99Ms", "worstP99Ms", "logBytesPerEvent"))
+                .allSatisfy(field ->
+                        assertThat(result.get(field).asDouble()).as(field).isPositive());
+        assertThat(result.get("floorP99Ms").isNull()).isTrue();
+    }
+
+    @Test
+    void aFrozenLeaderPausesTheCommitsOfEveryMachine() throws IOException {
+        JsonNode result = bench("failover --faults pause --times 2 --warm-up 1");
+
+        assertThat(result.get("gapsMs").get("pause"))
+                .hasSize(2)
+                .allSatisfy(gap -> assertThat(gap.asDouble())
+                        .as("no election can begin sooner than this")
+                        .isGreaterThan(100));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void eachVotersMachineWritesTheSameAgedHistory() throws IOException {
+        JsonNode result = bench("history --aged --warm-up 1 --seconds 2");
+
+        assertThat(result.get("diskReadBytesPerAppend")).hasSize(3);
+        assertThat(result.get("votesSeconds").asDouble()).isPositive();
+    }
+
+    @Test
+    void aVoterCatchesUpFromAnotherMachine() throws IOException {
+        JsonNode result = bench("catchup --warm-up 1 --seconds 1");
+
+        assertThat(result.get("behind").asLong()).isGreaterThan(40_000);
+        assertThat(result.get("readsOfReturningNode").get("right").asLong()).isPositive();
+    }
+
+    @Test
+    void machinesWithOtherOptionsAllRefuse() throws IOException {
+        for (int host = 0; host < MACHINES; host++) start(host, "onsale --seed 1 --seconds " + (host == 2 ? 9 : 1));
+
+        for (int host = 0; host < MACHINES; host++) {
+            assertThat(processes.get(host).onExit().join().exitValue()).isNotZero();
+            assertThat(folder.resolve(host + ".err")).content().contains("different options");
+        }
+    }
+
+    /** Returns the first machine's report, once every machine has given the same waits. */
+    private JsonNode bench(String words) throws IOException {
+        long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+        for (int host = 0; host < MACHINES; host++) start(host, words + " --seed " + seed);
+        processes.forEach(process -> process.onExit().join());
+        var output = new StringBuilder();
+        for (int host = 0; host < MACHINES; host++)
+            output.append(Files.readString(folder.resolve(host + ".err")))
+                    .append(Files.readString(folder.resolve(host + ".json")));
+        assertThat(processes).as("%s", output).allMatch(process -> process.exitValue() == 0);
+
+        JsonNode first = report(0);
+        assertThat(first.get("audit").asText()).isEqualTo("ok");
+        assertThat(first.get("unanswered").asInt()).as("%s", first).isZero();
+        assertThat(first.get("machines").asInt()).isEqualTo(MACHINES);
+        for (int host = 1; host < MACHINES; host++)
+            assertThat(report(host).get("p99Ms")).isNotNull().isEqualTo(first.get("p99Ms"));
+        return first;
+    }
+
+    private JsonNode report(int host) throws IOException {
+        return new ObjectMapper().readTree(folder.resolve(host + ".json").toFile());
+    }
+
+    private void start(int host, String words) throws IOException {
+        List<String> command = new ArrayList<>(List.of(NodeSpec.java()));
+        command.addAll(JvmFlags.light());
+        command.addAll(List.of("-cp", NodeSpec.classPath(), NodeSpec.MAIN_CLASS));
+        command.addAll(
+                List.of(("bench " + words + HOSTS + " --scale 0.002 --json --base-port " + port + " --host " + host)
+                        .split(" ")));
+        processes.add(new ProcessBuilder(command)
+                .directory(
+                        Files.createDirectory(folder.resolve("machine" + host)).toFile())
+                .redirectOutput(folder.resolve(host + ".json").toFile())
+                .redirectError(folder.resolve(host + ".err").toFile())
+                .start());
+    }
+}
