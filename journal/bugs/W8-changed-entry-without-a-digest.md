@@ -1,5 +1,7 @@
 # W8. A changed entry that had no digest spread
 
+[The entry chain](../entry-chain.md) has since replaced the fixes below, with their tests, and closed what they left open.
+
 ## How it showed
 
 A reviewer of [the digests](W8-changed-term-is-never-found.md) lowered the term of an old entry on one follower, with a

@@ -1,5 +1,7 @@
 # W8. A changed term, membership or barrier was never found, and spread
 
+[The entry chain](../entry-chain.md) has since replaced the fixes below, with their tests, and closed what they left open.
+
 ## How it showed
 
 On one follower the term of an old entry was changed, with a right checksum. `kestrel verify` passed. That voter then

@@ -12,12 +12,14 @@ A voter does not stand while another's digest contradicts its entry. Other entri
 
 ## Fix
 
-None yet, and none was tried. Nothing is lost while they wait. The entry could be replaced like any other, if the node then restarted.
+[The entry chain](../entry-chain.md). The changed record no longer fits its link, or the next one's, so it is a hole from the start.
+The lagging voter supplies it before Raft has read it, and no dispute or restart is needed.
 
 ## Test
 
-`hang-changed-membership-stops-elections` in [lab/known-bugs](../../lab/known-bugs/README.md) is expected to fail.
+`ChangedEntryTest.theOnlyVoterThatCanBeElectedIsRepairedByOneThatLags` has this case, for a membership and a barrier, each also with a
+forged link. It replaces the script `hang-changed-membership-stops-elections`.
 
 ## Cost
 
-None.
+That of the chain.

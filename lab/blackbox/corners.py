@@ -62,7 +62,7 @@ async def G2(r):
         await r.healthy()
 
 
-SIDE_FILES = ("log/digests", "log/synced", "synced")
+SIDE_FILES = ("log/outline", "log/synced", "synced")
 
 
 def side_files(node):

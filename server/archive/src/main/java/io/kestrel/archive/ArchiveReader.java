@@ -10,6 +10,7 @@ import io.kestrel.log.segment.RecordHeader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -104,7 +105,15 @@ public final class ArchiveReader {
             records = in;
             offset = 0;
         }
-        RecordHeader header = RecordHeader.decode(readFully(in, RecordHeader.BYTES), 0, offset);
+        byte[] start = readFully(in, RecordHeader.BYTES);
+        byte[] rest = readFully(in, RecordHeader.bytesOf(start) - start.length);
+        RecordHeader header = RecordHeader.decode(
+                ByteBuffer.allocate(start.length + rest.length)
+                        .put(start)
+                        .put(rest)
+                        .array(),
+                0,
+                offset);
         if (header == null || header.index() > reached.index() + 1 || offset + header.recordBytes() > segment.bytes())
             throw new MalformedBatchException("a record's header is not in its place");
         byte[] payload = readFully(in, header.payloadBytes());
@@ -117,14 +126,12 @@ public final class ArchiveReader {
         }
         if (header.index() <= reached.index()) return null;
 
-        Batch batch = header.chained() ? Batch.parse(payload) : null;
-        boolean follows = batch == null
-                ? reached.chain().equals(header.chain())
-                : reached.chain().accepts(batch) && batch.head().equals(header.chain());
-        if (!follows) throw new MalformedBatchException("it does not continue the events before it");
+        if (!(LogRecord.verifiedWithItsHash(header, payload) instanceof LogRecord record))
+            throw new MalformedBatchException("the hash does not match");
+        if (!record.follows(reached)) throw new MalformedBatchException("it does not continue the events before it");
         reached = header.fingerprint();
         listingsWithoutProgress = 0;
-        return new LogRecord(header, payload, batch);
+        return record;
     }
 
     private static byte[] readFully(InputStream in, int length) throws IOException {

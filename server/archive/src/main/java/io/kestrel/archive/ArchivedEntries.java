@@ -33,7 +33,7 @@ public record ArchivedEntries(ArchivedLog log, Runnable onProgress) {
             if (!(reader.nextRecord() instanceof LogRecord record)) return List.of();
             LogEntry entry = record.entry();
             // Whether a batch chains is decided as the log will decide it, whatever the record's header says.
-            reached = LogRecord.following(reached.chain(), entry, 0).header().fingerprint();
+            reached = LogRecord.following(reached, entry, 0).header().fingerprint();
             if (entry.index() < firstIndex || entry.index() > lastIndex || bytes >= maxBytes) continue;
             entries.add(entry);
             bytes += record.header().recordBytes();

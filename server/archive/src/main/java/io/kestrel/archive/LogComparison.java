@@ -60,15 +60,14 @@ public record LogComparison(CommittedEntries log) {
 
     /**
      * The repair of the archive's last entry needs a later one in the archive, so the upload of that must not wait for the repair.
-     * The next entry proves the chain before it. Of the term it proves only that it was no higher.
+     * The next entry proves the chain before it. Without a link, it proves of the term only that it was no higher.
      */
     private boolean isVouchedForByTheNext(Fingerprint archived) {
         long index = archived.index() + 1;
         if (index > log.lastIndex()) return false;
         try {
-            Fingerprint next = LogRecord.following(archived.chain(), log.entry(index), 0)
-                    .header()
-                    .fingerprint();
+            Fingerprint next =
+                    LogRecord.following(archived, log.entry(index), 0).header().fingerprint();
             if (next.equals(log.fingerprintAt(index)) && archived.term() <= next.term()) return true;
         } catch (DamagedLogException _) {
             return false;

@@ -2,6 +2,7 @@ package io.kestrel.archive;
 
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.RecordHeader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -138,8 +139,12 @@ public final class LogUploader {
         long index = before.index();
         long bytes = 0;
         try {
-            for (; index < throughIndex && bytes < segmentBytes; index++)
-                bytes += RecordHeader.BYTES + log.entry(index + 1).payload().length;
+            for (Fingerprint reached = before; index < throughIndex && bytes < segmentBytes; index++) {
+                RecordHeader header = LogRecord.following(reached, log.entry(index + 1), index)
+                        .header();
+                bytes += header.recordBytes();
+                reached = header.fingerprint();
+            }
         } catch (DamagedLogException damage) {
             // What is new and intact goes up all the same.
             if (index <= end().index()) throw damage;

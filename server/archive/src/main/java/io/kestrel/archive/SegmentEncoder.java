@@ -42,7 +42,7 @@ final class SegmentEncoder implements ByteSource {
         LogEntry entry = entries.apply(reached.index() + 1);
         // The log has checked only a checksum, and what enters the archive may be all that is left one day.
         if (entry.kind() == LogEntry.Kind.BATCH) Batch.parse(entry.payload());
-        LogRecord record = LogRecord.following(reached.chain(), entry, reached.index());
+        LogRecord record = LogRecord.following(reached, entry, reached.index());
         unread.add(ByteBuffer.wrap(record.header().encode(encodedBytes)));
         unread.add(ByteBuffer.wrap(record.payload()));
         encodedBytes += record.header().recordBytes();

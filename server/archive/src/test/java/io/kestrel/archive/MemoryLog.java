@@ -48,7 +48,7 @@ final class MemoryLog implements CommittedEntries {
             LogEntry entry = index % 9 == 1
                     ? new LogEntry(index, 1, LogEntry.Kind.NO_OP, new byte[0])
                     : new LogEntry(index, 1, LogEntry.Kind.BATCH, batch.bytes());
-            records.add(LogRecord.following(head, entry, 0));
+            records.add(LogRecord.following(fingerprintAt(index - 1), entry, 0));
         }
         return this;
     }
@@ -58,7 +58,8 @@ final class MemoryLog implements CommittedEntries {
         ChainHead head = fingerprintAt(index - 1).chain();
         var append = EncodedAppend.of("key-" + index, Collections.nCopies(events, Event.of(type)));
         byte[] batch = Batch.seal(head, 1, index, List.of(append)).bytes();
-        records.add(LogRecord.following(head, new LogEntry(index, 1, LogEntry.Kind.BATCH, batch), 0));
+        records.add(
+                LogRecord.following(fingerprintAt(index - 1), new LogEntry(index, 1, LogEntry.Kind.BATCH, batch), 0));
     }
 
     long bytesAfter(int index) {

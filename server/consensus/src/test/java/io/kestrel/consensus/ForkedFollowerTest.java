@@ -52,10 +52,10 @@ class ForkedFollowerTest {
         }
     }
 
-    /** The chain does not cover barriers, so this one passes the probe. But it has every batch, and is a true copy of the next. */
+    /** Its seal lets it count at once, so only the probe keeps it from acknowledging. */
     @Test
     @EnabledOnOs(OS.LINUX)
-    void oneThatDiffersOnlyInABarrierCountsAndKeepsWhatItAcknowledged() {
+    void norDoesOneThatDiffersOnlyInABarrier() {
         try (var cluster = TestCluster.sealed(directory, 3)) {
             cluster.commit("a");
             TestNode leader = cluster.leader();
@@ -66,17 +66,12 @@ class ForkedFollowerTest {
             forked.kill();
             replaceTheBarrier(forked, barrier);
             forked.start();
-            cluster.awaitAllConfirmed();
-
             other.kill();
-            cluster.commit("sold");
-            assertThat(forked.log().entry(barrier).payload())
-                    .isNotEqualTo(leader.log().entry(barrier).payload());
-            leader.kill();
-            other.start();
 
-            cluster.commit("next");
-            cluster.assertAllHold("a", "sold", "next");
+            leader.offer("on one disk");
+
+            Eventually.throughout(
+                    A_WHILE, () -> assertThat(leader.applied().keys).doesNotContain("on one disk"));
         }
     }
 

@@ -3,7 +3,6 @@ package io.kestrel.log;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.PageCache;
-import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
@@ -27,18 +26,17 @@ public record FinishedSegment(Fingerprint before, Fingerprint last) {
 
     /**
      * Reads the file, and says whether it leads from the one entry to the other, with every checksum and hash right. If so,
-     * it cuts off whatever follows, and writes the offset index and the entries' digests. If {@code last} is the cluster's, so is every event in it.
-     * The rest takes a {@link SegmentOutline}.
+     * it cuts off whatever follows, and writes the offset index. If {@code last} is the cluster's, so is every event in it, and
+     * every entry of the entry chain. Earlier ones take a {@link SegmentOutline}.
      *
      * @param onRecord hears of the intact entries in order, and may throw to end this
      */
     public boolean verifyIn(Path directory, Consumer<LogRecord> onRecord) throws IOException {
         var latest = new AtomicReference<RecordHeader>();
-        SegmentScan scan =
-                SegmentScan.ofCopy(directory, segment(), before.chain(), last.index(), (LogRecord record) -> {
-                    latest.set(record.header());
-                    onRecord.accept(record);
-                });
+        SegmentScan scan = SegmentScan.ofCopy(directory, segment(), before, last.index(), (LogRecord record) -> {
+            latest.set(record.header());
+            onRecord.accept(record);
+        });
         if (scan.isDamaged()
                 || scan.brokenAtIndex() != 0
                 || !(latest.get() instanceof RecordHeader header)
@@ -58,7 +56,7 @@ public record FinishedSegment(Fingerprint before, Fingerprint last) {
             Disk.write(offsets, 0, scan.toOffsetIndex());
             Disk.syncOnce(() -> offsets.force(false));
         }
-        EntryDigestWriter.replace(directory, scan);
+
         // A node that catches up writes terabytes that nobody is about to read.
         if (last.chain().timestampMillis() < System.currentTimeMillis() - RECENT_MILLIS)
             PageCache.forget(segment().file(directory));

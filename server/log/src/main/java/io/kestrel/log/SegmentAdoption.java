@@ -4,7 +4,6 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.read.DamagedLogException;
-import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
@@ -66,8 +65,6 @@ public final class SegmentAdoption {
             Disk.rename(segment.offsetIndex(staging), segment.offsetIndex(directory));
             // One at a time, or a power loss could leave a gap.
             Disk.syncDirectory(directory);
-            EntryDigestWriter.copy(
-                    staging, directory, segment.firstIndex(), copy.last().index());
         }
         return true;
     }
@@ -75,11 +72,10 @@ public final class SegmentAdoption {
     private boolean appendRestOf(FinishedSegment copy, Path staging) throws IOException {
         Fingerprint tip = log.fingerprintAt(log.lastIndex());
         continuesTheLog = tip.equals(copy.before());
-        SegmentScan.ofCopy(
-                staging, copy.segment(), copy.before().chain(), copy.last().index(), record -> {
-                    if (record.header().fingerprint().equals(tip)) continuesTheLog = true;
-                    else if (continuesTheLog) add(record);
-                });
+        SegmentScan.ofCopy(staging, copy.segment(), copy.before(), copy.last().index(), record -> {
+            if (record.header().fingerprint().equals(tip)) continuesTheLog = true;
+            else if (continuesTheLog) add(record);
+        });
         flush();
         return log.fingerprintAt(log.lastIndex()).equals(copy.last());
     }

@@ -142,10 +142,10 @@ public final class SegmentCompressor {
      */
     private boolean holdsTheSegment(Path draft, FinishedSegment ends, LongConsumer onBytesRead) throws IOException {
         SegmentScan scan = SegmentScan.ofDraft(
-                draft, ends.segment(), ends.before().chain(), ends.last().index(), onBytesRead);
+                draft, ends.segment(), ends.before(), ends.last().index(), onBytesRead);
         return !scan.isDamaged()
                 && scan.brokenAtIndex() == 0
-                && ends.last().chain().equals(scan.chainAtEnd())
+                && ends.last().equals(scan.end())
                 && scan.matchesOffsetIndex(catalog.directory);
     }
 

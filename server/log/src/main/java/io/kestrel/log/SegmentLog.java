@@ -11,7 +11,6 @@ import io.kestrel.log.io.PendingReads;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.read.SequentialReadDetector;
-import io.kestrel.log.repair.EntriesWithoutDigests;
 import io.kestrel.log.repair.LogRepair;
 import io.kestrel.log.repair.RecoveryResult;
 import io.kestrel.log.repair.RedoRecord;
@@ -62,7 +61,7 @@ public final class SegmentLog implements AutoCloseable {
     private final LogReader reader;
     private final LogWriter writer;
     private final LogRepair repair;
-    private final EntriesWithoutDigests withoutDigests;
+    private final LogAnchor anchor;
     private final SegmentCompressor compressor;
     private final DiskReserve reserve;
     private final SyncMark mark;
@@ -87,13 +86,14 @@ public final class SegmentLog implements AutoCloseable {
         int readersInOrder = Math.clamp(options.openFiles() / 8, 1, MOST_READERS_IN_ORDER);
         catalog = new SegmentCatalog(
                 directory, Math.max(2, options.openFiles() - readersInOrder), tail.segments, tail.table, tail.tip);
-        for (long index : tail.suspects) damage.suspect(catalog.ofIndex(index).segment(), index);
+
         sequentialReads = new SequentialReadDetector(catalog, readersInOrder);
         reader = new LogReader(catalog, sequentialReads, damage, options.origin());
         reader.digestResolver.confirmTheFile();
+        anchor = new LogAnchor(catalog, reader);
         writer = new LogWriter(catalog, reader, options, mark, reserve, hiddenEnd, tail.endOffset, tail.leavesItsEnd);
         repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
-        withoutDigests = new EntriesWithoutDigests(tail, catalog, reader, damage);
+
         compressor = new SegmentCompressor(catalog, reader, damage, repair);
         upkeep = Thread.ofPlatform().daemon().name("log-upkeep").unstarted(this::keepUpUntilClosed);
     }
@@ -126,8 +126,8 @@ public final class SegmentLog implements AutoCloseable {
         return recovery;
     }
 
-    public EntriesWithoutDigests withoutDigests() {
-        return withoutDigests;
+    public LogAnchor anchor() {
+        return anchor;
     }
 
     /** Whether the only loss is an end that cannot be read. If it can at the next start, and nothing was written, there is none. */
@@ -162,7 +162,6 @@ public final class SegmentLog implements AutoCloseable {
     /** Drops entries that were never committed. */
     public void truncateAfter(long index) {
         writer.truncateAfter(index, false);
-        damage.suspects.forget(index + 1, Long.MAX_VALUE);
     }
 
     /** Drops entries that may have been acknowledged: their bytes are kept aside, and they count as a loss. */
@@ -170,7 +169,7 @@ public final class SegmentLog implements AutoCloseable {
         if (index >= lastIndex()) return;
         writer.truncateAfter(index, true);
         damage.forgetBreakAfter(index);
-        damage.suspects.forget(index + 1, Long.MAX_VALUE);
+
         recovery = new RecoveryResult(new DataLossMarker(catalog.directory).read(), recovery.tornBytes());
     }
 

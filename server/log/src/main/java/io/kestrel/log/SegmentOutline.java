@@ -36,7 +36,7 @@ public record SegmentOutline(List<Long> indexes, byte[] digest) {
             boolean beginsATerm = previous == null
                     || previous.fingerprint().term() != header.fingerprint().term();
             if (beginsATerm) endTheTerm();
-            if (!header.isChainedBatch()) include(header, record.payload());
+            if (!header.chained()) include(header, record.payload());
             else if (beginsATerm) include(header, COVERED_BY_THE_CHAIN);
             previous = header;
         }
@@ -60,7 +60,7 @@ public record SegmentOutline(List<Long> indexes, byte[] digest) {
         MessageDigest digest = sha256();
         for (long index : indexes) {
             RecordHeader header = reader.header(index, LogReader.Proof.REQUIRED);
-            byte[] payload = header.isChainedBatch()
+            byte[] payload = header.chained()
                     ? COVERED_BY_THE_CHAIN
                     : reader.record(index, LogReader.Proof.REQUIRED).payload();
             update(digest, header, payload);

@@ -2,12 +2,14 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.LogEntry.Kind;
-import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.Bytes;
+import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.memory.MemoryDisk;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.repair.LogCheck;
@@ -16,264 +18,250 @@ import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.log.segment.UnlinkedOutline;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A record changes in what the hash chain does not cover, and has the right checksums. */
+/** A record changes in what the batches' chain does not cover, and has the right checksums. The log's start is anchored. */
 class ChangedRecordTest {
-    private static final LogOptions OPTIONS = LogOptions.tiny().withSegmentBytes(5000);
-    private static final int ENTRIES = 40;
+    private static final LogOptions OPTIONS = LogOptions.tiny().withSegmentBytes(3000);
+    private static final int UNLINKED = 25;
+    private static final int ENTRIES = 70;
+
+    enum Forgery {
+        CHECKSUMS,
+        /** Then only the next record shows it. */
+        ITS_LINK_TOO,
+        /** Nothing is left but the segments, the mark and the outline. */
+        AND_NO_OFFSET_INDEX
+    }
 
     private final MemoryDisk disk = new MemoryDisk(new SplittableRandom(1));
     private final Path folder = disk.path("/log");
     private final ExpectedLog expected = new ExpectedLog(ChainHead.EMPTY, new SplittableRandom(2));
+    private final LogEntry anchor;
 
     ChangedRecordTest() {
         try (var log = open()) {
-            log.append(expected.grow(ENTRIES));
+            log.append(expected.grow(UNLINKED));
+            expected.linkEntries();
+            log.append(List.of(expected.addBarrier("format 4")));
+            UnlinkedOutline outline = outlineOf(log);
+            anchor = expected.addBarrier(outline.digest());
+            log.append(List.of(anchor));
+            log.anchor().anchor(anchor, outline);
+            log.append(expected.grow(ENTRIES - UNLINKED - 2));
         }
     }
 
-    @Test
-    void itIsNeverReadOrHandedOnAndIsRepairedWhereItLies() throws IOException {
-        assertThat(SegmentCatalog.list(folder, ChainHead.EMPTY)).hasSizeGreaterThan(1);
+    @ParameterizedTest
+    @EnumSource
+    void itIsNeverReadOrHandedOnAndIsRepairedWhereItLies(Forgery forgery) throws IOException {
+        assertThat(segmentOf(UNLINKED).firstIndex()).isGreaterThan(1);
+        assertThat(segmentOf(ENTRIES).firstIndex()).isBetween(UNLINKED + 10L, ENTRIES - 3L);
         for (long index = 1; index < ENTRIES; index++) {
-            for (LogEntry changed : changesOf(expected.entry(index))) assertFoundAndRepaired(changed);
+            for (LogEntry changed : changesOf(expected.entry(index))) {
+                overwriteWith(forgery, changed);
+                assertFoundAndRepaired(changed);
+            }
         }
     }
 
     @Test
-    void theLastOneCountsAsLost() throws IOException {
-        overwriteWith(changesOf(expected.entry(ENTRIES)).getFirst());
+    void soAreSeveralInARowWhoseLinksFitEachOther() throws IOException {
+        for (long index = UNLINKED + 3; index < ENTRIES - 2; index++) {
+            LogEntry[] changed = LongStream.of(index, index + 1, index + 2)
+                    .mapToObj(each -> changesOf(expected.entry(each)).getFirst())
+                    .toArray(LogEntry[]::new);
+            overwriteWith(Forgery.ITS_LINK_TOO, changed);
+            assertFoundAndRepaired(changed);
+        }
+    }
+
+    @Test
+    void soIsAPayloadThatKeepsItsChecksum() throws IOException {
+        // Any multiple of CRC-32C's polynomial leaves that checksum as it is.
+        byte[] polynomial = {(byte) 0xf1, 0x76, (byte) 0xec, 0x05, 0x01};
+        for (long index = 1; index < ENTRIES; index++) {
+            LogEntry right = expected.entry(index);
+            if (right.kind() != Kind.BARRIER) continue;
+            byte[] payload = right.payload().clone();
+            for (int i = 0; i < polynomial.length; i++) payload[i] ^= polynomial[i];
+            assertThat(Bytes.checksum(payload, 0, payload.length))
+                    .isEqualTo(Bytes.checksum(right.payload(), 0, payload.length));
+            var changed = new LogEntry(index, right.term(), right.kind(), payload);
+            overwriteWith(Forgery.CHECKSUMS, changed);
+
+            try (var log = open()) {
+                assertThatThrownBy(() -> log.entry(changed.index())).isInstanceOf(DamagedLogException.class);
+                repair(log);
+            }
+        }
+    }
+
+    @Test
+    void oneThatChangesUnderARunningLogIsNotReadEither() throws IOException {
+        try (var log = open()) {
+            for (long index = 1; index <= ENTRIES; index++) {
+                LogEntry changed = changesOf(expected.entry(index)).getFirst();
+                overwriteWith(Forgery.ITS_LINK_TOO, changed);
+                assertThat(ExpectedLog.rightOrDamaged(expected.entry(index), () -> log.entry(changed.index())))
+                        .isOne();
+                repair(log);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CHECKSUMS", "ITS_LINK_TOO"})
+    void theLastOneCountsAsLost(Forgery forgery) throws IOException {
+        overwriteWith(forgery, changesOf(expected.entry(ENTRIES)).getFirst());
 
         try (var log = open()) {
-            assertThat(log.lastIndex()).isEqualTo(ENTRIES - 1);
             assertThat(log.recovery().mayHaveLostAcknowledgedData()).isTrue();
         }
     }
 
     @Test
-    void oneWhoseDigestIsLostTooIsNotHandedOn() throws IOException {
-        long lastOfTheSegment =
-                SegmentCatalog.list(folder, ChainHead.EMPTY).get(1).firstIndex() - 1;
-        assertThat(lastOfTheSegment).isGreaterThan(2);
-        for (long index = 1; index < lastOfTheSegment; index++) {
-            LogEntry right = expected.entry(index);
-            for (LogEntry changed : changesOf(right)) {
-                if (changed.kind() == right.kind()) assertWithheldAndRepaired(changed);
+    void aPeerCannotPutAnotherEntryWhereTheAnchorKnowsTheRightOne() throws IOException {
+        LogEntry changed = changesOf(expected.entry(3)).getFirst();
+        overwriteWith(Forgery.CHECKSUMS, changesOf(expected.entry(3)).get(1));
+
+        try (var log = open()) {
+            assertThat(log.repair().repair(1, (_, _, _) -> List.of(changed)).repairedEntries())
+                    .isZero();
+        }
+    }
+
+    @Test
+    void aCopiedSegmentWithAChangedLinkedEntryIsRejected() throws IOException {
+        FinishedSegment copy;
+        try (var log = open()) {
+            copy = log.finishedSegments(UNLINKED, ENTRIES, 2).getLast();
+        }
+        assertThat(copy.before().isLinked()).isTrue();
+        assertThat(copy.verifyIn(folder, _ -> {})).isTrue();
+
+        for (long index = copy.before().index() + 1; index <= copy.last().index(); index++) {
+            overwriteWith(Forgery.ITS_LINK_TOO, changesOf(expected.entry(index)).getFirst());
+            assertThat(copy.verifyIn(folder, _ -> {})).isFalse();
+            overwriteWith(Forgery.ITS_LINK_TOO, expected.entry(index));
+        }
+    }
+
+    @Test
+    void anOutlineThatTheAnchorDoesNotNameCondemnsNothing() throws IOException {
+        var file = new CheckedFile(folder.resolve("outline"), 1);
+        byte[] content = file.read().orElseThrow();
+        for (int at = 0; at < content.length; at += 3) {
+            byte[] changed = content.clone();
+            changed[at] ^= 1;
+            file.write(changed);
+
+            try (var log = open()) {
+                assertThat(log.anchor().outline()).isNull();
+                expected.assertHeldBy(log);
             }
         }
     }
 
-    /** That has no offset index. */
     @Test
-    void norInTheLastSegmentIfItsTermIsOutOfOrder() throws IOException {
-        assertThat(lastSegment().firstIndex()).isLessThan(ENTRIES - 2);
-        for (long index = lastSegment().firstIndex() + 1; index < ENTRIES - 1; index++) {
-            LogEntry right = expected.entry(index);
-            for (long term : List.of(
-                    expected.entry(index - 1).term() - 1,
-                    expected.entry(index + 1).term() + 1))
-                assertWithheldAndRepaired(new LogEntry(index, term, right.kind(), right.payload()));
-        }
-    }
-
-    @Test
-    void norIfItsTermIsOutOfOrderWithTheSegmentBefore() throws IOException {
-        long first = lastSegment().firstIndex();
-        LogEntry right = expected.entry(first);
-
-        assertWithheldAndRepaired(
-                new LogEntry(first, expected.entry(first - 1).term() - 1, right.kind(), right.payload()));
-    }
-
-    @Test
-    void norIfItsTermIsOutOfOrderWithTheSegmentAfter() throws IOException {
-        long first = lastSegment().firstIndex();
-        LogEntry right = expected.entry(first - 1);
-
-        assertWithheldAndRepaired(
-                new LogEntry(first - 1, expected.entry(first).term() + 1, right.kind(), right.payload()), true);
-    }
-
-    @Test
-    void aCheckOfTheFolderFindsTermsThatFallInAnySegment() throws IOException {
-        Files.delete(folder.resolve("digests"));
-        for (long index = 1; index < ENTRIES - 1; index++) {
-            LogEntry right = expected.entry(index);
-            overwriteWith(new LogEntry(index, expected.entry(index + 1).term() + 1, right.kind(), right.payload()));
-            assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems())
-                    .as("%s", right)
-                    .isNotEmpty();
-            overwriteWith(right);
-        }
-        assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems()).isEmpty();
-    }
-
-    @Test
-    void norIfNothingOnTheDiskShowsIt() throws IOException {
-        long term = expected.entry(ENTRIES).term();
+    void norDoesOneWhoseAnchorHasBeenCutOff() {
         try (var log = open()) {
-            log.append(List.of(
-                    new LogEntry(ENTRIES + 1, term, Kind.BARRIER, new byte[] {1}),
-                    new LogEntry(ENTRIES + 2, term, Kind.NO_OP, new byte[0])));
-        }
-        overwriteWith(new LogEntry(ENTRIES + 1, term, Kind.BARRIER, new byte[] {2}));
-        Files.delete(folder.resolve("digests"));
-
-        try (var log = open()) {
-            List<LogEntry> given = log.repair().entriesFor(ENTRIES + 1, ENTRIES + 1, log.fingerprintAt(ENTRIES + 2), 1);
-            assumeTrue(given.isEmpty(), "expected failure: a changed barrier that has no digest is handed on");
-        }
-    }
-
-    /** The fault may as well be the offset index's, which can be worked out again. */
-    @Test
-    void oneThatNobodyCanSupplyIsKeptForGood() throws IOException {
-        disk.tamper(new Segment(1, 1).offsetIndex(folder), bytes -> {
-            bytes[bytes.length - 13] ^= (byte) 0xff;
-            return bytes;
-        });
-        Files.delete(folder.resolve("digests"));
-
-        try (var log = open()) {
-            assertThat(log.repair().repair(1, (_, _, _) -> List.of()).firstUnreadableIndex())
-                    .isPositive();
-            assertThat(log.repair().keepSuspects()).isEqualTo(1);
-            assertThat(log.repair().repair(1, (_, _, _) -> List.of()).firstUnreadableIndex())
-                    .isZero();
+            log.setAsideAfter(2);
+            expected.truncateAfter(2);
+            log.append(expected.grow(ENTRIES));
             expected.assertHeldBy(log);
         }
-        scrub();
-    }
-
-    /** As in the folder of an earlier release. */
-    @Test
-    void aScrubBringsBackDigestsThatAreMissingOrUnreadable() throws IOException {
-        Path digests = folder.resolve("digests");
-        byte[] whole = Files.readAllBytes(digests);
-        Files.delete(digests);
-        scrub();
-        assertThat(Files.readAllBytes(digests)).isEqualTo(whole);
-
-        disk.spoilSectorAt(digests, 0);
-        scrub();
-        assertThat(Files.readAllBytes(digests)).isEqualTo(whole);
-    }
-
-    @Test
-    void damageToTheDigestsCondemnsNoEntry() throws IOException {
-        Path digests = folder.resolve("digests");
-        byte[] whole = Files.readAllBytes(digests);
-        for (int at = 0; at < whole.length; at += 5) {
-            byte[] damaged = whole.clone();
-            damaged[at] ^= 1;
-            disk.tamper(digests, _ -> damaged);
-            scrub();
-            assertThat(Files.readAllBytes(digests)).isEqualTo(whole);
+        try (var log = open()) {
+            expected.assertHeldBy(log);
         }
     }
 
-    /** An earlier release replaces entries and leaves their digests. */
     @Test
-    void aPeersWordOverridesAStaleDigest() throws IOException {
-        LogEntry right = expected.entry(2);
-        LogEntry stale = changesOf(right).getFirst();
-        Path other = disk.path("/other");
-        try (var log = SegmentLog.openUnwatched(other, OPTIONS)) {
-            log.append(List.of(expected.entry(1), stale));
-        }
-        byte[] staleDigests = Files.readAllBytes(other.resolve("digests"));
-        disk.tamper(folder.resolve("digests"), _ -> staleDigests);
+    void aChangedTermCanBeRepairedInPlaceButAChangedMembershipCannot() throws IOException {
+        UnlinkedOutline right = outlineOf(new LogEntry(1, 1, Kind.CONFIGURATION, new byte[] {1}));
+
+        assertThat(outlineOf(new LogEntry(1, 2, Kind.CONFIGURATION, new byte[] {1}))
+                        .firstBeyondRepairBy(right))
+                .isEmpty();
+        assertThat(outlineOf(new LogEntry(1, 1, Kind.CONFIGURATION, new byte[] {2}))
+                        .firstBeyondRepairBy(right))
+                .hasValue(1);
+    }
+
+    /** An upgraded voter must work out what the others do, so this value never changes. */
+    @Test
+    void aLinkIsAHashOfTheFieldsThatTheFormatNames() throws Exception {
+        Fingerprint before = expected.fingerprintAt(UNLINKED + 1);
+        var sha = MessageDigest.getInstance("SHA-256");
+        var fields = before.link().writeTo(ByteBuffer.allocate(82));
+        fields.putLong(anchor.index()).putLong(anchor.term()).put((byte) 2).put((byte) 0);
+        before.chain().writeTo(fields).put(sha.digest(anchor.payload()), 0, 16);
 
         try (var log = open()) {
-            assertThat(log.repair().repair(2, expected.asPeer()).firstUnreadableIndex())
-                    .isZero();
+            assertThat(log.fingerprintAt(UNLINKED).isLinked()).isFalse();
+            assertThat(log.fingerprintAt(anchor.index()).link())
+                    .isEqualTo(ChainHash.readFrom(ByteBuffer.wrap(sha.digest(fields.array()))));
         }
-        scrub();
     }
 
-    @Test
-    void aSegmentThatWasCopiedHasItsDigestsAtOnce() throws IOException {
-        List<FinishedSegment> segments;
-        try (var log = open()) {
-            log.append(expected.grow(100));
-            segments = log.finishedSegments(0, log.lastIndex(), 3);
-        }
-        Path staging = disk.path("/staging");
-        Disk.createDirectory(staging);
-        for (FinishedSegment copy : segments) {
-            try (var file = Disk.openForWriting(copy.segment().file(staging))) {
-                Disk.write(file, 0, Files.readAllBytes(copy.segment().file(folder)));
-            }
-            assertThat(copy.verifyIn(staging, _ -> {})).isTrue();
-        }
-        Path other = disk.path("/other");
-
-        assertThat(SegmentAdoption.adopt(other, OPTIONS, staging, segments)).isTrue();
-
-        byte[] adopted = Files.readAllBytes(other.resolve("digests"));
-        assertThat(adopted).hasSize(12 * (int) segments.getLast().last().index());
-        assertThat(Files.readAllBytes(folder.resolve("digests"))).startsWith(adopted);
-    }
-
-    private void assertFoundAndRepaired(LogEntry changed) throws IOException {
-        long index = changed.index();
-        overwriteWith(changed);
+    private void assertFoundAndRepaired(LogEntry... changed) throws IOException {
         assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems())
-                .as("%s", changed)
+                .as("%s", changed[0])
                 .isNotEmpty();
-        try (var log = open()) {
-            assertThatThrownBy(() -> log.entry(index)).isInstanceOf(DamagedLogException.class);
-            assertThat(log.repair().entriesFor(index, index, log.fingerprintAt(ENTRIES), 1))
-                    .isEmpty();
-            expected.unreadableIn(log);
-
-            for (long segment : log.repair().damagedSegments()) log.repair().repair(segment, expected.asPeer());
-            expected.assertHeldBy(log);
-            assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
-        }
-    }
-
-    private void assertWithheldAndRepaired(LogEntry changed) throws IOException {
-        assertWithheldAndRepaired(changed, false);
-    }
-
-    private void assertWithheldAndRepaired(LogEntry changed, boolean withTheNextSegment) throws IOException {
-        long index = changed.index();
-        overwriteWith(changed);
-        Files.delete(folder.resolve("digests"));
         for (int start = 0; start < 2; start++) {
             try (var log = open()) {
-                assertThat(log.repair().entriesFor(index, index, log.fingerprintAt(ENTRIES), 1))
-                        .as("%s", changed)
-                        .isEmpty();
-                assertThatThrownBy(() -> log.entry(index)).isInstanceOf(DamagedLogException.class);
-                assertThatThrownBy(() -> log.termAt(index)).isInstanceOf(DamagedLogException.class);
-                assertThatThrownBy(() -> log.piece(index, 0, 1)).isInstanceOf(DamagedLogException.class);
-                assertThat(log.repair().scrub(index, _ -> {}).damagedEntries()).isPositive();
+                for (LogEntry entry : changed) {
+                    long index = entry.index();
+                    assertThatThrownBy(() -> log.entry(index), "%s", entry).isInstanceOf(DamagedLogException.class);
+                    if (entry.kind() == Kind.BATCH)
+                        assertThatThrownBy(() -> log.piece(index, 0, 1)).isInstanceOf(DamagedLogException.class);
+                    assertThat(log.repair().entriesFor(index, index, log.fingerprintAt(ENTRIES), 1))
+                            .isEmpty();
+                }
+                expected.unreadableIn(log);
+                if (start == 1) repair(log);
             }
         }
-        try (var log = open()) {
-            assertThat(log.repair().repair(index, expected.asPeer()).firstUnreadableIndex())
-                    .isZero();
-            if (withTheNextSegment) log.repair().repair(index + 1, expected.asPeer());
-            expected.assertHeldBy(log);
-            assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
-        }
-        scrub();
     }
 
-    private Segment lastSegment() throws IOException {
-        return SegmentCatalog.list(folder, ChainHead.EMPTY).getLast();
+    private void repair(SegmentLog log) {
+        for (int pass = 0; pass < 2; pass++) {
+            for (long segment : log.repair().damagedSegments().reversed())
+                log.repair().repair(segment, expected.asPeer());
+            expected.unreadableIn(log);
+        }
+        expected.assertHeldBy(log);
+        assertThat(log.repair().brokenAtIndex()).isZero();
+        assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
+    }
+
+    private static UnlinkedOutline outlineOf(SegmentLog log) {
+        var outline = new UnlinkedOutline.Builder();
+        while (outline.nextIndex() < log.anchor().firstLinkedIndex())
+            log.anchor().addNextTo(outline);
+        return outline.build();
+    }
+
+    private static UnlinkedOutline outlineOf(LogEntry only) {
+        var outline = new UnlinkedOutline.Builder();
+        outline.add(
+                LogRecord.following(new Fingerprint(0, 0, ChainHead.EMPTY), only, 0)
+                        .header(),
+                only.payload());
+        return outline.build();
     }
 
     private static List<LogEntry> changesOf(LogEntry entry) {
@@ -284,34 +272,39 @@ class ChangedRecordTest {
             byte[] payload = entry.payload().clone();
             payload[0] ^= 1;
             changes.add(new LogEntry(entry.index(), entry.term(), entry.kind(), payload));
-            changes.add(new LogEntry(entry.index(), entry.term(), Kind.CONFIGURATION, entry.payload()));
+            // As the first of the chain, a membership would have a shorter header.
+            if (entry.index() != UNLINKED + 1)
+                changes.add(new LogEntry(entry.index(), entry.term(), Kind.CONFIGURATION, entry.payload()));
         }
         return changes;
     }
 
-    private void overwriteWith(LogEntry changed) throws IOException {
-        Segment segment = SegmentCatalog.list(folder, ChainHead.EMPTY).reversed().stream()
-                .filter(each -> each.firstIndex() <= changed.index())
-                .findFirst()
-                .orElseThrow();
-        disk.tamper(segment.file(folder), bytes -> {
-            int at = 0;
-            for (long index = segment.firstIndex(); index < changed.index(); index++)
-                at += (int) Objects.requireNonNull(RecordHeader.decode(bytes, at, at))
-                        .recordBytes();
-            var record = LogRecord.following(expected.chainAt(changed.index() - 1), changed, 0);
-            ByteBuffer.wrap(bytes).position(at).put(record.header().encode(at)).put(record.payload());
-            return bytes;
-        });
+    private void overwriteWith(Forgery forgery, LogEntry... changed) throws IOException {
+        Fingerprint previous = expected.fingerprintAt(changed[0].index() - 1);
+        for (LogEntry entry : changed) {
+            var record = LogRecord.following(previous, entry, 0);
+            previous = record.header().fingerprint();
+            Segment segment = segmentOf(entry.index());
+            disk.tamper(segment.file(folder), bytes -> {
+                int at = 0;
+                for (long index = segment.firstIndex(); index < entry.index(); index++)
+                    at += (int) Objects.requireNonNull(RecordHeader.decode(bytes, at, at))
+                            .recordBytes();
+                byte[] header = record.header().encode(at);
+                System.arraycopy(
+                        header, 0, bytes, at, forgery == Forgery.CHECKSUMS ? RecordHeader.BYTES : header.length);
+                System.arraycopy(entry.payload(), 0, bytes, at + header.length, entry.payload().length);
+                return bytes;
+            });
+            if (forgery == Forgery.AND_NO_OFFSET_INDEX) Files.deleteIfExists(segment.offsetIndex(folder));
+        }
     }
 
-    private void scrub() {
-        try (var log = open()) {
-            for (long index = 1; index <= log.lastIndex(); )
-                index = log.repair().scrub(index, _ -> {}).lastIndex() + 1;
-            assertThat(log.repair().damagedSegments()).isEmpty();
-            expected.assertHeldBy(log);
-        }
+    private Segment segmentOf(long index) throws IOException {
+        return SegmentCatalog.list(folder, ChainHead.EMPTY).reversed().stream()
+                .filter(each -> each.firstIndex() <= index)
+                .findFirst()
+                .orElseThrow();
     }
 
     private SegmentLog open() {

@@ -7,6 +7,7 @@ import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.EntryLink;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.read.BatchCursor;
@@ -35,10 +36,11 @@ final class ExpectedLog {
     private final ChainHead origin;
     private final RandomGenerator random;
     private final List<LogEntry> entries = new ArrayList<>();
-    private final List<ChainHead> chains = new ArrayList<>();
+    private final List<Fingerprint> chains = new ArrayList<>();
     private final List<StoredEvent> events = new ArrayList<>();
     private long term = 1;
     private boolean controlRecords;
+    private boolean links;
     private int batchesLeftWithoutEvents;
 
     ExpectedLog(ChainHead origin, RandomGenerator random) {
@@ -49,6 +51,11 @@ final class ExpectedLog {
     /** From now on batches may end in control records, and runs of them hold nothing else. Until then it draws nothing for those. */
     void addControlRecords() {
         controlRecords = true;
+    }
+
+    /** The next barrier begins the entry chain. This draws nothing. */
+    void linkEntries() {
+        links = true;
     }
 
     static Event randomEvent(RandomGenerator random) {
@@ -70,17 +77,23 @@ final class ExpectedLog {
             if (random.nextInt(10) == 0) term++;
             switch (random.nextInt(10)) {
                 case 0 -> add(LogEntry.Kind.NO_OP, new byte[0], head());
-                case 1 ->
-                    add(
-                            LogEntry.Kind.BARRIER,
-                            Long.toString(random.nextLong()).getBytes(StandardCharsets.UTF_8),
-                            head());
+                case 1 -> add(LogEntry.Kind.BARRIER, barrier(Long.toString(random.nextLong())), head());
                 case 2 -> addBatch(new ChainHead(head().position(), new ChainHash(1, random.nextLong()), 0));
                 case 3 -> repeatLastEntry();
                 default -> addBatch(head());
             }
         }
         return List.copyOf(entries.subList(entries.size() - count, entries.size()));
+    }
+
+    LogEntry addBarrier(String text) {
+        add(LogEntry.Kind.BARRIER, barrier(text), head());
+        return entries.getLast();
+    }
+
+    private byte[] barrier(String text) {
+        byte[] payload = text.getBytes(StandardCharsets.UTF_8);
+        return links ? EntryLink.beginningTheChain(payload) : payload;
     }
 
     void truncateAfter(long index) {
@@ -100,7 +113,11 @@ final class ExpectedLog {
     }
 
     ChainHead chainAt(long index) {
-        return index == 0 ? origin : chains.get((int) index - 1);
+        return fingerprintAt(index).chain();
+    }
+
+    Fingerprint fingerprintAt(long index) {
+        return index == 0 ? new Fingerprint(0, 0, origin) : chains.get((int) index - 1);
     }
 
     LogEntry entry(long index) {
@@ -110,8 +127,7 @@ final class ExpectedLog {
     /** A healthy replica with these entries, which hands out a few at a time. */
     EntrySource asPeer() {
         return (first, last, anchor) -> {
-            var own = new Fingerprint(anchor.index(), entry(anchor.index()).term(), chainAt(anchor.index()));
-            assertThat(anchor).isEqualTo(own);
+            assertThat(anchor).isEqualTo(fingerprintAt(anchor.index()));
             return List.copyOf(entries.subList((int) first - 1, (int) Math.min(last, first + random.nextInt(8))));
         };
     }
@@ -147,7 +163,7 @@ final class ExpectedLog {
         for (LogEntry entry : entries) {
             damaged += rightOrDamaged(entry, () -> log.entry(entry.index()));
             damaged += rightOrDamaged(entry.term(), () -> log.termAt(entry.index()));
-            damaged += rightOrDamaged(chainAt(entry.index()), () -> log.chainAt(entry.index()));
+            damaged += rightOrDamaged(fingerprintAt(entry.index()), () -> log.fingerprintAt(entry.index()));
         }
         for (StoredEvent event : events) {
             long position = event.position().value();
@@ -209,6 +225,6 @@ final class ExpectedLog {
 
     private void add(LogEntry.Kind kind, byte[] payload, ChainHead chain) {
         entries.add(new LogEntry(entries.size() + 1, term, kind, payload));
-        chains.add(chain);
+        chains.add(EntryLink.fingerprintOf(entries.getLast(), fingerprintAt(chains.size()), chain));
     }
 }

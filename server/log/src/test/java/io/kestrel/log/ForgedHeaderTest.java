@@ -1,6 +1,7 @@
 package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.log.batch.Batch;
@@ -10,6 +11,7 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.memory.MemoryDisk;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
@@ -63,10 +65,10 @@ class ForgedHeaderTest {
         List<LogEntry> entries = entriesWithAForgery(4, 5, 1);
         Path folder = write("/log", entries.subList(0, 3));
         byte[] mark = Files.readAllBytes(folder.resolve("synced"));
-        byte[] digests = Files.readAllBytes(folder.resolve("digests"));
+
         write("/log", entries.subList(3, 4));
         disk.tamper(folder.resolve("synced"), _ -> mark);
-        disk.tamper(folder.resolve("digests"), _ -> digests);
+
         wipeStarts(folder, entries, 4);
 
         try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
@@ -136,6 +138,19 @@ class ForgedHeaderTest {
         List<LogEntry> entries = entriesWithAForgery(3, 2, 1);
         Path folder = write("/log", entries);
         wipeStarts(folder, entries, 1, 3);
+        assertHeals(folder, entries);
+    }
+
+    /** No real header is left that would contradict it. */
+    @Test
+    void oneThatClaimsAnEntryWhoseOwnHeaderIsGoneIsNotBelieved() throws IOException {
+        List<LogEntry> entries = entriesWithAForgery(3, 2, 1);
+        Path folder = write("/log", entries);
+        wipeStarts(folder, entries, 1, 2, 3);
+
+        try (var log = SegmentLog.openUnwatched(folder, OPTIONS)) {
+            assertThatThrownBy(() -> log.entry(2)).isInstanceOf(DamagedLogException.class);
+        }
         assertHeals(folder, entries);
     }
 
@@ -209,7 +224,8 @@ class ForgedHeaderTest {
         var data = ByteBuffer.allocate(probe.length());
         while (data.hasRemaining()) {
             int at = start + data.position();
-            byte[] forged = new RecordHeader(claimed, LogEntry.Kind.NO_OP, false, 0, 0, claimedIndex - 1).encode(at);
+            byte[] forged =
+                    new RecordHeader(claimed, LogEntry.Kind.NO_OP, false, 0, 0, claimedIndex - 1, null).encode(at);
             forged[VERSION_AT] = (byte) version;
             Bytes.putInt(forged, 0, Bytes.checksum(forged, Integer.BYTES, forged.length) ^ at);
             data.put(forged);

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Six entries were acknowledged, and a power cut has left the mark and the digests at the third. Then the disk fails too. */
+/** Six entries were acknowledged, and a power cut has left the mark at the third. Then the disk fails too. */
 class LaggingMarkTest {
     private static final LogOptions OPTIONS =
             LogOptions.tiny().withSegmentBytes(20_000).withPrepareBytes(0);
@@ -56,10 +56,9 @@ class LaggingMarkTest {
         crashing.append(entries.subList(0, MARKED));
         crashing.keepUp();
         laggingMark = Files.readAllBytes(folder.resolve("synced"));
-        byte[] digests = Files.readAllBytes(folder.resolve("digests"));
+
         for (LogEntry entry : entries.subList(MARKED, ACKNOWLEDGED)) crashing.append(List.of(entry));
         disk.tamper(folder.resolve("synced"), _ -> laggingMark);
-        disk.tamper(folder.resolve("digests"), _ -> digests);
     }
 
     @Test
@@ -146,10 +145,10 @@ class LaggingMarkTest {
     }
 
     @Test
-    void alsoIfTheDigestsAreGone() throws IOException {
+    void alsoIfItsOffsetIndexIsGone() throws IOException {
         replaceWhatAReadFaultHides(ACKNOWLEDGED);
         deleteTheLastFile();
-        Files.delete(folder.resolve("digests"));
+        Files.delete(FIRST.offsetIndex(folder));
 
         assertLostForGood();
     }
@@ -173,22 +172,33 @@ class LaggingMarkTest {
         }
     }
 
-    /** The digests side with the log. */
+    /** It may as well name an entry of a file that is gone, and nothing else on the disk says which. No entry is dropped. */
     @Test
-    void anotherLogsMarkIsNoLoss() throws IOException {
+    void aMarkThatNamesAnEntryOfALaterTermCountsAsALoss() throws IOException {
+        takeTheMarkOfALogThatHolds(new LogEntry(1, 2, LogEntry.Kind.BARRIER, new byte[1]));
+
         try (var log = open()) {
-            log.repair().scrub(1, _ -> {});
+            assertThat(log.recovery().mayHaveLostAcknowledgedData()).isTrue();
+            for (LogEntry entry : entries) assertThat(log.entry(entry.index())).isEqualTo(entry);
         }
-        Path other = disk.path("/other");
-        try (var log = SegmentLog.openUnwatched(other, OPTIONS)) {
-            log.append(List.of(new LogEntry(1, 2, LogEntry.Kind.BARRIER, new byte[1])));
-        }
-        byte[] foreign = Files.readAllBytes(other.resolve("synced"));
-        disk.tamper(folder.resolve("synced"), _ -> foreign);
+    }
+
+    @Test
+    void oneThatNamesAnEntryWhichALaterTermHasReplacedDoesNot() throws IOException {
+        takeTheMarkOfALogThatHolds(new LogEntry(1, 0, LogEntry.Kind.BARRIER, new byte[1]));
 
         try (var log = open()) {
             assertThat(log.recovery()).isEqualTo(new RecoveryResult(0, 0));
         }
+    }
+
+    private void takeTheMarkOfALogThatHolds(LogEntry entry) throws IOException {
+        Path other = disk.path("/other");
+        try (var log = SegmentLog.openUnwatched(other, OPTIONS)) {
+            log.append(List.of(entry));
+        }
+        byte[] foreign = Files.readAllBytes(other.resolve("synced"));
+        disk.tamper(folder.resolve("synced"), _ -> foreign);
     }
 
     /** Or the mark would lag with no power cut, and pass for exact. */

@@ -77,6 +77,11 @@ final class LogSimulation {
         return this;
     }
 
+    LogSimulation withLinks() {
+        expected.linkEntries();
+        return this;
+    }
+
     /** Any finished segment may be compressed, so truncations and a lost end of the log reach compressed ones too. */
     LogSimulation withCompression() {
         compresses = true;

@@ -31,6 +31,18 @@ class LogSimulationTest {
         if (Long.getLong("seed") == null) assertThat(compressions.get()).isGreaterThan(5 * runs.get());
     }
 
+    @Test
+    void soItDoesWithTheEntryChain() {
+        everySeed(1000, simulation -> simulation.withLinks().run());
+        everySeed(
+                1000,
+                simulation -> simulation
+                        .withLinks()
+                        .withControlRecords()
+                        .withCompression()
+                        .run());
+    }
+
     private static void everySeed(int usualCount, Consumer<LogSimulation> run) {
         long first = Long.getLong("seed", 0);
         long count = Long.getLong("seeds", Long.getLong("seed") == null ? usualCount : 1);

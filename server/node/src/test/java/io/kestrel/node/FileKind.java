@@ -29,7 +29,7 @@ enum FileKind {
     IMPORT(Worth.NONE, "import/.*"),
     LOCK(Worth.NONE, "lock"),
     PLACED(Worth.NONE, "(log/)?placed(-.*)?|synced"),
-    DISPUTED_ENTRIES(Worth.OPTIONAL, "disputed-entries"),
+
     SCRUB_PLACE(Worth.NONE, "scrub-place"),
 
     LAST_SEGMENT(Worth.NEEDED, "log/[0-9-]+\\.log"),
@@ -42,8 +42,7 @@ enum FileKind {
     LOST(Worth.OPTIONAL, "log/lost"),
     /** Any one of its three slots will do, and a power cut may tear one. */
     SYNCED(Worth.NONE, "log/synced"),
-    /** Each row has its own checksum, and a power cut may tear one. */
-    DIGESTS(Worth.NONE, "log/digests"),
+    OUTLINE(Worth.OPTIONAL, "log/outline"),
     RESERVE(Worth.NONE, "log/reserve"),
 
     INDEX_CURRENT(Worth.NEEDED, "index/CURRENT"),

@@ -113,16 +113,16 @@ class GuttedFolderTest {
                 .contains("archive-seen");
     }
 
-    /** A power cut may tear a row. */
+    /** It is worked out again. */
     @Test
-    void aDamagedDigestIsOnlyNoted() throws IOException {
+    void aDamagedOutlineIsOnlyNoted() throws IOException {
         problemsWithout(_ -> false);
         assertThat(FolderCheck.of(copy, _ -> {}).notes()).isEmpty();
 
-        FolderCheck check = checkWithAFlippedBitIn("log/digests");
+        FolderCheck check = checkWithAFlippedBitIn("log/outline");
 
         assertThat(check.problems()).isEmpty();
-        assertThat(check.notes()).singleElement().asString().contains("digests");
+        assertThat(check.notes()).singleElement().asString().contains("outline");
     }
 
     private FolderCheck checkWithAFlippedBitIn(String name) throws IOException {

@@ -38,7 +38,6 @@ final class Specimens {
             FileKind.LINEAGE,
             FileKind.FOUNDING_RESTORES,
             FileKind.BEHIND_ARCHIVE,
-            FileKind.DISPUTED_ENTRIES,
             FileKind.RESTORED,
             FileKind.RESTORE_ID,
             FileKind.IMPORT);
@@ -145,7 +144,6 @@ final class Specimens {
             case FOUNDING_RESTORES ->
                 new FoundingRestores(workshop).save(new UUID(1, 2), List.of(new UUID(3, 4).toString()));
             case BEHIND_ARCHIVE -> new CheckedFile(workshop.resolve("behind-archive"), 1).write(new byte[72]);
-            case DISPUTED_ENTRIES -> new CheckedFile(workshop.resolve("disputed-entries"), 1).write(new byte[0]);
             case RESTORED, RESTORE_ID -> {
                 try (var restored = SegmentLog.open(log, LogOptions.tiny())) {
                     appendSales(restored, 1, RestoreMark.TERM, "restored");

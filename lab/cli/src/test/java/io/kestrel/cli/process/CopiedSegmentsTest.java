@@ -10,6 +10,7 @@ import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.LogRecord;
@@ -253,16 +254,17 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
         assertThat(logOfEveryNode()).hasSize(FILLER_EVENTS);
     }
 
-    /** Rewrites each membership in its first segment. */
+    /** Rewrites each membership from before the entry chain began, which only the other voters can tell a copier of. */
     private static void forgeMemberships(LocalNode node, Voters voters) throws IOException {
         byte[] payload = voters.writeTo(new Encoder()).toBytes();
         Path file = new Segment(1, 1).file(node.dataDir().resolve("log"));
         byte[] bytes = Files.readAllBytes(file);
         for (int at = 0; at < bytes.length && RecordHeader.decode(bytes, at, at) instanceof RecordHeader header; ) {
-            if (header.kind() == LogEntry.Kind.CONFIGURATION) {
+            if (header.kind() == LogEntry.Kind.CONFIGURATION && header.link() == null) {
                 assertThat(payload).hasSize(header.payloadBytes());
                 var entry = new LogEntry(header.index(), header.fingerprint().term(), header.kind(), payload);
-                RecordHeader forged = LogRecord.following(header.chain(), entry, header.syncedThrough())
+                RecordHeader forged = LogRecord.following(
+                                new Fingerprint(0, 0, header.chain()), entry, header.syncedThrough())
                         .header();
                 ByteBuffer.wrap(bytes).position(at).put(forged.encode(at)).put(payload);
             }
@@ -271,7 +273,6 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
         Files.write(file, bytes, StandardOpenOption.WRITE);
         // Or the node might put it right before it is copied.
         Files.delete(new Segment(1, 1).offsetIndex(node.dataDir().resolve("log")));
-        Files.delete(file.resolveSibling("digests"));
     }
 
     /** These tests edit plain segments, which a node on a nearly full disk would compress at once. */

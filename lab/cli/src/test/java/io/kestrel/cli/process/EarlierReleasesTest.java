@@ -1,15 +1,23 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.consensus.seal.SealDirectory;
+import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.segment.LogOptions;
+import io.kestrel.log.segment.RecordHeader;
+import io.kestrel.log.segment.Segment;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Query;
@@ -55,7 +63,74 @@ class EarlierReleasesTest extends RealProcessTest {
                         "at the newest format",
                         status -> status.details().get("entryFormat") instanceof Number format
                                 && format.intValue() == EntryFormat.NEWEST));
+        cluster.nodes().forEach(EarlierReleasesTest::awaitItsAnchor);
         assertThat(kestrel("verify").succeeded().out()).isNotEmpty();
+    }
+
+    /** Without its digests nothing on that disk shows the change, and the other two voters outvote it in the anchor. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTermThatChangedBeforeTheUpgradeIsPutRightAndSoIsOneThatChangesAfterIt(boolean hasDigests) throws IOException {
+        ClusterOptions options = unpackedCluster("2f8ca06c");
+        Path log = dir.resolve("earlier/n2/log");
+        long term = raiseTheTermOf(100, log);
+        if (hasDigests) assertUnreadable(100, log);
+        else Files.delete(log.resolve("digests"));
+
+        start(options);
+
+        assertHoldsSales(240);
+        LocalNode changed = cluster.node("n2");
+        cluster.nodes().forEach(EarlierReleasesTest::awaitItsAnchor);
+        awaitARepairOn(changed);
+        changed.stop();
+        assertThat(log.resolve("digests")).doesNotExist();
+        assertThat(raiseTheTermOf(100, log)).isEqualTo(term);
+        assertUnreadable(100, log);
+        changed.start();
+        awaitARepairOn(changed);
+        assertThat(kestrel("verify").succeeded().out()).isNotEmpty();
+    }
+
+    private static void awaitItsAnchor(LocalNode node) {
+        node.await("anchored", status -> status.details().toString().contains("anchored=true"));
+    }
+
+    private static void awaitARepairOn(LocalNode node) {
+        node.await(
+                "repaired",
+                status -> status.ready() && status.details().toString().contains("repairedEntries=1"));
+    }
+
+    private static void assertUnreadable(long index, Path folder) {
+        try (var log = SegmentLog.open(folder, LogOptions.defaults())) {
+            assertThatThrownBy(() -> log.entry(index)).isInstanceOf(DamagedLogException.class);
+            assertThatThrownBy(() -> log.termAt(index)).isInstanceOf(DamagedLogException.class);
+        }
+    }
+
+    /** With a right checksum. Returns the term that it had. */
+    private static long raiseTheTermOf(long index, Path log) throws IOException {
+        Path file = new Segment(1, 1).file(log);
+        byte[] bytes = Files.readAllBytes(file);
+        for (int at = 0; ; ) {
+            RecordHeader header = Objects.requireNonNull(RecordHeader.decode(bytes, at, at));
+            if (header.index() == index) {
+                var entry = new Fingerprint(index, header.fingerprint().term() + 1, header.chain());
+                var changed = new RecordHeader(
+                        entry,
+                        header.kind(),
+                        header.chained(),
+                        header.payloadBytes(),
+                        header.payloadChecksum(),
+                        header.syncedThrough(),
+                        null);
+                Files.write(
+                        file, ByteBuffer.wrap(bytes).put(at, changed.encode(at)).array());
+                return header.fingerprint().term();
+            }
+            at += (int) header.recordBytes();
+        }
     }
 
     @Test

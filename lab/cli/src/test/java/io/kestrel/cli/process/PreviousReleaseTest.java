@@ -67,6 +67,36 @@ class PreviousReleaseTest extends ArchiveFixture {
         assertThat(backedUp).isNotEmpty().isEqualTo(log.subList(0, backedUp.size()));
     }
 
+    @Test
+    @Timeout(value = 20, unit = TimeUnit.MINUTES)
+    void onceEveryVoterHasMovedItsLogIsChainedAndAnchoredWhileItSells() throws IOException {
+        PreviousRelease previous = PreviousRelease.findOrBuild();
+        String archive = archiveFolder().toString();
+        Path seals = SealDirectory.usual().path().resolve("test-" + dir.getFileName());
+        closedAfterwards(() -> Folders.delete(seals));
+        cluster = closedAfterwards(LocalCluster.prepare(archivingTo(
+                        archive, options(3).replicas(1))
+                .customise(spec -> {
+                    ofThisBuild.put(spec.id(), spec.plusArguments("--seal-dir", seals.toString()));
+                    return previous.runs(Objects.requireNonNull(ofThisBuild.get(spec.id())));
+                })));
+        cluster.nodes().forEach(PreviousReleaseTest::launch);
+        cluster.found();
+        cluster.awaitReady();
+        Buyers buyers = startBuyers();
+
+        for (String id : List.of("r4", "n1", "n2", "n3")) restart(id, UnaryOperator.identity(), buyers);
+        refill("n2", "n1", buyers);
+
+        for (LocalNode node : cluster.nodes())
+            node.await("anchored", status -> status.details().toString().contains("anchored=true"));
+        List<StoredEvent> log = audit(buyers);
+        kestrel("verify").succeeded();
+        awaitArchived();
+        cluster.killAll();
+        assertThat(logRestoredFrom(archive, "from-archive")).isEqualTo(log);
+    }
+
     private void restart(String id, UnaryOperator<NodeSpec> release, Buyers buyers) {
         LocalNode node = cluster.node(id);
         node.stop();

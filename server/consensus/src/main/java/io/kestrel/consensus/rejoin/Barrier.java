@@ -3,6 +3,7 @@ package io.kestrel.consensus.rejoin;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.batch.EntryLink;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -54,10 +55,11 @@ public record Barrier(
         out.number(format).texts(unsealed);
         if (format >= EntryFormat.CHAINED_ENTRIES) out.textMap(notes);
         byte[] body = out.toBytes();
-        return ByteBuffer.allocate(MARK.length + body.length)
+        byte[] bytes = ByteBuffer.allocate(MARK.length + body.length)
                 .put(MARK)
                 .put(body)
                 .array();
+        return format >= EntryFormat.CHAINED_ENTRIES ? EntryLink.beginningTheChain(bytes) : bytes;
     }
 
     public static Barrier parse(byte[] payload) {

@@ -4,8 +4,6 @@ import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.log.io.Bytes;
 import io.kestrel.model.StoredEvent;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -264,13 +262,7 @@ public final class Batch {
     }
 
     private static ChainHash digest(byte[] bytes) {
-        try {
-            var sha = MessageDigest.getInstance("SHA-256");
-            sha.update(bytes, VERSION, bytes.length - VERSION);
-            return getHash(sha.digest(), 0);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
+        return ChainHash.of(bytes, VERSION);
     }
 
     private static ChainHash getHash(byte[] bytes, int at) {

@@ -1,12 +1,25 @@
 package io.kestrel.log.batch;
 
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** The first 128 bits of a SHA-256 that covers a batch or an entry and, through it, every one before it. */
 public record ChainHash(long high, long low) {
     public static final ChainHash ZERO = new ChainHash(0, 0);
     public static final int BYTES = 2 * Long.BYTES;
+
+    /** Of the bytes from there to the end. */
+    public static ChainHash of(byte[] bytes, int from) {
+        try {
+            var sha = MessageDigest.getInstance("SHA-256");
+            sha.update(bytes, from, bytes.length - from);
+            return readFrom(ByteBuffer.wrap(sha.digest()));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
 
     public ByteBuffer writeTo(ByteBuffer out) {
         return out.putLong(high).putLong(low);

@@ -11,7 +11,6 @@ import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.segment.DamageList;
-import io.kestrel.log.segment.EntryDigests;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.OffsetIndexFile;
 import io.kestrel.log.segment.Offsets;
@@ -100,7 +99,7 @@ public final class LogReader {
     public long term(long index) {
         if (index < 1 || index > catalog.tip().index()) return 0;
         SegmentTable table = catalog.tableInMemory(catalog.ofIndex(index).segment());
-        long term = table == null || !table.isProven() || damage.suspects.isWithheld(index) ? 0 : table.term(index);
+        long term = table == null || !table.isProven() || catalog.unlinked.covers(index) ? 0 : table.term(index);
         if (table == null && sequentialReads.header(index) instanceof RecordHeader next && isOwn(next))
             return next.fingerprint().term();
         try {
@@ -119,7 +118,8 @@ public final class LogReader {
     public LogRecord recordInOrder(long index, Proof proof) {
         if (index <= catalog.tip().index()
                 && sequentialReads.record(index, Long.MAX_VALUE) instanceof LogRecord next
-                && isOwn(next.header())) return next;
+                && isOwn(next.header())
+                && hasItsPayload(next)) return next;
         List<Segment> catalogued = catalog.segments();
         return read(By.INDEX, index, proof, (records, offsets) -> beginScanState(catalogued, records, offsets, index));
     }
@@ -128,7 +128,8 @@ public final class LogReader {
     public Optional<LogRecord> recordInOrder(long index, Proof proof, long mostBytes) {
         if (index <= catalog.tip().index()
                 && sequentialReads.record(index, mostBytes) instanceof LogRecord next
-                && isOwn(next.header())) return Optional.of(next);
+                && isOwn(next.header())
+                && hasItsPayload(next)) return Optional.of(next);
         List<Segment> catalogued = catalog.segments();
         return read(By.INDEX, index, proof, (records, offsets) -> {
             if (headerAt(records, offsets.entry(index), index) instanceof RecordHeader header
@@ -145,18 +146,19 @@ public final class LogReader {
         return read(By.INDEX, index, proof, (records, offsets) -> {
             int recordAt = offsets.entry(index);
             RecordHeader header = headerAt(records, recordAt, index);
-            if (header == null || !isVouchedFor(header, offsets)) return null;
+            if (header == null || !isAsWritten(header, offsets)) return null;
             return PieceReader.read(records, recordAt, header, offset, mostBytes);
         });
     }
 
-    /** The digest of the chain that an entry follows. Only the start of its batch is held, which may be a large one. */
+    /** The digest of the chains that an entry follows. Only the start of its batch is held, which may be a large one. */
     public long segmentDigestBefore(long index) {
         RecordHeader header = header(index, Proof.REQUIRED);
         byte[] start = piece(index, Proof.REQUIRED, 0, Batch.HEADER_BYTES).toArray();
         return header.chained()
-                ? SegmentDigests.of(Batch.firstPositionIn(start) - 1, Batch.previousHashIn(start))
-                : SegmentDigests.of(header.chain());
+                ? SegmentDigests.of(
+                        Batch.firstPositionIn(start) - 1, Batch.previousHashIn(start), header.previousLink())
+                : SegmentDigests.of(header.chain().position(), header.chain().hash(), header.previousLink());
     }
 
     /** The record of the chained batch that holds {@code position}. */
@@ -168,7 +170,8 @@ public final class LogReader {
     public Optional<LogRecord> recordHolding(long position, long mostBytes) {
         if (position <= catalog.tip().chain().position()
                 && sequentialReads.recordHolding(position, mostBytes) instanceof LogRecord next
-                && isOwn(next.header())) return Optional.of(next);
+                && isOwn(next.header())
+                && hasItsPayload(next)) return Optional.of(next);
         List<Segment> catalogued = catalog.segments();
         return read(By.POSITION, position, Proof.REQUIRED, (records, offsets) -> {
             long index = offsets.indexReaching(position);
@@ -206,9 +209,7 @@ public final class LogReader {
     }
 
     public static @Nullable RecordHeader headerAt(SegmentFile records, int offset, long index) throws IOException {
-        byte[] bytes = new byte[RecordHeader.BYTES];
-        if (offset < 0 || records.read(offset, bytes, 0) < bytes.length) return null;
-        RecordHeader header = RecordHeader.decode(bytes, 0, offset);
+        RecordHeader header = offset < 0 ? null : records.headerAt(offset);
         return header != null && header.index() == index ? header : null;
     }
 
@@ -218,18 +219,17 @@ public final class LogReader {
         if (header == null || !isAsWritten(header, offsets)) return null;
         if (header.payloadBytes() > MAX_UNCHECKED_BYTES && header.recordBytes() > records.size() - offset) return null;
         byte[] payload = new byte[header.payloadBytes()];
-        int read = records.read((long) offset + RecordHeader.BYTES, payload, 0);
-        return read < payload.length ? null : LogRecord.verified(header, payload);
+        int read = records.read((long) offset + header.headerBytes(), payload, 0);
+        LogRecord record = read < payload.length ? null : LogRecord.verified(header, payload);
+        return record != null && hasItsPayload(record) ? record : null;
     }
 
-    /** The offsets say nothing of an entry's kind, and only for a batch of the chain is that beyond doubt. */
     private boolean isAsWritten(RecordHeader header, Offsets offsets) throws IOException {
-        return isVouchedFor(header, offsets)
-                && (header.isChainedBatch() || !EntryDigests.contradict(catalog.directory, header));
+        return offsets.vouchesFor(header) && !catalog.unlinked.forOneRead().contradicts(header);
     }
 
-    private boolean isVouchedFor(RecordHeader header, Offsets offsets) throws IOException {
-        return offsets.vouchesFor(header) && !damage.suspects.isWithheld(header.index());
+    private boolean hasItsPayload(LogRecord record) {
+        return !catalog.unlinked.forOneRead().contradictsThePayloadOf(record);
     }
 
     private static byte @Nullable [] eventAt(SegmentFile records, Offsets.Extent extent, long position)
@@ -313,9 +313,8 @@ public final class LogReader {
     }
 
     private void rebuildOffsets(SegmentCatalog.Span span) throws IOException {
-        var scan = SegmentScan.of(
-                catalog, damage.suspects, span.segment(), catalog.lastIndexOf(span), null, _ -> {}, _ -> {});
-        // First, since the table vouches for the scan's suspects too.
+        var scan = SegmentScan.of(catalog, span.segment(), catalog.lastIndexOf(span), null, _ -> {});
+
         damage.note(scan);
         catalog.remember(scan.table());
         repairOffsetIndex(scan);
@@ -323,15 +322,13 @@ public final class LogReader {
 
     public void repairOffsetIndex(SegmentScan scan) throws IOException {
         Segment segment = scan.table().segment();
-        if (scan.holes().isEmpty()
-                && scan.table().isProven()
-                && !damage.hasSuspectsIn(scan)
-                && !scan.matchesOffsetIndex(catalog.directory)) {
+        if (scan.holes().isEmpty() && scan.table().isProven() && !scan.matchesOffsetIndex(catalog.directory)) {
+
             // A new file also leaves any bad sector behind.
             Path old = segment.offsetIndex(catalog.directory);
             if (Files.exists(old)) Disk.unlessFull(() -> new Quarantine(catalog.directory).move(old));
             Files.deleteIfExists(old);
-            if (catalog.writeOffsetIndex(scan.table(), Objects.requireNonNull(scan.chainAtEnd()))) {
+            if (catalog.writeOffsetIndex(scan.table(), Objects.requireNonNull(scan.end()))) {
                 damage.offsetIndexRebuilt();
                 LOG.warn("{} was missing or damaged, and has been rebuilt", segment.offsetIndex(catalog.directory));
             }

@@ -20,7 +20,7 @@ final class PieceReader {
     /** Null if the bytes are not those that the header describes. */
     static @Nullable EntryPiece read(SegmentFile records, long recordAt, RecordHeader header, int offset, int mostBytes)
             throws IOException {
-        long payloadAt = recordAt + RecordHeader.BYTES;
+        long payloadAt = recordAt + header.headerBytes();
         if (offset == 0 && !isIntact(records, payloadAt, header)) return null;
         int from = Math.min(offset, header.payloadBytes());
         byte[] bytes = new byte[Math.min(mostBytes, header.payloadBytes() - from)];

@@ -41,7 +41,7 @@ public final class SegmentDigestResolver {
         if (damage.brokenAtIndex() != 0 || index < 1 || index > catalog.tip().index()) return;
         try {
             catalog.segmentDigests.confirmByAnchor(
-                    reader.header(index, LogReader.Proof.REQUIRED).chain());
+                    reader.header(index, LogReader.Proof.REQUIRED).fingerprint());
         } catch (DamagedLogException beingRepaired) {
             // The walk goes on once that is done.
         }
@@ -88,7 +88,7 @@ public final class SegmentDigestResolver {
 
     private boolean endsOtherwise(long index, long segmentDigest) {
         try {
-            return SegmentDigests.of(reader.header(index, LogReader.Proof.NONE).chain()) != segmentDigest;
+            return SegmentDigests.of(reader.header(index, LogReader.Proof.NONE).fingerprint()) != segmentDigest;
         } catch (DamagedLogException beingRepaired) {
             return false;
         }

@@ -165,7 +165,7 @@ public final class SequentialReadDetector implements Closeable {
 
     private static @Nullable LogRecord recordAt(SegmentReader in, Place place) throws IOException {
         return LogRecord.verified(
-                place.header, in.bytesAt(place.offset + RecordHeader.BYTES, place.header.payloadBytes()));
+                place.header, in.bytesAt(place.offset + place.header.headerBytes(), place.header.payloadBytes()));
     }
 
     private static void end(ScanState scanState) {

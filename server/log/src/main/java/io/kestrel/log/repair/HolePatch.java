@@ -6,13 +6,13 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.io.Quarantine;
-import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentTable;
+import io.kestrel.log.segment.UnlinkedOutline;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -57,10 +57,6 @@ final class HolePatch implements Closeable {
         this.offset = hole.offset();
     }
 
-    long firstIndex() {
-        return hole.firstIndex();
-    }
-
     long nextIndex() {
         return last.index() + 1;
     }
@@ -87,7 +83,7 @@ final class HolePatch implements Closeable {
     private void begin() throws IOException {
         // The last segment's records are known one by one, so there a hole holds no intact one.
         if (hole.isWholeFile() && !segment.equals(catalog.tail().segment())) {
-            draft = SegmentDraft.toReplace(catalog, segment, last.chain());
+            draft = SegmentDraft.toReplace(catalog, segment, last);
             if (draft == null) catalog.remember(new SegmentTable(segment));
             return;
         }
@@ -106,7 +102,9 @@ final class HolePatch implements Closeable {
             } catch (MalformedBatchException e) {
                 return rejected(entry);
             }
-            LogRecord record = LogRecord.following(reached.chain(), entry, reached.index());
+            LogRecord record = LogRecord.following(reached, entry, reached.index());
+            if (catalog.unlinked.outline() instanceof UnlinkedOutline outline && outline.contradicts(record))
+                return rejected(entry);
             reached = record.header().fingerprint();
             end += record.header().recordBytes();
             boolean mustEndTheHole = entry.index() == hole.lastIndex() && hole.endOffset() != Hole.OPEN;
@@ -138,7 +136,7 @@ final class HolePatch implements Closeable {
             advance(draft, end, records.get(to - 1).header().fingerprint());
             return to;
         }
-        EntryDigestWriter.replace(catalog.directory, records.subList(from, to));
+        catalog.unlinked.digests.erase(nextIndex(), records.get(to - 1).header().index());
 
         if (startsSegment) catalog.insert(segment);
         SegmentTable table = catalog.tableInMemory(segment);

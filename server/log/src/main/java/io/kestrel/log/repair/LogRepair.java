@@ -1,6 +1,5 @@
 package io.kestrel.log.repair;
 
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.MalformedBatchException;
@@ -12,7 +11,6 @@ import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.read.LogReader.Proof;
 import io.kestrel.log.segment.DamageList;
-import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
@@ -21,17 +19,14 @@ import io.kestrel.log.segment.SegmentDigests;
 import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.segment.SegmentTable;
-import io.kestrel.log.segment.Suspects;
 import io.kestrel.log.write.LogWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,18 +84,6 @@ public final class LogRepair {
         return damage.brokenAtIndex();
     }
 
-    /** The first of the {@link Suspects} that is withheld, or 0. */
-    public long firstSuspect() {
-        return damage.suspects.withheldIn(1, Long.MAX_VALUE).stream()
-                .findFirst()
-                .orElse(0L);
-    }
-
-    /** Takes them as they are, and returns how many they were. For when no peer can supply them. */
-    public int keepSuspects() {
-        return damage.suspects.keepAll();
-    }
-
     /** How often entries have been written into a segment. That leaves it plain, if it was compressed. */
     public long repairedSegments() {
         return repairedSegments.get();
@@ -117,12 +100,7 @@ public final class LogRepair {
 
     /** Checks the segment that holds {@code index} and repairs its offset index. {@code onBytesRead} may block to slow it. */
     public Scrubbed scrub(long index, LongConsumer onBytesRead) {
-        return scrub(index, onBytesRead, _ -> {});
-    }
-
-    /** @param onRecord hears of the intact records in order, and from the first again if a truncation gets in between */
-    public Scrubbed scrub(long index, LongConsumer onBytesRead, Consumer<LogRecord> onRecord) {
-        Inspection found = inspect(index, onBytesRead, onRecord);
+        Inspection found = inspect(index, onBytesRead);
         long damaged = found.holes().stream()
                 .mapToLong(hole -> hole.lastIndex() - hole.firstIndex() + 1)
                 .sum();
@@ -172,26 +150,6 @@ public final class LogRepair {
     }
 
     /**
-     * Fetches all of the finished segment that holds {@code index} again, though no checksum finds fault with it. It stays as it
-     * is unless all of it arrives. One thread at a time, with {@link #repair}.
-     *
-     * @param anchor a later entry, since any of the segment's own may be the wrong one
-     * @return the number of entries that were replaced
-     */
-    public long refetch(long index, Fingerprint anchor, EntrySource source) {
-        Inspection old = inspect(index);
-        long firstIndex = old.segment().firstIndex();
-        if (catalog.ofIndex(index).next() == null
-                || !(fingerprint(firstIndex - 1, Proof.REQUIRED).orElse(null) instanceof Fingerprint before)) return 0;
-        long replaced = fill(old, Hole.allOf(old.segment(), old.lastIndex()), before, anchor, source);
-        if (replaced == 0) return 0;
-        repairedSegments.incrementAndGet();
-        // Its offset index still vouches for the old entries.
-        inspect(firstIndex);
-        return replaced;
-    }
-
-    /**
      * The other side of {@link EntrySource#fetch}: as many of those entries as are readable here, stopping once they
      * reach {@code maxBytes}.
      */
@@ -221,12 +179,12 @@ public final class LogRepair {
         return fingerprint(index, Proof.IF_POSSIBLE);
     }
 
-    /** Whether this log's next entry is readable, and can follow that one by its term and its hash chain. */
+    /** Whether this log's next entry is readable, and can follow that one by its term and its hash chains. */
     public boolean continuesFrom(Fingerprint entry) {
         try {
             long next = entry.index() + 1;
             return reader.fingerprint(next, Proof.REQUIRED).term() >= entry.term()
-                    && reader.segmentDigestBefore(next) == SegmentDigests.of(entry.chain());
+                    && reader.segmentDigestBefore(next) == SegmentDigests.of(entry);
         } catch (DamagedLogException | NoSuchElementException e) {
             return false;
         }
@@ -265,15 +223,18 @@ public final class LogRepair {
         throw new UncheckedIOException(dying.getMessage(), dying);
     }
 
-    /** @param holes the scan's, and those that its suspects leave */
-    private record Inspection(Segment segment, long lastIndex, SegmentScan scan, List<Hole> holes, long truncations) {}
+    private record Inspection(Segment segment, long lastIndex, SegmentScan scan, long truncations) {
+        List<Hole> holes() {
+            return scan.holes();
+        }
+    }
 
     private Inspection inspect(long index) {
-        return inspect(index, _ -> {}, _ -> {});
+        return inspect(index, _ -> {});
     }
 
     /** Scans without the lock, and again if a truncation got in between. */
-    private Inspection inspect(long index, LongConsumer onBytesRead, Consumer<LogRecord> onRecord) {
+    private Inspection inspect(long index, LongConsumer onBytesRead) {
         try {
             while (true) {
                 long truncations = catalog.truncationsOnceSettled();
@@ -284,20 +245,15 @@ public final class LogRepair {
                 Fingerprint proven =
                         fingerprint(segment.firstIndex() - 1, Proof.REQUIRED).orElse(null);
                 if (proven != null && strays.setAsideAfter(proven, truncations)) continue;
-                ChainHead before = proven == null ? null : proven.chain();
-                var scan = SegmentScan.of(catalog, damage.suspects, segment, lastIndex, before, onBytesRead, onRecord);
+
+                var scan = SegmentScan.of(catalog, segment, lastIndex, proven, onBytesRead);
                 catalog.rewriting.lock();
                 try {
                     if (catalog.truncations() != truncations) continue;
                     damage.note(scan);
                     if (span.next() != null && span.equals(catalog.ofIndex(index))) adoptOffsets(scan);
                     else if (span.next() == null) fillInTheTail(scan);
-                    if (scan.fillsGapsInDigests() && !damage.hasSuspectsIn(scan))
-                        EntryDigestWriter.replace(catalog.directory, scan);
-                    List<Hole> holes = new ArrayList<>(scan.holes());
-                    holes.addAll(scan.asHoles(damage.suspects.withheldIn(segment.firstIndex(), lastIndex)));
-                    holes.sort(Comparator.comparingLong(Hole::firstIndex));
-                    return new Inspection(segment, lastIndex, scan, holes, truncations);
+                    return new Inspection(segment, lastIndex, scan, truncations);
                 } finally {
                     catalog.rewriting.unlock();
                 }
@@ -311,10 +267,8 @@ public final class LogRepair {
         SegmentTable tail = catalog.tail();
         Fingerprint last = readableFingerprint(scan.table().lastIndex()).orElse(null);
         boolean isWhole = scan.holes().isEmpty() && scan.brokenAtIndex() == 0;
-        if (isWhole
-                && tail.segment().equals(scan.table().segment())
-                && last != null
-                && last.chain().equals(scan.chainAtEnd())) tail.fillInFrom(scan.table());
+        if (isWhole && tail.segment().equals(scan.table().segment()) && last != null && last.equals(scan.end()))
+            tail.fillInFrom(scan.table());
     }
 
     private void adoptOffsets(SegmentScan scan) throws IOException {
@@ -375,8 +329,7 @@ public final class LogRepair {
         Fingerprint reached = from;
         try {
             for (LogEntry entry : entries)
-                reached =
-                        LogRecord.following(reached.chain(), entry, 0).header().fingerprint();
+                reached = LogRecord.following(reached, entry, 0).header().fingerprint();
             return reached;
         } catch (MalformedBatchException e) {
             return from;
@@ -415,7 +368,7 @@ public final class LogRepair {
             if (catalog.truncations() != inspection.truncations() || entries.isEmpty()) return false;
             writer.beforeRepairOf(inspection.segment());
             if (!patch.write(entries)) return false;
-            damage.suspects.forget(patch.firstIndex(), patch.firstIndex() + patch.repairedEntries() - 1);
+
             writer.reopenTail();
             return true;
         } finally {

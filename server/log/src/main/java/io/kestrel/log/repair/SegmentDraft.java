@@ -1,9 +1,8 @@
 package io.kestrel.log.repair;
 
-import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.Quarantine;
-import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.log.segment.SegmentFile;
@@ -23,11 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class SegmentDraft implements Closeable {
     private final SegmentCatalog catalog;
     private final Segment segment;
-    private final ChainHead before;
+    private final Fingerprint before;
     private final long oldBytes;
     private final SegmentRewrite rewrite;
 
-    private SegmentDraft(SegmentCatalog catalog, Segment segment, ChainHead before, long oldBytes) {
+    private SegmentDraft(SegmentCatalog catalog, Segment segment, Fingerprint before, long oldBytes) {
         this.catalog = catalog;
         this.segment = segment;
         this.before = before;
@@ -36,7 +35,7 @@ final class SegmentDraft implements Closeable {
     }
 
     /** Null if the file is missing or empty, so that there is nothing to spare. */
-    static @Nullable SegmentDraft toReplace(SegmentCatalog catalog, Segment segment, ChainHead before)
+    static @Nullable SegmentDraft toReplace(SegmentCatalog catalog, Segment segment, Fingerprint before)
             throws IOException {
         try (var old = SegmentFile.open(segment.file(catalog.directory))) {
             return old.storedBytes() == 0 ? null : new SegmentDraft(catalog, segment, before, old.size());
@@ -68,7 +67,7 @@ final class SegmentDraft implements Closeable {
         Path file = segment.file(catalog.directory);
         new Quarantine(catalog.directory).copy(file, 0, Long.MAX_VALUE);
         rewrite.commit(catalog.directory);
-        EntryDigestWriter.replace(catalog.directory, scan);
+        catalog.unlinked.digests.erase(segment.firstIndex(), lastIndex);
         catalog.remember(scan.table());
         catalog.files.forget(segment);
     }

@@ -1,6 +1,5 @@
 package io.kestrel.log.repair;
 
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.read.LogReader;
@@ -50,7 +49,7 @@ record StrayEnd(List<Segment> strays, boolean isCertain) {
             Segment segment = segments.get(i);
             Segment next = segments.get(i + 1);
             if (Files.exists(segment.offsetIndex(directory))) continue;
-            SegmentScan scan = SegmentScan.ofTail(directory, segment, mark, null);
+            SegmentScan scan = SegmentScan.ofTail(directory, segment, mark);
             long last = scan.table().lastIndex();
             if (last < mark || leadsTo(scan, next, directory) || goesOnFromWithin(segment, next, directory, mark))
                 continue;
@@ -81,26 +80,27 @@ record StrayEnd(List<Segment> strays, boolean isCertain) {
         Segment before = segments.get(i - 1);
         return Files.exists(before.offsetIndex(directory))
                 && leadsTo(
-                        SegmentScan.ofTail(directory, before, segments.get(i).firstIndex() - 1, null),
+                        SegmentScan.ofTail(directory, before, segments.get(i).firstIndex() - 1),
                         segments.get(i),
                         directory);
     }
 
-    /** By its name and its hash chain. True also if damage hides that. */
+    /** By its name and its hash chains. True also if damage hides that. */
     private static boolean leadsTo(SegmentScan scan, Segment next, Path directory) throws IOException {
-        if (!(scan.chainAtEnd() instanceof ChainHead chain)) return true;
+        if (!(scan.end() instanceof Fingerprint end)) return true;
         long first = scan.table().lastIndex() + 1;
-        return next.equals(new Segment(first, chain.position() + 1))
-                && SegmentScan.ofCopy(directory, next, chain, first, _ -> {}).brokenAtIndex() == 0;
+        return next.equals(new Segment(first, end.chain().position() + 1))
+                && SegmentScan.ofCopy(directory, next, end, first, _ -> {}).brokenAtIndex() == 0;
     }
 
     /** A file whose end could not be read is left as it is, and so may hold more entries than its segment. */
     private static boolean goesOnFromWithin(Segment segment, Segment next, Path directory, long mark)
             throws IOException {
         SegmentScan before = SegmentScan.ofCopy(directory, segment, null, next.firstIndex() - 1, _ -> {});
-        if (!(before.chainAtEnd() instanceof ChainHead chain)
-                || !next.equals(new Segment(before.table().lastIndex() + 1, chain.position() + 1))) return false;
-        SegmentScan after = SegmentScan.ofCopy(directory, next, chain, Long.MAX_VALUE, _ -> {});
+        if (!(before.end() instanceof Fingerprint end)
+                || !next.equals(
+                        new Segment(before.table().lastIndex() + 1, end.chain().position() + 1))) return false;
+        SegmentScan after = SegmentScan.ofCopy(directory, next, end, Long.MAX_VALUE, _ -> {});
         return after.brokenAtIndex() == 0 && after.table().lastIndex() >= mark;
     }
 

@@ -8,8 +8,6 @@ import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.read.LogReader;
-import io.kestrel.log.segment.EntryDigestWriter;
-import io.kestrel.log.segment.EntryDigests;
 import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.Offsets;
 import io.kestrel.log.segment.RecordHeader;
@@ -19,6 +17,7 @@ import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.segment.SegmentTable;
+import io.kestrel.log.segment.UnlinkedEntries;
 import io.kestrel.log.write.DataLossMarker;
 import io.kestrel.log.write.DiskReserve;
 import io.kestrel.log.write.SyncMark;
@@ -27,10 +26,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,9 +54,6 @@ public final class TailRecovery {
     public final List<Segment> segments;
     final List<Segment> dropped = new ArrayList<>();
     final StrayEnd strayEnd;
-    private final StaleDigests stale;
-    /** Null if they may be stale. */
-    final @Nullable EntryDigests digests;
     /** Files that hold no entry that is known to have been synced, and cannot be read well enough to be copied. */
     private final List<Segment> unreadable = new ArrayList<>();
 
@@ -70,8 +64,6 @@ public final class TailRecovery {
     private final long claimedThrough;
     public final boolean hasHoles;
     public final long brokenAtIndex;
-    public final List<Long> suspects;
-    final BitSet withoutDigests;
 
     /** If so, the last file stays as it is, and the next entry must begin a new one. */
     public final boolean leavesItsEnd;
@@ -90,8 +82,6 @@ public final class TailRecovery {
         segments = SegmentCatalog.list(directory, origin);
         marked = SyncMark.read(directory);
         long synced = marked == null ? 0 : marked.index();
-        stale = StaleDigests.in(directory, origin, segments, marked);
-        digests = stale.possibly() ? null : EntryDigests.in(directory);
         strayEnd = StrayEnd.among(segments, directory, marked);
         segments.removeAll(strayEnd.strays());
         SegmentScan scan;
@@ -101,7 +91,7 @@ public final class TailRecovery {
             Segment last = segments.getLast();
             // A segment is begun only once the one before it has been synced.
             synced = Math.max(synced, last.firstIndex() - 1);
-            scan = SegmentScan.ofTail(directory, last, marked == null ? Long.MAX_VALUE : synced, digests);
+            scan = SegmentScan.ofTail(directory, last, marked == null ? Long.MAX_VALUE : synced);
             claimed = Math.max(claimed, scan.claimedThrough());
             synced = Math.max(synced, scan.syncedThrough());
             keep = lastIndexToKeep(scan, synced);
@@ -117,13 +107,6 @@ public final class TailRecovery {
         table = scan.table();
         table.truncateAfter(keep);
         brokenAtIndex = scan.brokenAtIndex() <= keep ? scan.brokenAtIndex() : 0;
-        withoutDigests = scan.withoutDigests();
-        scan.compareWithNeighbours(directory, segments);
-        suspects = Stream.concat(stale.disputed().stream(), scan.suspects().stream())
-                .filter(index -> index <= table.lastIndex())
-                .distinct()
-                .toList();
-
         RecordHeader header = keep < table.segment().firstIndex() ? null : headerOf(keep);
         contradictsTheMark = marked != null && marked.entry() instanceof Fingerprint entry && contradicts(entry);
         endOffset = header == null ? 0 : table.entry(keep) + header.recordBytes();
@@ -144,14 +127,14 @@ public final class TailRecovery {
     }
 
     private boolean contradicts(Fingerprint markedEntry) throws IOException {
-        long index = Math.min(markedEntry.index(), table.lastIndex());
-        while (index >= table.segment().firstIndex() && table.entry(index) == Offsets.UNKNOWN) index--;
-        if (index < table.segment().firstIndex()) return false;
-        RecordHeader header = headerOf(index);
-        if (index < markedEntry.index())
-            return digests != null && EntryDigests.areOfAnotherChain(directory, index, header.chain());
-        // If the digests side with the entry, it is the mark that is another log's.
-        return !header.fingerprint().equals(markedEntry) && !EntryDigests.confirm(directory, header);
+        // A finished segment ended before the mark, whatever its file holds beyond its own entries.
+        if (markedEntry.index() > table.lastIndex())
+            return Files.exists(table.segment().offsetIndex(directory));
+        if (table.entry(markedEntry.index()) == Offsets.UNKNOWN) return false;
+        Fingerprint own = headerOf(markedEntry.index()).fingerprint();
+        // Entries are replaced only by those of a later term, so such a mark is merely an old one.
+        boolean isOutdated = own.term() > markedEntry.term() && own.index() < table.lastIndex();
+        return !own.equals(markedEntry) && !isOutdated;
     }
 
     /** Refuses to go on unless it is, or the mark says what may lie there. */
@@ -198,11 +181,8 @@ public final class TailRecovery {
     }
 
     public RecoveryResult carryOut(SyncMark mark, DiskReserve reserve) throws IOException {
-        // Before the mark is written, which may be all that shows it.
-        if (stale.certainly()) {
-            LOG.warn("The digests in {} may be of other entries, and will be worked out again", directory);
-            EntryDigestWriter.dropAfter(directory, 0);
-        }
+        // A release that writes such a mark replaces entries, and leaves their digests.
+        if (marked != null && marked.entry() == null) new UnlinkedEntries(directory).digests.dropAfter(0);
         strayEnd.setAside(directory);
         var note = new DataLossMarker(directory);
         if (mayLoseSyncedEntries()) {
@@ -249,7 +229,7 @@ public final class TailRecovery {
             Disk.syncOnce(() -> channel.force(true));
         }
         Disk.syncDirectory(directory);
-        EntryDigestWriter.dropAfter(directory, tip.index());
+
         if (lossMayPass) return new RecoveryResult(tip.index() + 1, 0);
         mark.raiseTo(tip);
         mark.settle();

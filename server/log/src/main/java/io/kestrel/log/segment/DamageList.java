@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The segments in which damage has been seen and not yet repaired, by first index. */
 public final class DamageList {
-    public final Suspects suspects = new Suspects();
+
     private final ConcurrentSkipListSet<Long> segments = new ConcurrentSkipListSet<>();
     private final AtomicLong rebuiltOffsetIndexes = new AtomicLong();
     private volatile long brokenAtIndex;
@@ -25,21 +25,9 @@ public final class DamageList {
     }
 
     public void note(SegmentScan scan) {
-        suspects.addAll(scan.suspects());
-        if (scan.isDamaged() || hasSuspectsIn(scan)) add(scan.table().segment());
+
+        if (scan.isDamaged()) add(scan.table().segment());
         noteBreak(scan.brokenAtIndex());
-    }
-
-    public void suspect(Segment segment, long index) {
-        suspects.addAll(List.of(index));
-        add(segment);
-    }
-
-    /** If so, nothing may be worked out from that scan, which would then vouch for them. */
-    public boolean hasSuspectsIn(SegmentScan scan) {
-        SegmentTable table = scan.table();
-        return !suspects.withheldIn(table.segment().firstIndex(), table.lastIndex())
-                .isEmpty();
     }
 
     public void noteBreak(long index) {

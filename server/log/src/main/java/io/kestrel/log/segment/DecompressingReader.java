@@ -78,10 +78,8 @@ final class DecompressingReader implements SegmentReader {
         if (offset + RecordHeader.BYTES > size()) return null;
         byte[] block = blockHolding(offset);
         int at = (int) (offset % file.blockBytes());
-        if (at + RecordHeader.BYTES <= block.length) return RecordHeader.decode(block, at, offset);
-        return block.length > 0 && bytesAt(offset, RecordHeader.BYTES) instanceof byte[] bytes
-                ? RecordHeader.decode(bytes, 0, offset)
-                : null;
+        if (at + RecordHeader.MOST_BYTES <= block.length) return RecordHeader.decode(block, at, offset);
+        return block.length > 0 ? RecordHeader.read(this::bytesAt, offset) : null;
     }
 
     @Override

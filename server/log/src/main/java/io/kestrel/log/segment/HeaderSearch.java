@@ -1,6 +1,7 @@
 package io.kestrel.log.segment;
 
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.EventRecord;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -26,18 +27,35 @@ final class HeaderSearch {
     /** @param endsTheRecord whether nothing is left of it, so that a header there is no client's data */
     record PastEvents(long offset, boolean endsTheRecord) {}
 
+    /** @param follows the hash of the batches before it; null if its payload is damaged */
+    private record Found(
+            RecordHeader header, long offset, @Nullable ChainHash follows, boolean isKnown) {
+        /** No client can write a hash of its own data into that data. */
+        boolean leadsTo(Found next) {
+            return offset + header.recordBytes() == next.offset
+                    && header.index() + 1 == next.header.index()
+                    && (next.header.link() != null
+                            ? header.fingerprint().link().equals(next.header.previousLink())
+                            : header.chain().hash().equals(next.follows));
+        }
+    }
+
     private HeaderSearch() {}
 
-    /** What the header at {@code offset} was, if a single bit of it has flipped. Its record's end then needs no search. */
-    static @Nullable RecordHeader beforeAFlip(long offset, SegmentReader in) throws IOException {
-        if (!(in.bytesAt(offset, RecordHeader.BYTES) instanceof byte[] bytes)) return null;
-        for (int bit = 0; bit < bytes.length * Byte.SIZE; bit++) {
+    /**
+     * Where the record at {@code offset} ends, if its header has the right checksum, or would have but for one flipped bit. That
+     * end then needs no search. Negative otherwise.
+     */
+    static long endByItsChecksum(long offset, SegmentReader in) throws IOException {
+        if (!(in.bytesAt(offset, RecordHeader.BYTES) instanceof byte[] bytes)) return -1;
+        long length = RecordHeader.recordBytesOf(bytes, offset);
+        for (int bit = 0; length < 0 && bit < bytes.length * Byte.SIZE; bit++) {
             byte mask = (byte) (1 << bit % Byte.SIZE);
             bytes[bit / Byte.SIZE] ^= mask;
-            if (RecordHeader.decode(bytes, 0, offset) instanceof RecordHeader header) return header;
+            length = RecordHeader.recordBytesOf(bytes, offset);
             bytes[bit / Byte.SIZE] ^= mask;
         }
-        return null;
+        return length < 0 ? -1 : offset + length;
     }
 
     /**
@@ -45,8 +63,15 @@ final class HeaderSearch {
      * checksums of their own, so this steps over all that clients wrote when only the header is damaged.
      */
     static PastEvents pastEvents(long offset, SegmentReader in) throws IOException {
-        long end = offset + RecordHeader.BYTES;
-        if (!(in.bytesAt(end, Batch.HEADER_BYTES) instanceof byte[] batch)) return new PastEvents(end, false);
+        PastEvents found = pastBatchAt(offset + RecordHeader.BYTES, in);
+        if (found == null) found = pastBatchAt(offset + RecordHeader.LINKED_BATCH_BYTES, in);
+        return found == null ? new PastEvents(offset + RecordHeader.BYTES, false) : found;
+    }
+
+    /** Null unless an intact event follows a batch's header there. */
+    private static @Nullable PastEvents pastBatchAt(long offset, SegmentReader in) throws IOException {
+        long end = offset;
+        if (!(in.bytesAt(end, Batch.HEADER_BYTES) instanceof byte[] batch)) return null;
         long first = Batch.firstPositionIn(batch);
         long events = 0;
         for (long at = end + Batch.HEADER_BYTES; in.bytesAt(at, Integer.BYTES) instanceof byte[] start; at = end) {
@@ -56,12 +81,18 @@ final class HeaderSearch {
             end = at + length;
             events++;
         }
-        return new PastEvents(end, events > 0 && Batch.endsAfter(events, batch));
+        return events == 0 ? null : new PastEvents(end, Batch.endsAfter(events, batch));
     }
 
-    /** The offsets of the plausible headers that no later one contradicts. None can contradict one that is known. */
-    static NavigableSet<Long> from(long offset, SegmentReader in, Test isPlausible, Test isKnown) throws IOException {
-        NavigableMap<Long, Long> offsetByIndex = new TreeMap<>();
+    /**
+     * The offsets of the plausible headers that no later one contradicts, and whose records lead, one after the other, to the last
+     * of them or to one that is known. Any other lies between two damaged places, where nothing would contradict a client's data.
+     *
+     * @param mayBeLast for the last, unless it is known
+     */
+    static NavigableSet<Long> from(long offset, SegmentReader in, Test isPlausible, Test isKnown, Test mayBeLast)
+            throws IOException {
+        NavigableMap<Long, Found> byIndex = new TreeMap<>();
         long lastKnown = 0;
         for (long at = offset; at + RecordHeader.BYTES <= in.size(); ) {
             RecordHeader header = headerAt(in, at);
@@ -69,15 +100,27 @@ final class HeaderSearch {
                 at++;
                 continue;
             }
-            offsetByIndex.tailMap(header.index(), true).clear();
-            offsetByIndex.put(header.index(), at);
-            if (isKnown.passes(header, at)) lastKnown = header.index();
+            byte[] payload = in.bytesAt(at + header.headerBytes(), header.payloadBytes());
+            if (payload != null && !header.vouchesFor(payload)) payload = null;
+            ChainHash follows =
+                    !header.chained() ? header.chain().hash() : payload == null ? null : Batch.previousHashIn(payload);
+            var found = new Found(header, at, follows, isKnown.passes(header, at));
+            byIndex.tailMap(header.index(), true).clear();
+            byIndex.put(header.index(), found);
+            if (found.isKnown) lastKnown = header.index();
             // A forged length could lead past the real records, but no client knows their checksum beforehand.
-            boolean intact = in.bytesAt(at + RecordHeader.BYTES, header.payloadBytes()) instanceof byte[] payload
-                    && header.vouchesFor(payload);
-            at += intact ? header.recordBytes() : 1;
+            at += payload != null ? header.recordBytes() : 1;
         }
-        return new TreeSet<>(offsetByIndex.values());
+        NavigableSet<Long> believed = new TreeSet<>();
+        Found next = null;
+        for (Found found : byIndex.descendingMap().values()) {
+            boolean leadsOn = next == null
+                    ? mayBeLast.passes(found.header, found.offset)
+                    : believed.contains(next.offset) && found.leadsTo(next);
+            if (found.isKnown || leadsOn) believed.add(found.offset);
+            next = found;
+        }
+        return believed;
     }
 
     /** Only a header whose place is certain can prove that a later release wrote the log. */

@@ -2,6 +2,7 @@ package io.kestrel.log.segment;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryLink;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.MalformedBatchException;
@@ -15,15 +16,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record LogRecord(
         RecordHeader header, byte[] payload, @Nullable Batch batch) {
-    /** This is where the log decides whether a batch chains. */
-    public static LogRecord following(ChainHead chain, LogEntry entry, long syncedThrough) {
+    /** This is where the log decides whether a batch chains, and links an entry to the one before. */
+    public static LogRecord following(Fingerprint previous, LogEntry entry, long syncedThrough) {
         byte[] payload = entry.payload();
         Batch batch = entry.kind() == LogEntry.Kind.BATCH ? Batch.parseChecksummed(payload) : null;
-        if (batch != null && !chain.accepts(batch)) batch = null;
-        var fingerprint = new Fingerprint(entry.index(), entry.term(), batch == null ? chain : batch.head());
+        if (batch != null && !previous.chain().accepts(batch)) batch = null;
+        var fingerprint = new Fingerprint(entry.index(), entry.term(), batch == null ? previous.chain() : batch.head());
+        EntryLink link = EntryLink.of(entry, previous);
+        if (link != null) fingerprint = link.applyTo(fingerprint, entry.kind(), batch != null);
         int checksum = Bytes.checksum(payload, 0, payload.length);
-        var header =
-                new RecordHeader(fingerprint, entry.kind(), batch != null, payload.length, checksum, syncedThrough);
+        var header = new RecordHeader(
+                fingerprint, entry.kind(), batch != null, payload.length, checksum, syncedThrough, link);
         return new LogRecord(header, payload, batch);
     }
 
@@ -39,6 +42,29 @@ public record LogRecord(
         } catch (MalformedBatchException e) {
             return null;
         }
+    }
+
+    /** The same, and a batch must match its own hash, which takes as long as reading it. */
+    public static @Nullable LogRecord verifiedWithItsHash(RecordHeader header, byte @Nullable [] payload) {
+        if (payload == null || !header.vouchesFor(payload)) return null;
+        boolean isHashed = header.chained() || (header.link() != null && header.kind() == LogEntry.Kind.BATCH);
+        try {
+            Batch batch = isHashed ? Batch.parse(payload) : null;
+            if (batch == null || !header.chained()) return new LogRecord(header, payload, null);
+            return batch.head().equals(header.chain()) ? new LogRecord(header, payload, batch) : null;
+        } catch (MalformedBatchException e) {
+            return null;
+        }
+    }
+
+    /** By the batches' chain. */
+    public boolean continues(ChainHead chain) {
+        return batch == null ? chain.equals(header.chain()) : chain.accepts(batch);
+    }
+
+    /** By both chains. */
+    public boolean follows(Fingerprint previous) {
+        return continues(previous.chain()) && header.previousLink().equals(previous.link());
     }
 
     public boolean holds(long position) {

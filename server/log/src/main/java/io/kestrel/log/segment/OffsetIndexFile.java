@@ -69,6 +69,15 @@ public record OffsetIndexFile(FileChannel file, PendingReads pending, Segment se
         return low;
     }
 
+    /** Whether such a file's bytes have this very record at that offset, in a segment that ends with {@code lastIndex}. */
+    static boolean lists(byte[] bytes, long lastIndex, long segmentDigest, RecordHeader header, long offset) {
+        long row = bytes.length - (lastIndex - header.index() + 1) * ENTRY_BYTES;
+        return header.index() <= lastIndex
+                && row >= 0
+                && Bytes.getInt(bytes, (int) row) == offset
+                && Bytes.getInt(bytes, (int) row + 2 * Integer.BYTES) == mask(header.digest(), segmentDigest);
+    }
+
     /** Its own inverse. */
     static int mask(int checksum, long segmentDigest) {
         return checksum ^ Long.hashCode(segmentDigest);

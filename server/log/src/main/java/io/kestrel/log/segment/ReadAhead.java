@@ -77,11 +77,9 @@ final class ReadAhead implements SegmentReader {
 
     @Override
     public @Nullable RecordHeader headerAt(long offset) throws IOException {
-        if (touchesBadSector(offset, RecordHeader.BYTES)) return null;
-        if (available(offset) >= RecordHeader.BYTES)
-            return RecordHeader.decode(window, (int) (offset - windowOffset), offset);
-        byte[] bytes = bytesAt(offset, RecordHeader.BYTES);
-        return bytes == null ? null : RecordHeader.decode(bytes, 0, offset);
+        return available(offset) >= RecordHeader.MOST_BYTES && !touchesBadSector(offset, RecordHeader.MOST_BYTES)
+                ? RecordHeader.decode(window, (int) (offset - windowOffset), offset)
+                : RecordHeader.read(this::bytesAt, offset);
     }
 
     @Override

@@ -1,10 +1,14 @@
 package io.kestrel.log.segment;
 
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryLink;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.model.StartupException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +18,18 @@ import org.jspecify.annotations.Nullable;
  * replica, so a damaged one can be overwritten where it lies.
  *
  * <pre>
- * checksum:4 'K' version:1 kind:1 chained:1 payloadBytes:4 payloadChecksum:4 syncedThrough:8 index:8 term:8 chain:32
+ * checksum:4 'K' version:1 kind:1 chained:1 restBytes:4 payloadChecksum:4 syncedThrough:8 index:8 term:8 chain:32
+ * link:16 previousLink:16   in version 4
+ * content:16                in version 4, unless it is chained: the chain then has that hash
  * </pre>
  *
- * @param chained whether the payload is a batch that extends the chain
+ * The checksum covers the first line, and {@code restBytes} counts all of the record that follows that line. The link is a hash
+ * of the entry and the fields after it, so a header of version 4 that has changed is not intact, whatever its checksum.
+ *
+ * @param chained whether the payload is a batch that extends the batches' chain
  * @param syncedThrough the last entry that had been synced when this one was written: damage up to there cannot be
  *     a torn write
+ * @param link null for an entry from before the entry chain began
  */
 public record RecordHeader(
         Fingerprint fingerprint,
@@ -27,38 +37,87 @@ public record RecordHeader(
         boolean chained,
         int payloadBytes,
         int payloadChecksum,
-        long syncedThrough) {
+        long syncedThrough,
+        @Nullable EntryLink link) {
+
+    /** The part that every header has, and all of one without a link. */
     public static final int BYTES = 72;
 
+    public static final int LINKED_BATCH_BYTES = BYTES + 2 * ChainHash.BYTES;
+    public static final int MOST_BYTES = LINKED_BATCH_BYTES + ChainHash.BYTES;
     private static final int MAGIC_AT = 4;
+    private static final int VERSION_AT = 5;
+    private static final int CHAINED_AT = 7;
+    private static final int REST_BYTES_AT = 8;
     private static final int SYNCED_THROUGH_AT = 16;
     private static final byte MAGIC = 'K';
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte UNLINKED = 1;
+    private static final byte LINKED = 4;
     private static final List<LogEntry.Kind> KINDS = List.of(LogEntry.Kind.values());
 
-    /** Null unless an intact header, written for this very offset of a file, starts at {@code at}. */
+    interface Source {
+        /** Null unless all of them can be read. */
+        byte @Nullable [] bytesAt(long offset, int length) throws IOException;
+    }
+
+    /** Null unless an intact header, written for this very offset of a file, starts at {@code at} and ends within the array. */
     public static @Nullable RecordHeader decode(byte[] bytes, int at, long fileOffset) {
-        if (bytes[at + MAGIC_AT] != MAGIC || Bytes.getInt(bytes, at) != checksum(bytes, at, fileOffset)) return null;
-        var in = ByteBuffer.wrap(bytes, at + MAGIC_AT + 1, BYTES - MAGIC_AT - 1);
+        if (!hasItsChecksum(bytes, at, fileOffset)) return null;
+        var in = ByteBuffer.wrap(bytes).position(at + VERSION_AT);
         int version = in.get();
         int kind = in.get();
-        if (version != FORMAT_VERSION || kind < 0 || kind >= KINDS.size()) {
+        if (!isKnown(version) || kind < 0 || kind >= KINDS.size()) {
             throw new StartupException(
                     "The log holds a record of format %d and kind %d, which this Kestrel cannot read. Run the release that wrote it."
                             .formatted(version, kind));
         }
         boolean chained = in.get() != 0;
-        int payloadBytes = in.getInt();
+        int headerBytes = bytesOf(version == LINKED, chained);
+        long payloadBytes = (long) in.getInt() + BYTES - headerBytes;
         int payloadChecksum = in.getInt();
         long syncedThrough = in.getLong();
-        if (payloadBytes < 0 || in.getLong(in.position()) < 0) return null;
+        var entry = new Fingerprint(in.getLong(), in.getLong(), ChainHead.readFrom(in));
+        if (payloadBytes < 0 || entry.index() < 0 || at + headerBytes > bytes.length) return null;
+        if (chained && (KINDS.get(kind) != LogEntry.Kind.BATCH || payloadBytes < Batch.HEADER_BYTES)) return null;
+        EntryLink link = null;
+        if (version == LINKED) {
+            ChainHash stored = ChainHash.readFrom(in);
+            link = new EntryLink(ChainHash.readFrom(in), chained ? entry.chain().hash() : ChainHash.readFrom(in));
+            entry = link.applyTo(entry, KINDS.get(kind), chained);
+            if (!entry.link().equals(stored)) return null;
+        }
         return new RecordHeader(
-                Fingerprint.readFrom(in), KINDS.get(kind), chained, payloadBytes, payloadChecksum, syncedThrough);
+                entry, KINDS.get(kind), chained, (int) payloadBytes, payloadChecksum, syncedThrough, link);
+    }
+
+    /** Like {@link #decode}. It reads no byte beyond the header, where the disk may be bad. */
+    static @Nullable RecordHeader read(Source file, long offset) throws IOException {
+        byte[] bytes = file.bytesAt(offset, BYTES);
+        if (bytes != null && hasItsChecksum(bytes, 0, offset) && bytesOf(bytes) > BYTES)
+            bytes = file.bytesAt(offset, bytesOf(bytes));
+        return bytes == null ? null : decode(bytes, 0, offset);
+    }
+
+    /** The length of the header that begins so, unchecked. */
+    public static int bytesOf(byte[] start) {
+        return bytesOf(start[VERSION_AT] == LINKED, start[CHAINED_AT] != 0);
+    }
+
+    private static int bytesOf(boolean linked, boolean chained) {
+        if (!linked) return BYTES;
+        return chained ? LINKED_BATCH_BYTES : MOST_BYTES;
+    }
+
+    /** By the checksum alone, so also if the link is wrong. Negative if the checksum is. */
+    static long recordBytesOf(byte[] start, long fileOffset) {
+        return hasItsChecksum(start, 0, fileOffset)
+                ? BYTES + Integer.toUnsignedLong(Bytes.getInt(start, REST_BYTES_AT))
+                : -1;
     }
 
     /** By its magic and version alone, which spares a plain file the search for a compressed one's table. */
     static boolean seemsToBegin(byte[] bytes) {
-        return bytes.length > MAGIC_AT + 1 && bytes[MAGIC_AT] == MAGIC && bytes[MAGIC_AT + 1] == FORMAT_VERSION;
+        return bytes.length > VERSION_AT && bytes[MAGIC_AT] == MAGIC && isKnown(bytes[VERSION_AT]);
     }
 
     /**
@@ -69,7 +128,7 @@ public record RecordHeader(
         int toClaim = SYNCED_THROUGH_AT - MAGIC_AT;
         long mostInASegment = Integer.MAX_VALUE / BYTES;
         for (int at = 0; at <= payload.length - toClaim - Long.BYTES; at++) {
-            if (payload[at] != MAGIC || payload[at + 1] != FORMAT_VERSION) continue;
+            if (payload[at] != MAGIC || !isKnown(payload[at + 1])) continue;
             long claimed = Bytes.getLong(payload, at + toClaim);
             if (claimed > lastIndex && claimed <= lastIndex + mostInASegment) return true;
         }
@@ -77,10 +136,13 @@ public record RecordHeader(
     }
 
     public byte[] encode(long fileOffset) {
-        var out = ByteBuffer.allocate(BYTES).putInt(0).put(MAGIC).put(FORMAT_VERSION);
+        var out = ByteBuffer.allocate(headerBytes()).putInt(0).put(MAGIC).put(link == null ? UNLINKED : LINKED);
         out.put((byte) kind.ordinal()).put((byte) (chained ? 1 : 0));
-        out.putInt(payloadBytes).putInt(payloadChecksum).putLong(syncedThrough);
-        byte[] bytes = fingerprint.writeTo(out).array();
+        out.putInt(headerBytes() - BYTES + payloadBytes).putInt(payloadChecksum).putLong(syncedThrough);
+        chain().writeTo(out.putLong(index()).putLong(fingerprint.term()));
+        if (link != null) link.previous().writeTo(fingerprint.link().writeTo(out));
+        if (link != null && !chained) link.content().writeTo(out);
+        byte[] bytes = out.array();
         Bytes.putInt(bytes, 0, checksum(bytes, 0, fileOffset));
         return bytes;
     }
@@ -93,22 +155,37 @@ public record RecordHeader(
         return fingerprint.chain();
     }
 
-    public long recordBytes() {
-        return BYTES + (long) payloadBytes;
+    /** The link of the entry before, which is zero if that has none. */
+    public ChainHash previousLink() {
+        return link == null ? ChainHash.ZERO : link.previous();
     }
 
-    /** Whether the hash chain covers its payload. */
-    public boolean isChainedBatch() {
-        return chained && kind == LogEntry.Kind.BATCH;
+    public int headerBytes() {
+        return bytesOf(link != null, chained);
+    }
+
+    public long recordBytes() {
+        return headerBytes() + (long) payloadBytes;
     }
 
     /** The same on every replica that has this entry. */
     int digest() {
-        return payloadChecksum ^ Long.hashCode(SegmentDigests.of(chain()) + 0x9e3779b97f4a7c15L * fingerprint.term());
+        return payloadChecksum
+                ^ Long.hashCode(SegmentDigests.of(fingerprint) + 0x9e3779b97f4a7c15L * fingerprint.term());
     }
 
+    /** It does not hold a batch against its own hash. */
     boolean vouchesFor(byte[] payload) {
-        return Bytes.checksum(payload, 0, payload.length) == payloadChecksum;
+        return Bytes.checksum(payload, 0, payload.length) == payloadChecksum
+                && (link == null || link.content().equals(EntryLink.contentOf(kind, payload)));
+    }
+
+    private static boolean isKnown(int version) {
+        return version == UNLINKED || version == LINKED;
+    }
+
+    private static boolean hasItsChecksum(byte[] bytes, int at, long fileOffset) {
+        return bytes[at + MAGIC_AT] == MAGIC && Bytes.getInt(bytes, at) == checksum(bytes, at, fileOffset);
     }
 
     /** The offset is mixed in so that a header copied into some event's data is not taken for a real one. */

@@ -36,6 +36,7 @@ public final class SegmentCatalog {
     public final Path directory;
     public final OpenFiles files;
     public final SegmentDigests segmentDigests;
+    public final UnlinkedEntries unlinked;
 
     private volatile List<Segment> segments;
     private volatile SegmentTable tail;
@@ -51,6 +52,7 @@ public final class SegmentCatalog {
         this.files = new OpenFiles(directory, openFiles);
         this.segments = List.copyOf(segments);
         this.segmentDigests = new SegmentDigests(directory, tail.segment());
+        this.unlinked = new UnlinkedEntries(directory);
         this.tail = tail.proven();
         this.tip = tip;
     }
@@ -142,7 +144,7 @@ public final class SegmentCatalog {
     public synchronized void startTail(Segment segment) {
         if (recent.size() == RECENT_TABLES && tip.chain().timestampMillis() < System.currentTimeMillis() - NEWS_MILLIS)
             notWorthCaching.add(recent.getLast().segment());
-        segmentDigests.add(tip.index(), SegmentDigests.of(tip.chain()));
+        segmentDigests.add(tip.index(), SegmentDigests.of(tip));
         remember(tail);
         tail = new SegmentTable(segment).proven();
         insert(segment);
@@ -175,7 +177,7 @@ public final class SegmentCatalog {
     }
 
     /** Returns false on a full disk: an offset index can always be made later. */
-    public boolean writeOffsetIndex(SegmentTable table, ChainHead end) throws IOException {
+    public boolean writeOffsetIndex(SegmentTable table, Fingerprint end) throws IOException {
         byte[] bytes = table.toOffsetIndex(SegmentDigests.of(end));
         try {
             return Disk.unlessFull(() -> {

@@ -1,7 +1,6 @@
 package io.kestrel.log.segment;
 
 import io.kestrel.log.batch.ChainHash;
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.CheckedFile;
@@ -24,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A digest of the chain at the end of each finished segment, by the index of its last entry. It is what tells this
+ * A digest of both hash chains at the end of each finished segment, by the index of its last entry. It is what tells this
  * log's segment from another with the same name and good checksums.
  *
  * <p>Trust flows back from the last segment, which is compared with the other replicas': a segment's first record gives
@@ -72,12 +71,12 @@ public final class SegmentDigests {
         return true;
     }
 
-    public static long of(ChainHead chain) {
-        return of(chain.position(), chain.hash());
+    public static long of(Fingerprint last) {
+        return of(last.chain().position(), last.chain().hash(), last.link());
     }
 
-    public static long of(long position, ChainHash hash) {
-        return hash.high() ^ position;
+    public static long of(long position, ChainHash batches, ChainHash entries) {
+        return batches.high() ^ position ^ entries.high();
     }
 
     /** Null unless a segment is known to have ended with that entry. */
@@ -104,8 +103,8 @@ public final class SegmentDigests {
     }
 
     /** Believes the file if the log still has its anchor. */
-    public synchronized void confirmByAnchor(ChainHead chainThere) {
-        if (anchor == null || anchor.getValue() != of(chainThere)) return;
+    public synchronized void confirmByAnchor(Fingerprint entryThere) {
+        if (anchor == null || anchor.getValue() != of(entryThere)) return;
         trusted.putAll(unconfirmed);
         unconfirmed.clear();
     }
@@ -152,6 +151,6 @@ public final class SegmentDigests {
         var out = ByteBuffer.allocate((saved.size() + 1) * SEGMENT_DIGEST_BYTES);
         for (Map.Entry<Long, Long> segmentDigest : saved.entrySet())
             out.putLong(segmentDigest.getKey()).putLong(segmentDigest.getValue());
-        return out.putLong(last.index()).putLong(of(last.chain())).array();
+        return out.putLong(last.index()).putLong(of(last)).array();
     }
 }

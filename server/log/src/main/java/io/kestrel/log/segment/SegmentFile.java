@@ -72,6 +72,23 @@ public final class SegmentFile implements Closeable {
         return from + bytes.length;
     }
 
+    /** Null unless an intact one begins there. */
+    public @Nullable RecordHeader headerAt(long offset) throws IOException {
+        try {
+            byte[] bytes = new byte[RecordHeader.MOST_BYTES];
+            if (read(offset, bytes, 0) == bytes.length) return RecordHeader.decode(bytes, 0, offset);
+        } catch (IOException e) {
+            // The fault may lie beyond a shorter header.
+            if (!(e instanceof DamagedBlockException) && !Disk.isUnreadable(e)) throw e;
+        }
+        return RecordHeader.read(this::bytesAt, offset);
+    }
+
+    private byte @Nullable [] bytesAt(long offset, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        return read(offset, bytes, 0) < length ? null : bytes;
+    }
+
     @Override
     public void close() throws IOException {
         channel.close();

@@ -1,30 +1,26 @@
 package io.kestrel.log.segment;
 
 import io.kestrel.log.batch.Batch;
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EventRecord;
-import io.kestrel.log.batch.MalformedBatchException;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.LargeEntryLock;
-import io.kestrel.log.segment.EntryDigests.Finding;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a whole segment and checks all of it: checksums, hashes and the chain. It steps over damage. */
+/** Reads a whole segment and checks all of it: checksums, hashes and both chains. It steps over damage. */
 public final class SegmentScan {
     private interface Opening {
         SegmentReader open() throws IOException;
@@ -34,24 +30,22 @@ public final class SegmentScan {
     private final SegmentTable table;
     private final List<Hole> holes = new ArrayList<>();
 
-    /** Null when damage hides it. */
-    private @Nullable ChainHead chain;
+    /** The entry before the next record. Null when damage hides it. */
+    private @Nullable Fingerprint previous;
 
     /** What was written to this file, if that is still remembered. Any other header counts as damage. */
     private @Nullable SegmentTable written;
 
-    /** Null for a file that is not yet part of a log. A header that they contradict counts as damage. */
-    private @Nullable EntryDigests digests;
+    /** A record that they contradict counts as damage. */
+    private UnlinkedEntries.Check unlinked = UnlinkedEntries.Check.NONE;
 
-    private final ByteArrayOutputStream digestRows = new ByteArrayOutputStream();
-    /** By their places in the segment. */
-    private final BitSet withoutDigests = new BitSet();
+    /** Whether something outside the file says that this header was written there. */
+    private HeaderSearch.Test isKnown = (_, _) -> false;
 
-    /** Their digests are in dispute, if they have any. */
-    private Suspects suspectedBefore = new Suspects();
+    /** The first entry with a link that was found here, or 0. */
+    private long firstLinkedIndex;
 
-    private List<Long> unlikeTheOffsetIndex = List.of();
-    private final List<Long> outOfOrderAtTheEdges = new ArrayList<>();
+    private long firstLinkedOffset;
 
     private Consumer<LogRecord> onRecord = _ -> {};
     private NavigableSet<Long> badSectors = new TreeSet<>();
@@ -71,10 +65,13 @@ public final class SegmentScan {
     private long claimedThrough;
     private long brokenAtIndex;
 
-    private SegmentScan(Segment segment, @Nullable ChainHead before) {
+    /** An entry whose link does not fit the one before, which is not for this scan to condemn. */
+    private long unlinkedAtIndex;
+
+    private SegmentScan(Segment segment, @Nullable Fingerprint before) {
         this.segment = segment;
         this.table = new SegmentTable(segment);
-        this.chain = before;
+        this.previous = before;
         this.position = segment.firstPosition() - 1;
     }
 
@@ -82,21 +79,13 @@ public final class SegmentScan {
      * Scans the last segment, whose end only the file itself knows.
      *
      * @param writtenThrough the last entry that is known to have been written, or the highest number if nothing is known
-     * @param digests null if they are stale
+     *
      */
-    public static SegmentScan ofTail(
-            Path directory, Segment segment, long writtenThrough, @Nullable EntryDigests digests) throws IOException {
+    public static SegmentScan ofTail(Path directory, Segment segment, long writtenThrough) throws IOException {
         var scan = new SegmentScan(segment, null);
         scan.writtenThrough = writtenThrough;
-        scan.digests = digests;
         scan.read(() -> SegmentReader.of(segment.file(directory), _ -> {}), Long.MAX_VALUE);
         return scan;
-    }
-
-    public static SegmentScan through(
-            long lastIndex, Path directory, Segment segment, @Nullable ChainHead before, LongConsumer onBytesRead)
-            throws IOException {
-        return through(lastIndex, directory, segment, before, EntryDigests.in(directory), onBytesRead, _ -> {});
     }
 
     /** @param onRecord hears of the intact records */
@@ -104,20 +93,20 @@ public final class SegmentScan {
             long lastIndex,
             Path directory,
             Segment segment,
-            @Nullable ChainHead before,
-            @Nullable EntryDigests digests,
+            @Nullable Fingerprint before,
+            UnlinkedEntries.Check unlinked,
             LongConsumer onBytesRead,
             Consumer<LogRecord> onRecord)
             throws IOException {
         var scan = new SegmentScan(segment, before);
         scan.onRecord = onRecord;
-        scan.digests = digests;
+        scan.unlinked = unlinked;
         return scan.readThrough(lastIndex, segment.file(directory), onBytesRead);
     }
 
     /** Scans a file that has just been written, and so through the page cache. {@code onRecord} hears of the intact records. */
     public static SegmentScan ofCopy(
-            Path directory, Segment segment, @Nullable ChainHead before, long lastIndex, Consumer<LogRecord> onRecord)
+            Path directory, Segment segment, @Nullable Fingerprint before, long lastIndex, Consumer<LogRecord> onRecord)
             throws IOException {
         var scan = new SegmentScan(segment, before);
         scan.onRecord = onRecord;
@@ -127,7 +116,7 @@ public final class SegmentScan {
 
     /** Scans, from the disk itself, a file that is meant to replace a finished segment's. */
     public static SegmentScan ofDraft(
-            Path draft, Segment segment, ChainHead before, long lastIndex, LongConsumer onBytesRead)
+            Path draft, Segment segment, Fingerprint before, long lastIndex, LongConsumer onBytesRead)
             throws IOException {
         return new SegmentScan(segment, before).readThrough(lastIndex, draft, onBytesRead);
     }
@@ -135,36 +124,41 @@ public final class SegmentScan {
     /** Also holds the file against what the running log knows of it. Another log's is one long hole. */
     public static SegmentScan of(
             SegmentCatalog catalog,
-            Suspects suspects,
             Segment segment,
             long lastIndex,
-            @Nullable ChainHead before,
-            LongConsumer onBytesRead,
-            Consumer<LogRecord> onRecord)
+            @Nullable Fingerprint before,
+            LongConsumer onBytesRead)
             throws IOException {
         var scan = new SegmentScan(segment, before);
-        scan.onRecord = onRecord;
-        scan.digests = EntryDigests.in(catalog.directory);
-        scan.suspectedBefore = suspects;
+        scan.unlinked = catalog.unlinked.forOneScan();
         SegmentTable tail = catalog.tail();
-        if (tail.segment().equals(segment)) scan.written = tail;
+        if (tail.segment().equals(segment)) {
+            scan.written = tail;
+            scan.isKnown = (header, at) -> tail.entry(header.index()) == at && tail.vouchesFor(header);
+        } else if (catalog.segmentDigests.at(lastIndex) instanceof Long segmentDigest) {
+            scan.isKnown = scan.byTheOffsetIndex(catalog.directory, lastIndex, segmentDigest);
+        }
         scan.readThrough(lastIndex, segment.file(catalog.directory), onBytesRead);
-        scan.compareWithNeighbours(catalog.directory, catalog.segments());
         if (scan.written != null) return scan;
-
-        boolean foreign = scan.brokenAtIndex != 0 && catalog.segmentDigests.at(lastIndex) != null;
-        if (scan.chain instanceof ChainHead end
+        boolean foreign = scan.brokenAtIndex() != 0 && catalog.segmentDigests.at(lastIndex) != null;
+        if (scan.previous instanceof Fingerprint end
                 && catalog.segmentDigests.at(scan.table.lastIndex()) instanceof Long segmentDigest) {
             foreign |= SegmentDigests.of(end) != segmentDigest;
-            if (!scan.chainIsInterrupted && scan.brokenAtIndex == 0) scan.table.proven();
-            if (!foreign && scan.holes.isEmpty() && !scan.withoutDigests.isEmpty())
-                scan.unlikeTheOffsetIndex =
-                        scan.table.entriesThatDifferFrom(scan.storedOffsetIndex(catalog.directory), segmentDigest);
+            if (!scan.chainIsInterrupted && scan.brokenAtIndex() == 0) scan.table.proven();
         }
         if (!foreign) return scan;
         var nothing = new SegmentScan(segment, null);
         nothing.holes.add(Hole.allOf(segment, lastIndex));
         return nothing;
+    }
+
+    /** It is read only if a header has to be searched for. */
+    private HeaderSearch.Test byTheOffsetIndex(Path directory, long lastIndex, long segmentDigest) {
+        var stored = new AtomicReference<byte[]>();
+        return (header, at) -> {
+            if (stored.get() == null) stored.set(storedOffsetIndex(directory));
+            return OffsetIndexFile.lists(Objects.requireNonNull(stored.get()), lastIndex, segmentDigest, header, at);
+        };
     }
 
     private SegmentScan readThrough(long lastIndex, Path file, LongConsumer onBytesRead) throws IOException {
@@ -216,14 +210,14 @@ public final class SegmentScan {
         return compressed;
     }
 
-    /** Null if damage hides it. */
-    public @Nullable ChainHead chainAtEnd() {
-        return holes.isEmpty() || holes.getLast().endOffset() != Hole.OPEN ? chain : null;
+    /** Its last entry. Null if damage hides that. */
+    public @Nullable Fingerprint end() {
+        return holes.isEmpty() || holes.getLast().endOffset() != Hole.OPEN ? previous : null;
     }
 
     /** For a finished segment without holes. */
     public byte[] toOffsetIndex() {
-        return table.toOffsetIndex(SegmentDigests.of(Objects.requireNonNull(chain)));
+        return table.toOffsetIndex(SegmentDigests.of(Objects.requireNonNull(previous)));
     }
 
     /** For a finished segment without holes. */
@@ -241,65 +235,6 @@ public final class SegmentScan {
         }
     }
 
-    /** Lets {@link #suspects} know of terms that fall from one segment to the next. */
-    public void compareWithNeighbours(Path directory, List<Segment> segments) {
-        if (withoutDigests.isEmpty()) return;
-        var edges = new SegmentEdges(directory, segments);
-        if (edges.termFallsInto(table)) outOfOrderAtTheEdges.add(segment.firstIndex());
-        if (edges.termFallsAfter(table)) outOfOrderAtTheEdges.add(table.lastIndex());
-    }
-
-    /** The {@link Suspects} among the table's entries. A break in the chain is for the other replicas to judge. */
-    public List<Long> suspects() {
-        if (withoutDigests.isEmpty() || brokenAtIndex != 0) return List.of();
-        return Stream.of(table.entriesWhereTermsFall(), outOfOrderAtTheEdges, unlikeTheOffsetIndex)
-                .flatMap(List::stream)
-                .filter(index -> withoutDigests.get(placeOf(index)))
-                .toList();
-    }
-
-    /** The table's entries that no digest vouches for, by their places in the segment. */
-    public BitSet withoutDigests() {
-        return withoutDigests.get(0, Math.max(0, placeOf(table.lastIndex() + 1)));
-    }
-
-    /** The holes that these entries would leave, but for those that were not found. They must be in order. */
-    public List<Hole> asHoles(List<Long> indexes) {
-        List<Hole> runs = new ArrayList<>();
-        for (long index : indexes) {
-            if (table.entry(index) == Offsets.UNKNOWN) continue;
-            var hole = new Hole(index, index, table.entry(index), endOf(index));
-            Hole first = !runs.isEmpty() && runs.getLast().lastIndex() == index - 1 ? runs.removeLast() : hole;
-            runs.add(new Hole(first.firstIndex(), index, first.offset(), hole.endOffset()));
-        }
-        return runs;
-    }
-
-    private long endOf(long index) {
-        if (table.entry(index + 1) != Offsets.UNKNOWN) return table.entry(index + 1);
-        return holes.stream()
-                .filter(hole -> hole.firstIndex() == index + 1)
-                .mapToLong(Hole::offset)
-                .findFirst()
-                .orElse(offset);
-    }
-
-    private int placeOf(long index) {
-        return Math.toIntExact(index - segment.firstIndex());
-    }
-
-    /** Whether the log's {@link EntryDigests} should be written from this scan, which shows nothing against the segment. */
-    public boolean fillsGapsInDigests() {
-        return !withoutDigests.isEmpty()
-                && holes.isEmpty()
-                && brokenAtIndex == 0
-                && (written != null || table.isProven());
-    }
-
-    byte[] digestRows() {
-        return digestRows.toByteArray();
-    }
-
     /** The highest entry that some record says had been synced. */
     public long syncedThrough() {
         return syncedThrough;
@@ -312,7 +247,7 @@ public final class SegmentScan {
 
     /** The first intact entry that does not follow from the intact one before it, or 0. */
     public long brokenAtIndex() {
-        return brokenAtIndex;
+        return table.entry(unlinkedAtIndex) == Offsets.UNKNOWN ? brokenAtIndex : unlinkedAtIndex;
     }
 
     private void read(Opening file, long lastIndex) throws IOException {
@@ -344,50 +279,64 @@ public final class SegmentScan {
     }
 
     private void readRecord(SegmentReader in, RecordHeader header) throws IOException {
-        LogRecord record = verified(header, in.bytesAt(offset + RecordHeader.BYTES, header.payloadBytes()));
-        if (record == null) {
-            holes.add(new Hole(header.index(), header.index(), offset, offset + header.recordBytes()));
-        } else if (brokenAtIndex == 0 && !follows(record)) {
-            brokenAtIndex = header.index();
+        LogRecord record = verified(header, in.bytesAt(offset + header.headerBytes(), header.payloadBytes()));
+        if (previous instanceof Fingerprint before && brokenAtIndex == 0) {
+            if (record != null && !record.continues(before.chain())) brokenAtIndex = header.index();
+            else if (!header.previousLink().equals(before.link())) onBrokenLink(header.index());
         }
-        if (record != null && brokenAtIndex == 0) onRecord.accept(record);
+        if (record == null) holes.add(new Hole(header.index(), header.index(), offset, offset + header.recordBytes()));
+        else if (brokenAtIndex == 0) onRecord.accept(record);
         table.put(header, offset, record == null ? null : record.batch());
-        digestRows.write(EntryDigests.rowOf(header));
-        if (!isKnown(header)) withoutDigests.set(placeOf(header.index()));
-        chain = header.chain();
-        position = chain.position();
+        if (firstLinkedIndex == 0 && header.link() != null) {
+            firstLinkedIndex = header.index();
+            firstLinkedOffset = offset;
+        }
+        previous = header.fingerprint();
+        position = header.chain().position();
         offset += header.recordBytes();
         syncedThrough = Math.max(syncedThrough, header.syncedThrough());
     }
 
     private @Nullable LogRecord verified(RecordHeader header, byte @Nullable [] payload) {
-        if (payload == null || !header.vouchesFor(payload)) return null;
-        if (!header.chained()) return new LogRecord(header, payload, null);
-        try {
-            Batch batch = Batch.parse(payload);
-            boolean belongs = batch.head().equals(header.chain()) && batch.firstPosition() > position;
-            return belongs ? new LogRecord(header, payload, batch) : null;
-        } catch (MalformedBatchException e) {
-            return null;
-        }
+        LogRecord record = LogRecord.verifiedWithItsHash(header, payload);
+        if (record == null || unlinked.contradictsThePayloadOf(record)) return null;
+        return record.batch() instanceof Batch batch && batch.firstPosition() <= position ? null : record;
     }
 
-    private boolean follows(LogRecord record) {
-        if (chain == null) return true;
-        Batch batch = record.batch();
-        return batch == null ? chain.equals(record.header().chain()) : chain.accepts(batch);
+    /**
+     * Trust flows back from the log's end, so the entry before this one has changed, and was given a link to match. Any number before
+     * it may have too. They all become a hole. If the fault lies on this side after all, a later link shows that.
+     */
+    private void onBrokenLink(long index) {
+        if (firstLinkedIndex == 0) {
+            unlinkedAtIndex = index;
+            return;
+        }
+        // A hole that adjoins them may hide the entries that they follow.
+        Hole start = holes.stream()
+                .filter(hole -> hole.lastIndex() == firstLinkedIndex - 1)
+                .findFirst()
+                .orElse(new Hole(firstLinkedIndex, firstLinkedIndex, firstLinkedOffset, offset));
+        holes.removeIf(hole -> hole.firstIndex() >= start.firstIndex());
+        holes.add(new Hole(start.firstIndex(), index - 1, start.offset(), offset));
+        table.forget(start.firstIndex(), index - 1);
     }
 
     private boolean skipToNextHeader(SegmentReader in, long lastIndex) throws IOException {
         if (believed == null) {
             long following = Math.min(table.lastIndex() + 2, lastIndex);
-            if (HeaderSearch.beforeAFlip(offset, in) instanceof RecordHeader flipped
-                    && resumeAt(offset + flipped.recordBytes(), in, following, this::isPlausible)) return true;
+            long claimedEnd = HeaderSearch.endByItsChecksum(offset, in);
+            if (claimedEnd > 0 && resumeAt(claimedEnd, in, following, this::isPlausible)) return true;
             HeaderSearch.PastEvents end = HeaderSearch.pastEvents(offset, in);
             if (resumeAt(
                     end.offset(), in, following, end.endsTheRecord() ? this::mayLieBeyondTheDamage : this::isNoForgery))
                 return true;
-            believed = HeaderSearch.from(end.offset(), in, this::mayLieBeyondTheDamage, (header, _) -> isKnown(header));
+            believed = HeaderSearch.from(
+                    end.offset(),
+                    in,
+                    this::mayLieBeyondTheDamage,
+                    isKnown,
+                    (header, _) -> lastIndex == Long.MAX_VALUE || header.index() >= lastIndex);
         }
         for (long at : believed.tailSet(offset + RecordHeader.BYTES, true)) {
             if (resumeAt(at, in, lastIndex, this::isNoForgery)) return true;
@@ -396,9 +345,7 @@ public final class SegmentScan {
     }
 
     private boolean mayLieBeyondTheDamage(RecordHeader header, long at) throws IOException {
-        return header.index() > table.lastIndex() + 1
-                && isPlausible(header, at)
-                && findingOn(header) != Finding.OF_ANOTHER_CHAIN;
+        return header.index() > table.lastIndex() + 1 && isPlausible(header, at);
     }
 
     /**
@@ -407,13 +354,9 @@ public final class SegmentScan {
      */
     private boolean isNoForgery(RecordHeader header, long at) throws IOException {
         if (!mayLieBeyondTheDamage(header, at)) return false;
-        if (header.index() <= writtenThrough || isKnown(header)) return true;
+        if (header.index() <= writtenThrough) return true;
         claimedThrough = Math.max(claimedThrough, header.syncedThrough());
         return false;
-    }
-
-    private boolean isKnown(RecordHeader header) throws IOException {
-        return findingOn(header) == Finding.SAME;
     }
 
     /** Ends a hole there, if a header begins there whose index is beyond the next and at most {@code highest}. */
@@ -424,7 +367,7 @@ public final class SegmentScan {
         holes.add(new Hole(missing, next.index() - 1, offset, at));
         for (long index = missing; index < next.index(); index++)
             table.putUnknown(index, next.chain().position());
-        chain = null;
+        previous = null;
         chainIsInterrupted = true;
         offset = at;
         return true;
@@ -440,11 +383,6 @@ public final class SegmentScan {
                 && header.syncedThrough() < header.index()
                 && header.chain().position() >= position
                 && events <= end / EventRecord.HEADER_BYTES
-                && findingOn(header) != Finding.CHANGED;
-    }
-
-    private Finding findingOn(RecordHeader header) throws IOException {
-        Finding finding = digests == null ? Finding.UNKNOWN : digests.on(header);
-        return finding == Finding.CHANGED && suspectedBefore.includes(header.index()) ? Finding.UNKNOWN : finding;
+                && !unlinked.contradicts(header);
     }
 }

@@ -5,11 +5,8 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.EventRecord;
 import io.kestrel.log.batch.Fingerprint;
-import io.kestrel.log.io.Bytes;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentTable implements Offsets {
     private static final int INITIAL_CAPACITY = 64;
-
-    /** The digests of two entries differ in about sixteen bits, and in so few only once in 100,000 times. */
-    private static final int MOST_FLIPPED_BITS = 4;
 
     private final Segment segment;
     private volatile int[] entryOffsets = new int[INITIAL_CAPACITY];
@@ -60,7 +54,7 @@ public final class SegmentTable implements Offsets {
         int[] checksums = eventChecksums;
         int first = events - batch.eventCount();
         for (int i = 0; i < batch.eventCount(); i++) {
-            target[first + i] = Math.toIntExact(offset + RecordHeader.BYTES + batch.offsetOfEvent(i));
+            target[first + i] = Math.toIntExact(offset + header.headerBytes() + batch.offsetOfEvent(i));
             checksums[first + i] = EventRecord.checksum(batch.bytes(), batch.offsetOfEvent(i));
         }
     }
@@ -68,6 +62,14 @@ public final class SegmentTable implements Offsets {
     /** Adds an entry whose header is gone. The chain had reached {@code position} at most. */
     synchronized void putUnknown(long index, long position) {
         put(index, UNKNOWN, 0, 0, eventsThrough(position));
+    }
+
+    /** Makes these entries unreadable. Their events are not, since the batches' chain vouches for those. */
+    synchronized void forget(long firstIndex, long lastIndex) {
+        for (long index = firstIndex; index <= lastIndex; index++) {
+            int slot = Math.toIntExact(index - segment.firstIndex());
+            put(index, UNKNOWN, 0, 0, eventsThroughEntry[slot]);
+        }
     }
 
     /** Adds entries through that one, of which nothing can be read. */
@@ -128,36 +130,6 @@ public final class SegmentTable implements Offsets {
             else low = middle + 1;
         }
         return segment.firstIndex() + low;
-    }
-
-    /** The entries on both sides of each fall in the terms. In a log that is as it was written, there is none. */
-    List<Long> entriesWhereTermsFall() {
-        List<Long> found = new ArrayList<>();
-        for (long index = segment.firstIndex(); index < lastIndex(); index++) {
-            if (entry(index) != UNKNOWN && entry(index + 1) != UNKNOWN && term(index) > term(index + 1))
-                found.addAll(List.of(index, index + 1));
-        }
-        return found;
-    }
-
-    /**
-     * The entries for which that offset index has the digest of some other entry. Damage to it must withhold nothing, so what
-     * looks like that says nothing: a difference in any other field, in a few bits, or at its very end, and zeros.
-     */
-    List<Long> entriesThatDifferFrom(byte[] offsetIndex, long segmentDigest) {
-        byte[] own = toOffsetIndex(segmentDigest);
-        if (own.length != offsetIndex.length) return List.of();
-        List<Long> found = new ArrayList<>();
-        for (int slot = 0; slot < entryCount - 1; slot++) {
-            int at =
-                    eventCount * OffsetIndexFile.EVENT_BYTES + (slot + 1) * OffsetIndexFile.ENTRY_BYTES - Integer.BYTES;
-            int theirs = Bytes.getInt(offsetIndex, at);
-            if (theirs != 0 && Integer.bitCount(theirs ^ Bytes.getInt(own, at)) > MOST_FLIPPED_BITS)
-                found.add(segment.firstIndex() + slot);
-            Bytes.putInt(own, at, theirs);
-        }
-        int end = Math.max(0, own.length - Integer.BYTES);
-        return Arrays.equals(own, 0, end, offsetIndex, 0, end) ? found : List.of();
     }
 
     /** The bytes of this segment's {@link OffsetIndexFile}. */

@@ -7,7 +7,6 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.read.LogReader;
-import io.kestrel.log.segment.EntryDigestWriter;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Offsets;
@@ -146,7 +145,7 @@ public final class LogWriter implements Closeable {
         List<LogRecord> records = new ArrayList<>(entries.size());
         for (LogEntry entry : entries) {
             check(entry.index() == last.index() + 1, "entry %d does not follow %d", entry.index(), last.index());
-            LogRecord record = LogRecord.following(last.chain(), entry, synced);
+            LogRecord record = LogRecord.following(last, entry, synced);
             records.add(record);
             last = record.header().fingerprint();
         }
@@ -165,7 +164,7 @@ public final class LogWriter implements Closeable {
             offset += record.header().recordBytes();
         }
         Fingerprint last = records.getLast().header().fingerprint();
-        EntryDigestWriter.append(catalog.directory, records);
+
         for (boolean again = false; !mark.raiseTo(last); again = true) awaitRoom(again);
         // Only after the records' own sync: a mark that reached the disk first would make a tear look like damage.
         boolean witnesses = imitatesAHeader || witnessesEveryWrite.getAsBoolean();
@@ -193,7 +192,7 @@ public final class LogWriter implements Closeable {
         Segment next = Segment.after(catalog.tip());
         // So the mark is never found within a finished segment, which tells this log's end from a stray file beyond it.
         for (boolean again = false; !mark.settle(); again = true) awaitRoom(again);
-        catalog.writeOffsetIndex(catalog.tail(), catalog.tip().chain());
+        catalog.writeOffsetIndex(catalog.tail(), catalog.tip());
         onceThereIsRoom(() -> tail.switchTo(next.file(catalog.directory), 0));
         Disk.syncDirectory(catalog.directory);
         catalog.startTail(next);
@@ -207,7 +206,7 @@ public final class LogWriter implements Closeable {
         Segment keep = catalog.ofIndex(index).segment();
         SegmentTable table = catalog.tableInMemory(keep);
         if (table == null || !table.isProven())
-            table = SegmentScan.through(index, directory, keep, null, bytes -> {})
+            table = SegmentScan.through(index, directory, keep, null, catalog.unlinked.forOneScan(), _ -> {}, _ -> {})
                     .table();
         long endOffset = last == null ? 0 : table.entry(index) + last.recordBytes();
         check(last == null || table.entry(index) != Offsets.UNKNOWN, "the last entry to keep has just been read");
@@ -218,7 +217,7 @@ public final class LogWriter implements Closeable {
         if (setAside) new DataLossMarker(directory).write(catalog.tip().index());
         Fingerprint tip = last == null ? reader.fingerprint(0) : last.fingerprint();
         mark.lowerTo(tip);
-        EntryDigestWriter.dropAfter(directory, index);
+        catalog.unlinked.dropAfter(index);
         catalog.retreatTo(tip);
         for (Segment segment : catalog.segments().reversed()) {
             Files.deleteIfExists(segment.offsetIndex(directory));

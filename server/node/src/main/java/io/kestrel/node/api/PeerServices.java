@@ -29,7 +29,7 @@ public final class PeerServices {
     public static final int CLOCK = PeerNetwork.FIRST_NODE_SERVICE + 48;
     public static final int ARCHIVE_END = PeerNetwork.FIRST_NODE_SERVICE + 56;
     public static final int CHAIN_REPORT_OF_ANY_LOG = PeerNetwork.FIRST_NODE_SERVICE + 57;
-    public static final int ENTRY_DIGESTS = PeerNetwork.FIRST_NODE_SERVICE + 61;
+    public static final int UNLINKED_OUTLINE = PeerNetwork.FIRST_NODE_SERVICE + 25;
 
     private PeerServices() {}
 }

@@ -27,8 +27,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the finished segments that this node lacks from one source, and holds them against the logs of a majority: the
- * batches through the hash chain, and all else through each segment's {@link SegmentOutline}.
+ * Copies the finished segments that this node lacks from one source, and holds them against the logs of a majority:
+ * through the hash chains, and before the entry chain begins also through each segment's {@link SegmentOutline}.
  *
  * <p>The node goes on voting meanwhile, but takes no entries. No commit may wait for that. So several times a second a
  * majority of the <em>other</em> voters must say that it serves, and has committed the copy's last entry. As soon as it does
@@ -162,6 +162,8 @@ final class SegmentCopy {
             try (var file = SegmentFile.open(item.segment().segment().file(attempt.staging()))) {
                 if (file.isCompressed()) format.accumulateAndGet(EntryFormat.COMPRESSED_SEGMENTS, Math::max);
             }
+            // The links lead to its last entry, and from there to the one that a majority backs.
+            if (item.segment().before().isLinked()) return controlEntries;
             return switch (attempt.await(voters.judge(outline.build()))) {
                 case CONFIRMED -> controlEntries;
                 case CONTRADICTED ->

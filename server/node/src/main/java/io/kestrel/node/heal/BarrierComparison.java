@@ -113,12 +113,21 @@ record BarrierComparison(SegmentLog log, RepairPeers voters) {
 
     private Answers askForBarrier(RepairPeers.Roll roll, long index) {
         var own = ByteBuffer.wrap(EntryRequest.encodeAnswer(List.of(log.entry(index))));
-        return new Answers(
-                own,
-                voters.askEntry(
-                        roll.others().values(),
-                        log.fingerprintAt(index),
-                        answers -> isMajority(Collections.frequency(answers, own), roll)));
+        Fingerprint entry = log.fingerprintAt(index);
+        Map<String, ByteBuffer> answers = voters.askEntry(
+                roll.others().values(), entry, heard -> isMajority(Collections.frequency(heard, own), roll));
+        // With a link, another barrier has another fingerprint, which then stands for it.
+        List<String> without = answers.entrySet().stream()
+                .filter(answer -> !answer.getValue().hasRemaining())
+                .map(Map.Entry::getKey)
+                .toList();
+        voters.ask(without, index, _ -> false).forEach((voter, report) -> {
+            if (report.fingerprint() instanceof Fingerprint theirs
+                    && theirs.index() == index
+                    && theirs.term() == entry.term()
+                    && !theirs.link().equals(entry.link())) answers.put(voter, ByteBuffer.wrap(theirs.toBytes()));
+        });
+        return new Answers(own, answers);
     }
 
     private Set<String> holdersOfBatch(RepairPeers.Roll roll, Fingerprint batch) {

@@ -38,19 +38,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a replica's {@link RepairService}, {@link LogRepairer}, {@link ChainVerifier} and {@link Scrubber}. The first two need only
+ * Runs a replica's {@link RepairService}, {@link LogRepairer}, {@link ChainVerifier}, {@link AnchorKeeper} and {@link Scrubber}. The first two need only
  * the log and the network, and begin at once, because consensus may need a repair before it can start.
  */
 public final class Healing implements AutoCloseable {
     private static final long AWAIT_REPAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long VERIFY_BYTES_PER_SECOND = 256 << 20;
 
-    private record Watchers(
-            Consensus consensus,
-            ChainVerifier chain,
-            DigestComparison digests,
-            OutlineVerifier outlines,
-            Scrubber scrubber) {}
+    private record Watchers(Consensus consensus, ChainVerifier chain, AnchorKeeper anchor, Scrubber scrubber) {}
 
     private final NodeConfig config;
     private final SegmentLog log;
@@ -92,6 +87,11 @@ public final class Healing implements AutoCloseable {
         repairer = new LogRepairer(log.repair(), voters, lastResort, incidents, this::durableIndex, resync);
         repairService = new RepairService(log, this::reportOn, apart);
         repairService.serveOn(network);
+        repairService.serveOutline(
+                network,
+                () -> watchers instanceof Watchers started
+                        ? started.anchor().outline()
+                        : log.anchor().outline());
         repairService.serveReports(network, PeerServices.CHAIN_REPORT_OF_ANY_LOG, this::reportOnAnyLog);
         network.serve(PeerServices.INDEX_REJECTED, _ -> {
             onIndexRejected();
@@ -125,13 +125,13 @@ public final class Healing implements AutoCloseable {
      */
     public <T> T onceReadable(Supplier<T> step) {
         while (true) {
-            long recoveredBefore = repairer.recoveredEntries();
+            long repairedBefore = incidents.repairedEntries.get();
             try {
                 return step.get();
             } catch (DamagedLogException damage) {
                 if (voters.roll().others().isEmpty()) {
                     repairer.mendAll(true);
-                    if (repairer.recoveredEntries() > recoveredBefore) continue;
+                    if (incidents.repairedEntries.get() > repairedBefore) continue;
                     throw new StartupException(
                             damage.getMessage() + ". No other voter has a copy: restore a backup.", damage);
                 }
@@ -154,16 +154,15 @@ public final class Healing implements AutoCloseable {
         var lostCommits = new LostCommits(log, voters, archivedEnd);
         var chain = new ChainVerifier(
                 log, consensus, voters, lostEnd, isBehindItsArchive, awaitsAVerdict, lostCommits, incidents, resync);
-        var outlines = new OutlineVerifier(log, consensus, chain::isAgreed, voters, repairer, incidents, resync);
-        var scrubber = new Scrubber(log, consensus, indexer, outlines, incidents);
+        var anchor = new AnchorKeeper(log, consensus, voters, incidents, resync);
+        var scrubber = new Scrubber(log, consensus, indexer, incidents);
         var pace = new ScrubRate(
                 config.size().log().scrubbing().bytesPerSecond(),
                 () -> log.head().position(),
                 System::nanoTime);
         var bookmark = new ScrubBookmark(config.folder(), System::nanoTime);
-        var digests = new DigestComparison(config.folder(), log, voters, incidents);
-        watchers = new Watchers(consensus, chain, digests, outlines, scrubber);
-        if (digests.holdsBack()) start(new Loop("digest-comparison", digests::turn, config.onFatal()));
+        watchers = new Watchers(consensus, chain, anchor, scrubber);
+        start(new Loop("log-anchor", anchor::turn, config.onFatal()));
         start(new Loop("chain-watch", chain::turn, config.onFatal()));
         start(new Loop("scrubber", () -> scrub(scrubber, pace, bookmark), config.onFatal()));
     }
@@ -187,8 +186,7 @@ public final class Healing implements AutoCloseable {
 
     /** Whether another voter's log may contradict this one, and this one has not been found to be the majority's. */
     public boolean isDisputed() {
-        return watchers instanceof Watchers started
-                && (started.chain().isDisputed() || started.digests().holdsBack());
+        return watchers instanceof Watchers started && started.chain().isDisputed();
     }
 
     public @Nullable String waitingFor() {
@@ -215,6 +213,7 @@ public final class Healing implements AutoCloseable {
             details.put("agreedPosition", agreed.chain().position());
             details.put("agreedHash", agreed.chain().hash().toString());
         }
+        details.put("anchored", log.anchor().outline() != null);
         details.put("damagedSegments", log.repair().damagedSegments().size());
         details.put("repairedEntries", incidents.repairedEntries.get());
         details.put("rebuiltSidecars", log.repair().rebuiltOffsetIndexes());
@@ -282,7 +281,8 @@ public final class Healing implements AutoCloseable {
             boolean audited = !whole || started.scrubber().auditIndex(throttle, found);
             Fingerprint agreed = started.chain().agreeNow();
             ChainHead head = agreed == null ? log.head() : agreed.chain();
-            List<String> problems = new ArrayList<>(started.outlines().problems());
+            List<String> problems = new ArrayList<>();
+            if (started.anchor().problem() instanceof String problem) problems.add(problem);
             if (waitingFor(agreed != null) instanceof String reason) problems.addFirst("waiting for " + reason);
             if (!audited) problems.add("its index could not be compared with its log; verify again");
             return new Verification(

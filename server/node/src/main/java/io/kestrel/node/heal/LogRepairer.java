@@ -6,11 +6,9 @@ import io.kestrel.log.io.Disk;
 import io.kestrel.log.repair.LogRepair;
 import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +31,7 @@ final class LogRepairer {
     private volatile long firstUnreadableIndex;
     private long retryNanos = FIRST_RETRY_NANOS;
     private long failedAttempts;
-    private final AtomicLong keptEntries = new AtomicLong();
+
     private boolean archiveGaveSome;
     private @Nullable EntryRequest firstUnanswered;
 
@@ -57,11 +55,6 @@ final class LogRepairer {
         return firstUnreadableIndex;
     }
 
-    /** How many entries have become readable again, with a repair or without. */
-    long recoveredEntries() {
-        return incidents.repairedEntries.get() + keptEntries.get();
-    }
-
     long turn() {
         if (mendAll((failedAttempts + 1) % ATTEMPTS_PER_ARCHIVE_ATTEMPT == 0)) {
             failedAttempts = 0;
@@ -69,10 +62,7 @@ final class LogRepairer {
             return repair.damagedSegments().isEmpty() ? Loop.UNTIL_SIGNALLED : Loop.AGAIN;
         }
         failedAttempts++;
-        if (retryNanos == LAST_RETRY_NANOS) {
-            if (repair.firstSuspect() == 0) giveUpIfNobodyHasIt();
-            else if (keepSuspectsIfNobodyHasThem()) retryNanos = FIRST_RETRY_NANOS;
-        }
+        if (retryNanos == LAST_RETRY_NANOS) giveUpIfNobodyHasIt();
         retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
         return retryNanos;
     }
@@ -83,19 +73,11 @@ final class LogRepairer {
         firstUnanswered = null;
         for (long segment : repair.damagedSegments()) {
             long left = mend(segment, asksArchive);
-            if (left != 0 && voters.roll().others().isEmpty() && keepSuspects()) left = mend(segment, asksArchive);
+
             if (unreadable == 0) unreadable = left;
         }
         firstUnreadableIndex = unreadable;
         return unreadable == 0;
-    }
-
-    /** Replaces a finished segment with these voters' entries, and returns whether it could. */
-    synchronized boolean refetch(long segment, Fingerprint anchor, Collection<String> sources) {
-        long replaced = repair.refetch(
-                segment, anchor, (first, last, _) -> voters.fetch(new EntryRequest(first, last, anchor), sources));
-        incidents.repairedEntries.addAndGet(replaced);
-        return replaced > 0;
     }
 
     private long mend(long segment, boolean asksArchive) {
@@ -158,33 +140,6 @@ final class LogRepairer {
     private boolean shares(String voter, long index) {
         return voters.ask(List.of(voter), index, _ -> false).get(voter) instanceof ChainReport report
                 && repair.readableFingerprint(index).filter(report::confirms).isPresent();
-    }
-
-    /**
-     * Suspects may be sound, or the same on every voter, so they must not stop voters that could serve. One with an empty log
-     * cannot help to elect a leader, and so is no reason to hurry.
-     */
-    private synchronized boolean keepSuspectsIfNobodyHasThem() {
-        RepairPeers.Roll roll = voters.roll();
-        Collection<ChainReport> heard = voters.ask(roll.others().values(), repair.firstSuspect(), _ -> false)
-                .values();
-        long withALog = heard.stream()
-                .filter(other -> !(other.fingerprint() instanceof Fingerprint last) || last.index() > 0)
-                .count();
-        boolean couldServe = withALog + (roll.includesSelf() ? 1 : 0) > roll.size() / 2;
-        // One of them may have come up since the last attempt.
-        return (couldServe || heard.size() == roll.others().size()) && (mendAll(true) || keepSuspects());
-    }
-
-    private boolean keepSuspects() {
-        long first = repair.firstSuspect();
-        int count = repair.keepSuspects();
-        if (count == 0) return false;
-        keptEntries.addAndGet(count);
-        incidents.report(
-                "Entry %d has no digest, and may have changed. No voter that can be reached has a better copy, so it is taken as it is. Check this node's disk."
-                        .formatted(first));
-        return true;
     }
 
     /**

@@ -1,10 +1,10 @@
 package io.kestrel.node.heal;
 
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.LargeEntryLock;
+import io.kestrel.log.segment.UnlinkedOutline;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import java.lang.foreign.Arena;
@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -113,12 +114,15 @@ final class RepairPeers {
         return new TreeMap<>(heard);
     }
 
-    /** Like {@link #ask}, for the digest of a segment's outline. A voter answers only if it has committed those entries. */
-    Map<String, ByteBuffer> askOutline(
-            Collection<String> addresses, List<Long> indexes, Predicate<Collection<ByteBuffer>> enough) {
-        var request = new Encoder();
-        indexes.forEach(request::number);
-        return poll(addresses, PeerServices.OUTLINE_DIGEST, request.toBytes(), ByteBuffer::wrap, enough);
+    /** Like {@link #ask}, of all the other voters. One that has no outline yet is left out. */
+    Collection<UnlinkedOutline> askOutlines(Predicate<Collection<UnlinkedOutline>> enough) {
+        return poll(
+                        roll().others().values(),
+                        PeerServices.UNLINKED_OUTLINE,
+                        new byte[0],
+                        answer -> Objects.requireNonNull(UnlinkedOutline.parse(answer)),
+                        enough)
+                .values();
     }
 
     /** Like {@link #ask}, for one small entry as it is sent. A voter that lacks that fingerprint answers with no bytes. */
@@ -128,19 +132,9 @@ final class RepairPeers {
         return poll(addresses, PeerServices.ENTRIES, request, ByteBuffer::wrap, enough);
     }
 
-    /** No bytes if that voter lacks the anchor, does not answer, or is of a release that keeps no digests. */
-    byte[] askDigests(String address, EntryRequest request) {
-        return poll(List.of(address), PeerServices.ENTRY_DIGESTS, request.encode(), Function.identity(), _ -> false)
-                .getOrDefault(address, new byte[0]);
-    }
-
     /** From the first voter that has them, starting with the one that last had some. */
     List<LogEntry> fetch(EntryRequest request) {
-        return fetch(request, roll().others().values());
-    }
-
-    List<LogEntry> fetch(EntryRequest request, Collection<String> sources) {
-        List<String> addresses = new ArrayList<>(sources);
+        List<String> addresses = new ArrayList<>(roll().others().values());
         if (addresses.remove(lastSource)) addresses.addFirst(lastSource);
         for (String address : addresses) {
             try (Arena arena = Arena.ofConfined()) {

@@ -2,6 +2,7 @@ package io.kestrel.node.heal;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.segment.UnlinkedOutline;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.work.Unavailable;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers other replicas' questions about this log. It does so before the node is ready: all may need repair at once. */
 final class RepairService implements AutoCloseable {
@@ -40,7 +42,12 @@ final class RepairService implements AutoCloseable {
     void serveOn(PeerNetwork network) {
         serveReports(network, PeerServices.CHAIN_REPORT, reportOn);
         network.serve(PeerServices.ENTRIES, request -> later(() -> entries(EntryRequest.decode(request))));
-        network.serve(PeerServices.ENTRY_DIGESTS, request -> later(() -> digests(EntryRequest.decode(request))));
+    }
+
+    void serveOutline(PeerNetwork network, Supplier<@Nullable UnlinkedOutline> outlines) {
+        network.serve(
+                PeerServices.UNLINKED_OUTLINE,
+                _ -> later(() -> outlines.get() instanceof UnlinkedOutline outline ? outline.bytes() : new byte[0]));
     }
 
     void serveReports(PeerNetwork network, int service, LongFunction<ChainReport> reports) {
@@ -58,10 +65,6 @@ final class RepairService implements AutoCloseable {
     private byte[] entries(EntryRequest request) {
         return EntryRequest.encodeAnswer(
                 log.repair().entriesFor(request.firstIndex(), request.lastIndex(), request.anchor(), ANSWER_BYTES));
-    }
-
-    private byte[] digests(EntryRequest request) {
-        return log.withoutDigests().digestsFor(request.firstIndex(), request.lastIndex(), request.anchor());
     }
 
     private CompletableFuture<byte[]> later(Supplier<byte[]> answer) {

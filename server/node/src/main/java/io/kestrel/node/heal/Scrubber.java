@@ -30,14 +30,14 @@ final class Scrubber {
     private final SegmentLog log;
     private final Consensus consensus;
     private final Indexer indexer;
-    private final OutlineVerifier outlines;
+
     private final Incidents incidents;
     private final KnownMismatches mismatches;
     /** For the passes in the background. */
     private final IndexAudit audit;
 
-    Scrubber(SegmentLog log, Consensus consensus, Indexer indexer, OutlineVerifier outlines, Incidents incidents) {
-        this.outlines = outlines;
+    Scrubber(SegmentLog log, Consensus consensus, Indexer indexer, Incidents incidents) {
+
         this.log = log;
         this.consensus = consensus;
         this.indexer = indexer;
@@ -75,6 +75,7 @@ final class Scrubber {
             ReadThrottle throttle, Optional<Place> start, Consumer<Place> progress, @Nullable IndexAudit audit) {
         List<String> found = new ArrayList<>(consensus.mendFiles());
         log.repair().mendSegmentDigests().ifPresent(found::add);
+        log.anchor().mend().ifPresent(found::add);
         found.forEach(incidents::report);
         long lastIndex = log.lastIndex();
         // Starting anywhere, a node that restarts too often to keep a bookmark still covers it all.
@@ -117,8 +118,8 @@ final class Scrubber {
     }
 
     private LogRepair.Scrubbed scrubSegment(long index, ReadThrottle throttle, List<String> found) {
-        OutlineVerifier.Collector outline = outlines.newCollector();
-        LogRepair.Scrubbed segment = log.repair().scrub(index, throttle, outline);
+
+        LogRepair.Scrubbed segment = log.repair().scrub(index, throttle);
         if (segment.damagedHeader()) {
             found.add("the header of the compressed segment that starts at entry %d was damaged"
                     .formatted(segment.firstIndex()));
@@ -129,8 +130,7 @@ final class Scrubber {
             found.add("%d entries between %d and %d were damaged or missing"
                     .formatted(segment.damagedEntries(), segment.firstIndex(), segment.lastIndex()));
         } else if (segment.lastIndex() >= segment.firstIndex()) {
-            if (segment.brokenAtIndex() == 0)
-                outlines.compare(segment.firstIndex(), outline).ifPresent(found::add);
+
             long sample = ThreadLocalRandom.current().nextLong(segment.firstIndex(), segment.lastIndex() + 1);
             checkIndex(indexer.index(), open -> compareWithLog(open, sample), found);
         }

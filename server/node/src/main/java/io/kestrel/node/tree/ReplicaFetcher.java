@@ -4,6 +4,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryLink;
 import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
@@ -240,7 +241,7 @@ final class ReplicaFetcher implements AutoCloseable {
                     chain = chain.after(batch);
                     applies.add(() -> listener.onApplyChecked(entry.index(), entry.term(), batch));
                 }
-                last = new Fingerprint(entry.index(), entry.term(), chain);
+                last = EntryLink.fingerprintOf(entry, last, chain);
                 received.add(new ReplicaLog.Received(entry, last));
             }
         } catch (MalformedBatchException _) {

@@ -70,7 +70,7 @@ public final class SegmentImage {
                     || !(RecordHeader.decode(content, at, at) instanceof RecordHeader header)) return false;
             int end = at + (int) header.recordBytes();
             if (end > content.length
-                    || LogRecord.verified(header, Arrays.copyOfRange(content, at + RecordHeader.BYTES, end)) == null)
+                    || LogRecord.verified(header, Arrays.copyOfRange(content, at + header.headerBytes(), end)) == null)
                 return false;
             at = end;
         }
