@@ -1,16 +1,14 @@
 package io.kestrel.consensus;
 
 import io.kestrel.consensus.folder.AdoptionRequest;
+import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Candidacy;
-import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.StartupException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,14 +16,10 @@ import org.slf4j.LoggerFactory;
 final class Adoption {
     private static final Logger LOG = LoggerFactory.getLogger(Adoption.class);
     private static final long BETWEEN_LOOKS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long UNKNOWN = Long.MAX_VALUE;
 
     private final VoterContext context;
     private final DataFolder folder;
     private long nextLookNanos;
-
-    /** No voter of an earlier release is left by this entry, so every later change of voters keeps to rule 10. */
-    private volatile long upgradedByIndex = UNKNOWN;
 
     Adoption(VoterContext context, DataFolder folder) {
         this.context = context;
@@ -39,19 +33,22 @@ final class Adoption {
      * @throws StartupException if the folder is of a small cluster, and the command line of the one that it was restored into
      */
     static void requireNotOutgrown(DataFolder folder, ConsensusOptions options) {
-        Voters voters = folder.lastCheckpoint().voters();
+        Checkpoint checkpoint = folder.lastCheckpoint();
+        Voters voters = checkpoint.voters();
+        // A log that is being refilled may have reached only the voters of long ago.
+        boolean isWhole = !folder.isMarked() && folder.bootVote().floor().index() <= checkpoint.index();
         var candidacy = new Candidacy(folder.logStatus(), options.voters().keySet());
-        if (candidacy.log() == Candidacy.Log.ADOPTED && !folder.isMarked() && candidacy.isOutgrown(voters))
+        if (candidacy.log() == Candidacy.Log.ADOPTED && isWhole && candidacy.isOutgrown(voters))
             throw new StartupException("%s is refused, and nothing was changed: %s"
                     .formatted(options.directory(), NotReadyMessages.outgrown(voters, candidacy.commandLine())));
     }
 
-    /** Before Raft starts, and whenever the folder or this process's standing has changed. */
+    /** Before Raft starts. */
     void publish() {
-        var candidacy =
-                new Candidacy(folder.logStatus(), context.options().voters().keySet());
-        boolean confirmed = context.self().standing() == Standing.CONFIRMED;
-        context.self().rejoin().setCandidacy(confirmed ? candidacy.adopted() : candidacy);
+        context.self()
+                .rejoin()
+                .setCandidacy(new Candidacy(
+                        folder.logStatus(), context.options().voters().keySet()));
     }
 
     /** For the ticker's thread. Whether {@link #review} is due. */
@@ -63,27 +60,15 @@ final class Adoption {
     }
 
     /** Blocks. */
-    void review(Raft raft) {
-        if (request().isFiled()) {
-            LOG.warn("An operator adopts the log of {}", context.id());
-            adopt();
-        } else if (context.self().standing() == Standing.CONFIRMED) {
-            adoptIfUpgraded(raft, raft::commitIndex);
-        }
-        publish();
+    void review() {
+        if (!request().isFiled()) return;
+        LOG.warn("An operator adopts the log of {}", context.id());
+        adopt();
     }
 
-    /** Blocks. The process is about to be confirmed, so its barrier is on disk, and every barrier names the format. */
+    /** Blocks. The process is about to be confirmed, so its disk has the voters of today. */
     void onConfirming(Raft raft) {
-        if (folder.isLogUnproved()) folder.claimLog();
-        if (folder.logStatus() != Candidacy.Log.ADOPTED) adoptIfUpgraded(raft, raft::durableIndex);
-    }
-
-    /** Until then a leader of the earlier release may change the voters as it likes, and a node may go back to that release. */
-    private void adoptIfUpgraded(Raft raft, LongSupplier byIndex) {
-        if (context.format().current() < EntryFormat.CHAINED_ENTRIES) return;
-        upgradedByIndex = Math.min(upgradedByIndex, byIndex.getAsLong());
-        if (raft.durableIndex() < upgradedByIndex) return;
+        if (folder.logStatus() == Candidacy.Log.ADOPTED) return;
         // An adopted folder is judged by the voters in its checkpoint, which may be from long ago.
         context.format().save();
         folder.saveCheckpoint(raft.checkpoint());
@@ -92,6 +77,7 @@ final class Adoption {
 
     private void adopt() {
         folder.adoptLog();
+        publish();
         request().withdraw();
     }
 

@@ -12,6 +12,7 @@ import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.ClusterSize;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
@@ -84,6 +85,9 @@ final class Bootstrap {
             folder.bootFrom(restoredCheckpoint(Voters.NONE));
         } else {
             closeRestore();
+            // A crash can come between taking up a history and adopting the log.
+            if (folder.history() != null && log.lastIndex() == 0 && folder.logStatus() != Candidacy.Log.ADOPTED)
+                folder.adoptLog();
         }
     }
 
@@ -174,8 +178,7 @@ final class Bootstrap {
         if (folder.history() == null) saveHistory(history, founders);
         if (lineage instanceof Lineage told && told.history().equals(history)) folder.saveLineage(told);
         folder.saveVote(folder.bootVote());
-        if (Objects.requireNonNull(folder.identity()).stage() == Stage.FOUNDER) folder.adoptLog();
-        else folder.claimLog();
+        folder.adoptLog();
         closeRestore();
         takenUp = true;
         onHistory.run();

@@ -42,7 +42,7 @@ final class Checkpointer {
             nextCheckpointNanos = now + context.options().checkpointInterval().toNanos();
             checkpoint(raft);
         } else if (adoption.isDue()) {
-            files.start(() -> adoption.review(raft));
+            files.start(adoption::review);
         }
     }
 
@@ -64,7 +64,6 @@ final class Checkpointer {
         folder.setLostData(false);
         context.sealer().onConfirmed();
         context.self().raiseTo(Standing.CONFIRMED);
-        adoption.publish();
     }
 
     /** The log now holds all that its leader knows to have been committed. If a seal knew of more, that is lost. */

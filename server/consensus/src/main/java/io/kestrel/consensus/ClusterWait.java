@@ -2,7 +2,6 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.PeerStatus;
-import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Standing;
@@ -80,16 +79,28 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
         return new ClusterWait(others, voters, quorum).couldElect(this::worthOf);
     }
 
-    /** Whether the voters would elect a leader if every log were adopted, and may not otherwise. */
-    boolean needsAdoptionOf(Candidacy own) {
-        if (statuses.values().stream().anyMatch(peer -> !peer.leader().isEmpty())) return false;
-        return switch (own.log()) {
-            case ADOPTED -> false;
-            case OWNERLESS -> couldElect(this::worthOf);
-            case OF_AN_EARLIER_RELEASE ->
-                couldElect(this::worthOf)
-                        && !couldElect(status -> worthOf(status).trusted() ? worthOf(status) : Standing.LOST_DATA);
-        };
+    /** Whether these voters have no leader, and would elect one if every folder were adopted. */
+    boolean couldElectOnceAdopted() {
+        return statuses.values().stream().allMatch(peer -> peer.leader().isEmpty()) && couldElect(this::worthOf);
+    }
+
+    /** Null unless they need the vote of one that awaits adoption. */
+    @Nullable
+    String forAdoption(String folder, String address) {
+        List<String> unadopted = those(voter -> standingOf(voter) == Standing.UNCONFIRMED
+                && statuses.get(voter) instanceof PeerStatus status
+                && status.awaitsAdoption());
+        Map<String, PeerStatus> others = new TreeMap<>(statuses);
+        unadopted.forEach(others::remove);
+        var rest = new ClusterWait(others, voters, quorum);
+        if (unadopted.isEmpty() || !couldElectOnceAdopted() || rest.couldElect(rest::worthOf)) return null;
+        String otherwise = rest.adviceToVouch(address) == null
+                ? "Otherwise start the voters that the cluster last had."
+                : "Otherwise stop that node, and the status will say how to go on without it.";
+        return ("it needs the vote of %s. A folder of an earlier release has none without a valid seal, since an old copy from before "
+                        + "the voters changed would look the same. Where it is the very disk that the node last ran on, run "
+                        + "`kestrel member adopt %s` on its machine, once. %s")
+                .formatted(names(unadopted), folder, otherwise);
     }
 
     /** Null unless that would end the wait. */

@@ -2,7 +2,6 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.folder.Witness;
-import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.model.Member;
 import java.nio.file.Path;
@@ -27,12 +26,10 @@ final class NotReadyMessages {
                 .formatted(leader.id(), String.join(", ", leader.voters().all()));
     }
 
-    static String notAdopted(Candidacy.Log log, Path folder) {
-        String doubt = log == Candidacy.Log.OWNERLESS
-                ? "its log names no owner, as after an early release, and another cluster's log would look the same. If this is the very log"
-                : "its folder is from an earlier release, too few voters have a valid seal, and an old copy from before the voters changed would look the same. If this is the very disk";
-        return "%s that it last ran on, run `kestrel member adopt %s` on its machine, once. Otherwise start the voters that the cluster last had."
-                .formatted(doubt, folder.toAbsolutePath());
+    static String ownerless(Path folder) {
+        return ("its log names no owner, as after an early release, and another cluster's log would look the same. If it is the very "
+                        + "log that this node last ran on, run `kestrel member adopt %s` on its machine, once.")
+                .formatted(folder.toAbsolutePath());
     }
 
     static String outgrown(Voters logged, Collection<String> commandLine) {

@@ -7,6 +7,7 @@ import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.model.Member;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -59,9 +60,11 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
         Candidacy candidacy = context.self().rejoin().candidacy();
         if (candidacy.isOutgrown(voters)) return NotReadyMessages.outgrown(voters, candidacy.commandLine());
         ClusterWait wait = clusterWait(voters);
-        return wait.needsAdoptionOf(candidacy)
-                ? NotReadyMessages.notAdopted(candidacy.log(), context.options().directory())
-                : wait.forLeader(address);
+        Path folder = context.options().directory().toAbsolutePath();
+        if (candidacy.log() == Candidacy.Log.OWNERLESS && wait.couldElectOnceAdopted())
+            return NotReadyMessages.ownerless(folder);
+        String named = candidacy.mayVote(context.self().standing()) ? "FOLDER" : folder.toString();
+        return wait.forAdoption(named, address) instanceof String advice ? advice : wait.forLeader(address);
     }
 
     /** A removal leaves the barrier that once confirmed this node in the others' logs. Only old disks lose it. */

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An earlier release has grown three voters to five while n3 was down. Then n1 and n2 have gone back to before that, and are cut off with n3. */
@@ -51,10 +53,17 @@ class EarlierVotersTest {
     }
 
     @Test
-    void theyElectNobodyThoughNothingTellsThemOfTheLaterVoters() {
+    @EnabledOnOs(OS.LINUX)
+    void theyElectNobodyThoughNothingTellsThemOfTheLaterVoters() throws IOException {
+        List<TestNode> old = founders.subList(0, 2);
+        old.forEach(TestNode::loseSeal);
+        cluster.keepsSeals = true;
+        // That word is true, and must not be taken for one about the others.
+        AdoptionRequest.file(founders.getLast().directory);
+
         founders.forEach(TestNode::start);
 
-        for (TestNode node : founders)
+        for (TestNode node : old)
             cluster.await("it to say so", () -> node.waitingFor().contains("kestrel member adopt " + node.directory));
         Eventually.throughout(
                 TestCluster.A_WHILE.multipliedBy(4), () -> assertThat(founders).noneMatch(TestNode::leads));

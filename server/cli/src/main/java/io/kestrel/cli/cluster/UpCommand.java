@@ -16,6 +16,7 @@ import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.cli.local.RunningNodes;
+import io.kestrel.consensus.rejoin.ClusterSize;
 import io.kestrel.model.AddressList;
 import io.kestrel.model.ClusterId;
 import io.kestrel.model.NodeStatus;
@@ -52,7 +53,6 @@ public final class UpCommand implements Callable<Integer> {
     public static final String DEFAULT_DIR = "data";
     public static final int DEFAULT_BASE_PORT = 50_051;
     private static final int DEFAULT_NODES = 3;
-    private static final int MOST_NODES = 9;
     private static final int MOST_REPLICAS = 1_000;
     private static final Duration STARTUP_LIMIT = Duration.ofMinutes(5);
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
@@ -139,8 +139,8 @@ public final class UpCommand implements Callable<Integer> {
 
     /** A cluster for this command to start, once the numbers that an operator gave have been checked. */
     public static ClusterOptions shape(Path dir, int nodes, int replicas, int basePort) {
-        if (nodes < 1 || nodes > MOST_NODES)
-            throw CommandFailure.invalid("--nodes must be from 1 to " + MOST_NODES + ". Use 1, 3 or 5.");
+        if (nodes < 1 || nodes > ClusterSize.MOST)
+            throw CommandFailure.invalid("--nodes must be from 1 to " + ClusterSize.MOST + ". Use 1, 3 or 5.");
         if (replicas < 0 || replicas > MOST_REPLICAS)
             throw CommandFailure.invalid("--replicas must be from 0 to " + MOST_REPLICAS + ".");
         int highestBase = 65_536 - 3 * (nodes + replicas);

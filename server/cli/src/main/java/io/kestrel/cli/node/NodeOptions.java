@@ -69,7 +69,7 @@ final class NodeOptions {
             paramLabel = "ID=HOST:PORT",
             split = ",",
             description =
-                    "The voters and their peer addresses. Bring it up to date after each change of members. A node that is no founder waits for 'kestrel member add'. Default: this node alone.")
+                    "The founding voters and their peer addresses, at most five. Later it tells an empty disk whom to ask. A node that is no founder waits for 'kestrel member add'. Default: this node alone.")
     @Nullable
     Map<String, Address> voters;
 

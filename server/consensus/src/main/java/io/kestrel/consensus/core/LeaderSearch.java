@@ -76,7 +76,7 @@ final class LeaderSearch {
         // An older status could speak of a loss of leader that has been mended since.
         Map<String, PeerStatus> peers = poller.askedAfter(restedRound, env.now() - 3 * env.electionTimeoutNanos());
         if (peers.values().stream().anyMatch(peer -> goesOnWithout(peer, own))) removed = true;
-        if (env.node().isLogDisputed() || !env.rejoin().candidacy().mayStand(own.voters())) return;
+        if (env.node().isLogDisputed() || !env.rejoin().candidacy().mayStand(own.standing(), own.voters())) return;
         if (!preVote.shouldStand(own, peers, lostLeader, env.now())) return;
 
         standing = true;

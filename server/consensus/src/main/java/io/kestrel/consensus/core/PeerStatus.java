@@ -1,5 +1,6 @@
 package io.kestrel.consensus.core;
 
+import io.kestrel.consensus.previous.PreviousObjection;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the one that it hears from, or empty
  * @param wantsLeader it has none, is not waiting for the outcome of an election, and could vote at once
+ * @param awaitsAdoption it neither votes nor stands, by rejoin rule 11
  */
 public record PeerStatus(
         String id,
@@ -27,7 +29,21 @@ public record PeerStatus(
         Voters voters,
         String leader,
         boolean wantsLeader,
-        Health health) {
+        Health health,
+        boolean awaitsAdoption) {
+    public PeerStatus(
+            String id,
+            Incarnation incarnation,
+            Profile profile,
+            long term,
+            LogPoint lastEntry,
+            Voters voters,
+            String leader,
+            boolean wantsLeader,
+            Health health) {
+        this(id, incarnation, profile, term, lastEntry, voters, leader, wantsLeader, health, false);
+    }
+
     /**
      * @param startedMillis when its process began, by its own clock. It only breaks ties, and all voters see the same number.
      * @param quorum as its settings have it
@@ -80,8 +96,9 @@ public record PeerStatus(
         profile.seals.writeTo(out);
         out.number(term).number(lastEntry.index()).number(lastEntry.term());
         voters.writeTo(out).text(leader).flag(wantsLeader).choice(health);
-        // Protocol 3 allows a further field after this, and takes its absence for no objection to any candidate.
-        return profile.seals.forgotten().writeTo(out).toBytes();
+        profile.seals.forgotten().writeTo(out);
+        if (awaitsAdoption) PreviousObjection.writeTo(out).flag(true);
+        return out.toBytes();
     }
 
     public static PeerStatus parse(byte[] bytes) {
@@ -101,16 +118,18 @@ public record PeerStatus(
                 in.text(),
                 in.flag(),
                 in.choice(Health.values()));
-        return status.havingForgotten(LogPoint.readFrom(in));
+        LogPoint forgotten = LogPoint.readFrom(in);
+        if (in.hasMore()) PreviousObjection.skip(in);
+        return status.completed(forgotten, in.hasMore() && in.flag());
     }
 
-    private PeerStatus havingForgotten(LogPoint entry) {
+    private PeerStatus completed(LogPoint forgotten, boolean unadopted) {
         var whole = new Profile(
                 profile.history,
                 profile.founders,
                 profile.startedMillis,
                 profile.quorum,
-                profile.seals.havingForgotten(entry));
-        return new PeerStatus(id, incarnation, whole, term, lastEntry, voters, leader, wantsLeader, health);
+                profile.seals.havingForgotten(forgotten));
+        return new PeerStatus(id, incarnation, whole, term, lastEntry, voters, leader, wantsLeader, health, unadopted);
     }
 }

@@ -1,6 +1,5 @@
 package io.kestrel.consensus.core;
 
-import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Rejoin;
@@ -119,9 +118,7 @@ final class PreVote {
         // A voter may store an entry and never hear that it has committed. Then its seal gives it no floor.
         Predicate<String> neverHeldMore = id ->
                 all.get(id) instanceof PeerStatus voter && votes.apply(id) != null && !voter.mayHaveHeldMoreThan(last);
-        // Only its own node knows what a log's candidacy is. Overrating a peer's costs this one a head start.
-        Candidacy candidacy = candidate.id().equals(rejoin.id()) ? rejoin.candidacy() : Candidacy.ORDINARY;
-        return quorum.reached(candidate.voters(), candidacy.counting(votes))
+        return quorum.reached(candidate.voters(), votes)
                 && !highestFloor.isAfter(last)
                 && candidate.voters().everyMajorityHasOneOf(neverHeldMore);
     }
@@ -137,11 +134,14 @@ final class PreVote {
                 voter.id().equals(candidate.id()) && voter.leader().isEmpty();
         return (voter.wantsLeader() || mayBeStanding)
                 && voter.health() != Health.STALLED
+                && !voter.awaitsAdoption()
                 && !voter.votesAs().isAfter(candidate.lastEntry());
     }
 
     private static Claim claim(PeerStatus node, Map<String, PeerStatus> all) {
-        if (node.health() == Health.STALLED || node.votesAs().isAfter(node.lastEntry())) return Claim.NONE;
+        if (node.health() == Health.STALLED
+                || node.awaitsAdoption()
+                || node.votesAs().isAfter(node.lastEntry())) return Claim.NONE;
         if (node.voters().contains(node.id())) {
             if (node.health() == Health.FIT) return Claim.FIT;
             return node.health() == Health.SUSPECT ? Claim.SUSPECT : Claim.IMPAIRED;

@@ -145,7 +145,8 @@ public final class VoterCore {
                 Objects.requireNonNullElse(timer.leader(), ""),
                 // A vote would queue behind that write, and an election that counted on it would fail.
                 wantsLeader() && !fitness.isWritingSlowly() && !env.node().awaitsItsArchive(),
-                fitness.health());
+                fitness.health(),
+                !env.rejoin().candidacy().mayVote(env.rejoin().standing()));
     }
 
     /** Whom this node believes to lead. */

@@ -22,15 +22,23 @@
  *   <li>Voters change by joint consensus, one change at a time, so any two quorums that could decide at once still overlap.
  * </ol>
  *
- * <h2>What costs only time</h2>
- *
- * <p>Everything else here decides only <i>when</i> there is an election and <i>who</i> stands. The argument above holds
- * whoever stands, at any moment, so a mistake in these can cause an outage but not a wrong answer:
+ * <h2>What else bears on safety</h2>
  *
  * <ul>
- *   <li>{@link ElectionTimer}, {@link LeaderSearch} and {@link PreVote}: when to stand.
+ *   <li>{@link MembershipChange} keeps to {@link io.kestrel.consensus.rejoin.ClusterSize}. Otherwise old disks could be a quorum of
+ *       earlier voters, and 3 would fail.
+ *   <li>{@link PreVote} is not needed while no more disks are old than is tolerated. Beyond that it is the only guard: it alone keeps
+ *       a node from standing when another voter's floor or seal shows that its log lacks a commit. A mistake there can lose a sale.
+ * </ul>
+ *
+ * <h2>What costs only time</h2>
+ *
+ * <p>The rest decides only <i>when</i> there is an election and <i>who</i> stands, so a mistake in it can cause an outage but not a
+ * wrong answer:
+ *
+ * <ul>
+ *   <li>{@link ElectionTimer} and {@link LeaderSearch}: when to look for another leader.
  *   <li>{@link Fitness}, {@link StepDownPolicy} and {@link HandOver}: when to let another lead.
- *   <li>{@link MembershipChange}: when a voter can be added or removed without leaving the rest short of a quorum.
  * </ul>
  */
 package io.kestrel.consensus.core;

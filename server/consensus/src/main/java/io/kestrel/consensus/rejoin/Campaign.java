@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +48,6 @@ public final class Campaign<R> {
     private final String self;
     private final long term;
     private final Quorum quorum;
-    private final Candidacy candidacy;
     private final Map<String, Long> roster;
     private final UnsealedStarts starts;
     private final Map<String, Promises> promises = new HashMap<>();
@@ -69,14 +67,12 @@ public final class Campaign<R> {
             long term,
             Map<String, Long> knownBoots,
             UnsealedStarts starts,
-            Quorum quorum,
-            Candidacy candidacy) {
+            Quorum quorum) {
         this.starts = starts;
         this.self = self;
         this.ownStanding = ownStanding;
         this.term = term;
         this.quorum = quorum;
-        this.candidacy = candidacy;
         roster = Map.copyOf(knownBoots);
         promise(self, ownStanding, VOTE);
     }
@@ -181,8 +177,7 @@ public final class Campaign<R> {
     }
 
     private boolean isSettled(long index, Voters voters) {
-        Function<String, @Nullable Standing> replies = node -> promised(node, index);
-        return quorum.reached(voters, index == VOTE ? candidacy.counting(replies) : replies);
+        return quorum.reached(voters, node -> promised(node, index));
     }
 
     private @Nullable Standing promised(String node, long index) {

@@ -204,25 +204,23 @@ public final class Rejoin<R> {
         knownBoots.put(peer, theirs.boot());
     }
 
-    /** Rules 4 and 8: whether a vote that Raft has granted, to a candidate whose log ends there, may leave this node. */
+    /** Rules 4, 8 and 11: whether a vote that Raft has granted, to a candidate whose log ends there, may leave this node. */
     public boolean mayGrant(long term, LogPoint candidatesLast) {
-        return !incarnation.floor().isAfter(candidatesLast) && grants.release(term);
+        return candidacy.mayVote(standing()) && !incarnation.floor().isAfter(candidatesLast) && grants.release(term);
     }
 
     /** Rule 2. Called before this node votes for itself, which it may only if this returns true. */
     public boolean beginCampaign(long term, LogPoint ownLast, Voters voters) {
-        Candidacy terms = candidacy;
-        if (incarnation.floor().isAfter(ownLast) || !terms.mayStand(voters)) return false;
         Standing own = standing();
+        if (incarnation.floor().isAfter(ownLast) || !candidacy.mayStand(own, voters)) return false;
         // A sole voter wins with no reply that could be held, so it is judged here.
-        boolean winsAlone =
-                quorum.reached(voters, terms.counting(_ -> own)) && !forfeited && !forgotten.isAfter(ownLast);
+        boolean winsAlone = quorum.reached(voters, _ -> own) && !forfeited && !forgotten.isAfter(ownLast);
         if (voters.all().equals(List.of(id)) && !winsAlone) return false;
-        campaign = new Campaign<>(id, own, term, knownBoots, starts, quorum, terms);
+        campaign = new Campaign<>(id, own, term, knownBoots, starts, quorum);
         return true;
     }
 
-    /** Rule 11. It must be set before Raft starts, and holds from the next campaign on. */
+    /** Rule 11. It must be set before Raft starts. */
     public void setCandidacy(Candidacy next) {
         candidacy = next;
     }

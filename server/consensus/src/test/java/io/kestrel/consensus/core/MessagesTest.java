@@ -3,6 +3,7 @@ package io.kestrel.consensus.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.core.HeartbeatResponse.Calls;
+import io.kestrel.consensus.previous.PreviousObjection;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -10,6 +11,7 @@ import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Encoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,9 @@ class MessagesTest {
         var barrier = new Barrier(Set.of(1L, 2L), List.of("n1"), Map.of("n4", "a:4"), 0).withFormat(2);
 
         assertThat(PeerStatus.parse(status.toBytes())).isEqualTo(status);
+        var unadopted =
+                new PeerStatus("n9", PROCESS, PROFILE, 3, new LogPoint(4, 2), voters, "", true, Health.FIT, true);
+        assertThat(PeerStatus.parse(unadopted.toBytes())).isEqualTo(unadopted);
         assertThat(Heartbeat.parse(heartbeat.toBytes())).isEqualTo(heartbeat);
         assertThat(HeartbeatResponse.parse(response.toBytes())).isEqualTo(response);
         assertThat(Barrier.parse(barrier.toBytes())).isEqualTo(barrier);
@@ -53,8 +58,10 @@ class MessagesTest {
     void aStatusOfProtocol3GoesOnWithAFieldThatIsIgnored() {
         PeerStatus status = PeerStatus.withoutLog("n9", PROCESS, PROFILE, Health.FIT);
         byte[] bytes = status.toBytes();
+        int objectionBytes = PreviousObjection.writeTo(new Encoder()).toBytes().length;
 
-        assertThat(PeerStatus.parse(Arrays.copyOf(bytes, bytes.length + 29))).isEqualTo(status);
+        assertThat(PeerStatus.parse(Arrays.copyOf(bytes, bytes.length + objectionBytes)))
+                .isEqualTo(status);
     }
 
     @Test

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +15,7 @@ class CampaignTest {
     private static final Map<String, Long> ROSTER = Map.of("b", 2L, "c", 3L, "d", 4L);
 
     private static Campaign<String> campaign(Standing own) {
-        return new Campaign<>("a", own, 7, ROSTER, new UnsealedStarts(), Quorum.LARGEST_MINORITY, Candidacy.ORDINARY);
+        return new Campaign<>("a", own, 7, ROSTER, new UnsealedStarts(), Quorum.LARGEST_MINORITY);
     }
 
     @Test
@@ -37,19 +36,6 @@ class CampaignTest {
 
         assertThat(campaign.onVote("c", new Incarnation(3, LOST_DATA), "c", THREE, 0))
                 .isEmpty();
-    }
-
-    @Test
-    void aLogOfAnEarlierReleaseIsElectedOnlyByTrustedVotes() {
-        var earlier = new Candidacy(Candidacy.Log.OF_AN_EARLIER_RELEASE, Set.of());
-        var campaign =
-                new Campaign<String>("a", CONFIRMED, 7, ROSTER, new UnsealedStarts(), Quorum.LARGEST_MINORITY, earlier);
-        campaign.onVote("b", new Incarnation(2, UNCONFIRMED), "b", THREE, 0);
-
-        assertThat(campaign.onVote("c", new Incarnation(3, UNCONFIRMED), "c", THREE, 0))
-                .isEmpty();
-        assertThat(campaign.onVote("c", new Incarnation(3, CONFIRMED), "again", THREE, 0))
-                .contains("again");
     }
 
     @Test

@@ -57,7 +57,18 @@ class RejoinRulesTest {
 
         assertThat(stands(UNCONFIRMED, earlier, alone)).isFalse();
         assertThat(stands(Standing.SEALED, earlier, alone)).isTrue();
-        assertThat(stands(UNCONFIRMED, earlier.adopted(), alone)).isTrue();
+        assertThat(stands(UNCONFIRMED, Candidacy.ORDINARY, alone)).isTrue();
+    }
+
+    @Test
+    void asItMustToVoteForAnother() {
+        var earlier = new Candidacy(Candidacy.Log.OF_AN_EARLIER_RELEASE, Set.of("a"));
+        Rejoin<String> rebooted = process(UNCONFIRMED);
+        Rejoin<String> sealed = process(Standing.SEALED);
+        List.of(rebooted, sealed).forEach(voter -> voter.setCandidacy(earlier));
+
+        assertThat(rebooted.mayGrant(2, TENTH)).isFalse();
+        assertThat(sealed.mayGrant(2, TENTH)).isTrue();
     }
 
     @Test

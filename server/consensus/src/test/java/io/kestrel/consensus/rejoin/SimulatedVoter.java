@@ -64,8 +64,8 @@ final class SimulatedVoter {
         term(term + 1);
         flush();
         disk = new Disk(term, id, log, disk.lostData);
-        Campaign<Runnable> mine = new Campaign<>(
-                id, incarnation.standing(), term, knownBoots, new UnsealedStarts(), world.quorum, Candidacy.ORDINARY);
+        Campaign<Runnable> mine =
+                new Campaign<>(id, incarnation.standing(), term, knownBoots, new UnsealedStarts(), world.quorum);
         campaign = mine;
         votes.clear();
         votes.add(id);
