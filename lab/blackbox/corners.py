@@ -2,7 +2,7 @@
 import os, shutil, signal
 from asyncio import create_task, sleep
 from contextlib import suppress
-from histories import exchange, fenced, grow, lead, listening, until
+from histories import all_on_the_earlier_release, exchange, fenced, grow, lead, listening, until
 from load import now
 from rig import shell
 from schedules import SMALL, schedule
@@ -36,8 +36,10 @@ async def G1(r):
 
 @schedule(voters=(3,), spares=2)
 async def G2(r):
-    """All reboot, and a founder comes back empty on a slow link. It knows only the founders, and a voter that was added has the longest log."""
+    """All reboot, and a founder comes back on its first disk and a slow link. It knows only the founders, and a voter that was added has the longest log."""
     founders, laggard = list(r.voters), r.voters[0]
+    await r.snapshot(laggard)
+    os.rename(laggard.data + ".copy", laggard.data + ".small")
     await sleep(20)
     for old, added in zip(founders[1:], r.spares):
         r.phase(f"{added} replaces {old}")
@@ -49,14 +51,15 @@ async def G2(r):
         await r.kill(old)
         await lead(r, added)
         await r.healthy()
-        r.phase("all reboot, and a founder is empty")
+        r.phase("all reboot, and a founder has next to nothing")
         r.cut([added])
         await sleep(0.3)
         await r.kill(*r.voters)
-        r.reset(r.all), r.mend(), r.unseal(*r.voters), r.wipe(laggard)
+        shutil.copytree(laggard.data + ".small", laggard.data + ".copy")
+        r.reset(r.all), r.mend(), r.unseal(*r.voters), r.roll_back(laggard)
         laggard.voters, r.rate[laggard] = founders, 2e4
         r.start(*r.voters)
-        await r.expect_service("an empty founder under a leader that was added", nodes=r.others(laggard))
+        await r.expect_service("a founder far behind, under a leader that was added", nodes=r.others(laggard))
         r.note(f"{await r.leader(seconds=1)} leads; refilled {(await laggard.status()).get('head')} of {(await added.status()).get('head')}")
         r.mend()
         await r.healthy()
@@ -146,9 +149,9 @@ async def remove(r, node):
     await r.healthy()
 
 
-@schedule(voters=(3,), spares=2)
+@schedule(voters=(3,), spares=2, prepare=all_on_the_earlier_release)
 async def O6(r):
-    """Two voters become one, and then three. The one that stayed goes back to when there were two, beside the removed one, which kept its disk."""
+    """Under the earlier release, two voters become one, and then three. The one that stayed goes back to when there were two, beside the removed one, which kept its disk."""
     stayed, removed, third = r.rand.sample(r.voters, 3)
     await remove(r, third)
     await r.kill(third)
@@ -157,6 +160,7 @@ async def O6(r):
     os.rename(stayed.data + ".copy", stayed.data + ".small")
     await remove(r, removed)
     await grow(r)
+    removed.kestrel = r.kestrel
     for turn, (sealed, old_line) in enumerate([(False, True), *r.rand.sample([(True, True), (False, False)], 2)]):
         await lead(r, r.others(stayed)[0])
         await r.healthy()

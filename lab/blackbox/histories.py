@@ -48,8 +48,19 @@ async def follow_advice(r, nodes):
             return await r.command("member", "vouch", "--all", via=node)
 
 
+async def small_on_the_earlier_release(r):
+    """Only that release grows a cluster of one, so only it can leave disks from such days."""
+    if len(r.voters) < 3:
+        await all_on_the_earlier_release(r)
+
+
+async def all_on_the_earlier_release(r):
+    for node in r.all:
+        node.kestrel = r.earlier
+
+
 async def grow(r):
-    """Adds the spares. Each start from now on names all voters."""
+    """Adds the spares, and then upgrades any voter of the earlier release. Each start from now on names all voters."""
     for spare in r.spares:
         r.phase(f"{spare} is added")
         spare.voters = [*r.voters, spare]
@@ -60,6 +71,12 @@ async def grow(r):
         r.voters, spare.voters = spare.voters, None
         await r.healthy(calm=0.5)
     r.minority = (len(r.voters) - 1) // 2
+    for node in [n for n in r.voters if n.kestrel != r.kestrel]:
+        r.phase(f"{node} is upgraded")
+        await r.kill(node)
+        node.kestrel = r.kestrel
+        r.start(node)
+        await r.healthy(r.voters, calm=0.5)
 
 
 async def accept_loss(r, survivor, emptied):
@@ -91,7 +108,7 @@ async def has_fetched(r, node):
     await until(r, f"{node} fetches the log", some)
 
 
-@schedule(voters=(1,), spares=2, flags=["--segment-mib", "64"], load=["--bulk", "3000", "--bulk-seconds", "20"])
+@schedule(voters=(1,), spares=2, flags=["--segment-mib", "64"], load=["--bulk", "3000", "--bulk-seconds", "20"], prepare=small_on_the_earlier_release)
 async def M1(r):
     """The founder, once alone, refills slowly. A loss is accepted while it holds only entries of those days, and it restarts."""
     await sleep(15)
@@ -242,7 +259,7 @@ async def O2(r):
         await r.healthy()
 
 
-@schedule(voters=(1, 3), spares=2)
+@schedule(voters=(1, 3), spares=2, prepare=small_on_the_earlier_release)
 async def O3(r):
     """One disk goes back to when there were two voters fewer: cut off with a seal and without, beside the others, and first after a power cut."""
     founders = list(r.voters)
@@ -262,7 +279,8 @@ async def O3(r):
         await r.kill(*(r.voters if case.startswith("first") else [old]))
         shutil.copytree(old.data + ".small", old.data + ".copy")
         exchange(old, ".copy")
-        case.startswith("sealed") or r.unseal(*(n for n in r.voters if not n.process))
+        # A disk of the earlier release has no vote, so the others need their seals beside it.
+        case.startswith("sealed") or r.unseal(*(n for n in r.voters if not n.process and (n is old or len(founders) > 1)))
         old.voters = founders if case.endswith("line") else None
         r.reset(side), r.start(*(n for n in side if not n.process))
         if case != "beside the others":

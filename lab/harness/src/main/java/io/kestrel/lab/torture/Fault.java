@@ -55,7 +55,7 @@ public enum Fault {
     REBOOT(Reach.ANY, Edition.V2),
     /** A minority stays dead while the processes of the rest restart. No operator helps. */
     RESTART_BESIDE_THE_DEAD(Reach.SCRIPTED, Edition.V2),
-    /** All lose power, and a minority come back empty, on slow disks. */
+    /** All lose power, and a minority come back empty or old, on slow disks. */
     COLD_START_WITH_LAGGARDS(Reach.SCRIPTED, Edition.V2),
     /** The leader dies, and leaves a majority only with a voter that is still catching up. */
     LEADER_LOST_DURING_CATCH_UP(Reach.SCRIPTED, Edition.V2),

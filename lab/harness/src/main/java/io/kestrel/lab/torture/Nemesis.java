@@ -63,7 +63,7 @@ final class Nemesis {
         damage = new Damage(history, dice);
         operator = new Operator(workload, streams.operator());
         expect = new Expectations(rig, workload, history, streams.expectations());
-        rejoin = new RejoinEpisodes(rig, choice, machines, network, expect, dice);
+        rejoin = new RejoinEpisodes(rig, choice, machines, network, expect, operator, dice);
         copies = new CopyEpisodes(rig, choice, machines, network, damage, dice);
         stalls = new StallEpisodes(rig, choice, operator, workload, dice);
         hangs = new HangEpisodes(rig, choice, machines, network, expect, workload.probes(), dice);
@@ -380,6 +380,7 @@ final class Nemesis {
     }
 
     private boolean awaitHealing(String after) {
+        if (choice.anyDiskIsHarmed()) rejoin.vouchIfEmptyDisksLeaveTooFew(rig.allBut(choice.harmedDisks()));
         healed = expect.everyNodeHeals(after);
         if (healed && damage.isOutstanding()) {
             damage.awaitRepair();

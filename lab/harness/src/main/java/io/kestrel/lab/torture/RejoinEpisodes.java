@@ -6,10 +6,17 @@ import io.kestrel.lab.torture.machine.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Ordinary bad days, on which restarts and laggards must not stop a majority. Each begins with a whole cluster. */
 record RejoinEpisodes(
-        Rig rig, Victims choice, MachineFaults machines, NetworkFaults network, Expectations expect, Dice dice) {
+        Rig rig,
+        Victims choice,
+        MachineFaults machines,
+        NetworkFaults network,
+        Expectations expect,
+        Operator operator,
+        Dice dice) {
     private static final Duration TIME_TO_START = Duration.ofSeconds(60);
 
     void restartBesideTheDead(Episode episode) {
@@ -28,14 +35,37 @@ record RejoinEpisodes(
         episode.healAll(dice);
     }
 
+    /** Old disks need no operator. Empty ones add nothing to a quorum, so the others must be vouched for. */
     void coldStartWithLaggards(Episode episode) {
         List<Machine> laggards = choice.some(dice.between(1, rig.minority()));
+        boolean emptied = dice.percent(50);
+        if (!emptied) {
+            laggards.stream().filter(laggard -> !laggard.hasOldDisk()).forEach(Machine::copyDisk);
+            dice.pause(500, 1_500);
+        }
         Strike cut = episode.add(Fault.POWER_LOSS_EVERYWHERE, machines.cutPower(rig.machines(), false));
-        laggards.forEach(Machine::wipe);
+        laggards.forEach(emptied ? Machine::wipe : Machine::rollBack);
         episode.add(Fault.COLD_START_WITH_LAGGARDS, machines.slowDisk(laggards, dice.between(50, 200)));
         episode.heal(cut);
+        vouchIfEmptyDisksLeaveTooFew(rig.allBut(laggards));
         expect.majorityCarriesOn(rig.allBut(laggards), episode.toString());
         episode.healAll(dice);
+    }
+
+    /** The one wait in which every voter runs and an operator is needed all the same. It ends only if a status asks for that. */
+    void vouchIfEmptyDisksLeaveTooFew(List<Machine> sound) {
+        BooleanSupplier asks = () -> sound.stream()
+                .flatMap(machine -> machine.node().status().stream())
+                .map(status -> String.valueOf(status.waitingFor()))
+                .anyMatch(reason -> reason.startsWith("the voters that run cannot elect")
+                        && reason.contains("has lost data, and counts only")
+                        && reason.contains("member vouch"));
+        Patience.within(TIME_TO_START, () -> {
+            rig.machines().forEach(Machine::start);
+            return asks.getAsBoolean()
+                    || sound.stream().allMatch(machine -> machine.node().isReady());
+        });
+        if (asks.getAsBoolean()) sound.forEach(machine -> operator.vouch(machine, false));
     }
 
     void leaderLostDuringCatchUp(Episode episode) {

@@ -81,6 +81,10 @@ final class Victims {
         return !harmedDisks.isEmpty();
     }
 
+    List<Machine> harmedDisks() {
+        return List.copyOf(harmedDisks);
+    }
+
     void onHealed() {
         harmedDisks.clear();
     }
