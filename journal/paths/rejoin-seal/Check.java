@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.*;
 import java.util.stream.IntStream;
 
 /**
- * Usage: Check exhaust|walk|script [file=F voters=ABC,ABCD reads=1 seals=1 floors=1 resumes=0 hides=0 mixes=0 proofs=0 unaware=0 freezes=0 laggardSeals=0 later=0 movers=0 m=1 terms=3 perTerm=2 log=3 flaw=NONE expect=holds|loss
+ * Usage: Check exhaust|walk|script [file=F voters=ABC,ABCD reads=1 seals=1 floors=1 resumes=0 hides=0 mixes=0 proofs=0 unaware=0 freezes=0 laggardSeals=0 later=0 limits=0 earlier=0 movers=0 m=1 terms=3 perTerm=2 log=3 flaw=NONE expect=holds|loss
  *     walks=100000 threads=8 bits=28]. Exits 0 if the outcome is the expected one.
  * In traces, ? marks an unconfirmed node, $ a sealed one, ^ one that has heard of its barrier, ! a rolled-back or wiped one
  * and # a marked one. >3@2 is a floor at entry 3 of term 2, and c a change of membership.
@@ -38,6 +38,8 @@ public final class Check {
         model.unaware = option("unaware", 0) == 1;
         model.laggardSeals = option("laggardSeals", 0) == 1;
         model.later = option("later", 0) == 1;
+        model.limits = option("limits", 0) == 1;
+        model.earlier = option("earlier", 0);
         model.freezes = option("freezes", 0) == 1;
         model.movers = option("movers", 0);
         model.m = option("m", 1);

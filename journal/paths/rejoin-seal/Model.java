@@ -38,7 +38,13 @@ final class Model {
         LAST_ENTRY_IS_IGNORED, // a node stands although the seals of a majority name entries that it lacks
         LATER_VOTERS_IGNORED, // a node in doubt backs a log without asking the nodes on its command line that the log lacks
         FOUNDERS_RETURN,     // a removed founder is added again beside another, although there have been more than three nodes
-        RETURNED_FOUNDER_COUNTS // the voters change although too few of them, without such a founder, hold the last change
+        RETURNED_FOUNDER_COUNTS, // the voters change although too few of them, without such a founder, hold the last change
+        ANY_SIZE,            // with limits: a cluster may have fewer than three voters, or more than five
+        FIFTH_BY_MAJORITY,   // a fifth voter is added although one of the four has not stored the last change
+        EMPTY_DISKS_VOTE,    // a node that has lost data is only discounted
+        RETIRED_ARE_FREE,    // among five voters, a retired node that missed its removal is not counted as an old disk
+        EARLIER_FOLDERS_VOTE, // a folder of an earlier release counts like any other
+        ONLY_CANDIDATES_ARE_ADOPTED // it votes, and only its own log needs trusted votes
     }
 
     int voters, m = 1, maxTerm = 3, maxPerTerm = 2, maxLog = 3;
@@ -59,6 +65,10 @@ final class Model {
     boolean laggardSeals;
     /** Whether bad disks are counted among the voters of the day, so that a larger cluster has more, and retired nodes are emptied. */
     boolean later;
+    /** With later: the limits on changes stand in for the rules about sole voters, later voters and founders. */
+    boolean limits;
+    /** How many of the changes an earlier release makes, with no limits. */
+    int earlier;
     Flaw flaw = Flaw.NONE;
     /** Report only a lost entry or a stale read, and roll back only to a prefix of the node's own log. */
     boolean lossOnly;
@@ -81,6 +91,8 @@ final class Model {
         /** The voters when it booted, which its command line names, and the earliest log that each node has had since. */
         int named;
         long[] heard;
+        /** Copies of its disk whose logs reach this point are adopted. */
+        int adoptedFrom = Integer.MAX_VALUE;
         /** Its disk and seal on the machine that it left. */
         Node away;
         int votesAs() { return Math.max(floor, Logs.lastId(log)); }
@@ -179,13 +191,13 @@ final class Model {
             int len = Logs.len(c.log), changes = Logs.changes(c.log);
             if (c.phase == Phase.CANDIDATE) {
                 for (int n = 0; n < voters; n++) if (grants(s.nodes[n], c) && n != c.owner && !hasMisgivings(s.nodes[n], n, c.log)) out.accept(new Step(Kind.VOTE, n, i, 0));
-                if (quorum(c.promises, 1, changes) && !restsOnDoubtedLastVoter(c)) out.accept(new Step(Kind.WIN, c.owner, i, 0));
+                if (quorum(votesFor(s, c), 1, changes) && !restsOnDoubtedLastVoter(c)) out.accept(new Step(Kind.WIN, c.owner, i, 0));
             }
             if (c.phase == Phase.LEADER) {
                 boolean started = Logs.writer(c.log, c.commit) == c.id;
                 if (len < maxLog && (len < maxPerTerm || Logs.writer(c.log, len - maxPerTerm + 1) != c.id)) {
                     out.accept(new Step(Kind.PROPOSE, c.owner, i, 0));
-                    if (started && changes < 2 * (groups.length - 1) && changes == Logs.changes(Logs.prefix(c.log, c.commit)) && mayChange(s, changes))
+                    if (started && changes < 2 * (groups.length - 1) && changes == Logs.changes(Logs.prefix(c.log, c.commit)) && (limits ? keepsToLimits(s, c, changes) : mayChange(s, changes)))
                         out.accept(new Step(Kind.CHANGE, c.owner, i, 0));
                 }
                 if (committable(c) > c.commit) out.accept(new Step(Kind.COMMIT, c.owner, i, 0));
@@ -271,6 +283,7 @@ final class Model {
 
     /** Rule 12. Each node is taken to have answered at the worst moment since this one booted, and nobody to have called. */
     private boolean hasMisgivings(Node x, int n, long log) {
+        if (limits) return x.standing == Standing.UNCONFIRMED && flaw != Flaw.ONLY_CANDIDATES_ARE_ADOPTED && !isAdopted(x);
         if (!later || flaw == Flaw.LATER_VOTERS_IGNORED || x.standing != Standing.UNCONFIRMED) return false;
         for (int p = 0; p < voters; p++) {
             if (p == n || !in(x.named & ~founders & ~votersBy(log), p)) continue;
@@ -305,11 +318,51 @@ final class Model {
         return tolerates(s, next, -1, false);
     }
 
+    private boolean isAdopted(Node x) { return earlier == 0 || flaw == Flaw.EARLIER_FOLDERS_VOTE || Logs.lastId(x.log) >= x.adoptedFrom; }
+
+    private Tally votesFor(State s, Campaign c) {
+        return flaw == Flaw.ONLY_CANDIDATES_ARE_ADOPTED && !isAdopted(s.nodes[c.owner]) ? new Tally(c.promises.sure, 0, 0) : c.promises;
+    }
+
+    /** The worst that a truthful operator can do: every disk that is not an old copy is adopted, however far behind it is. */
+    private void adoptSoundDisks(State s) {
+        if (committedChanges(s) < 2 * earlier) return;
+        for (int n = 0; n < voters; n++) {
+            if (s.nodes[n].bad || s.nodes[n].adoptedFrom != Integer.MAX_VALUE) continue;
+            s.nodes[n] = s.nodes[n].copy();
+            s.nodes[n].adoptedFrom = Logs.lastId(s.nodes[n].log);
+        }
+    }
+
+    /** The leader goes by the acknowledgements that it has had, whatever has become of their senders. Any leader finishes a joint change. */
+    private boolean keepsToLimits(State s, Campaign c, int changes) {
+        if (changes % 2 == 1) return true;
+        int now = current(changes), next = current(changes + 1), from = Integer.bitCount(now), to = Integer.bitCount(next);
+        for (int p = 0; p < voters; p++) if (in(next & ~now, p) && s.nodes[p].standing != Standing.CONFIRMED) return false;
+        if (!tolerates(s, next, -1, false)) return false;
+        if (changes < 2 * earlier) return true;
+        if (flaw != Flaw.ANY_SIZE && (from < 3 || to < 3 || to > 5 && to > from)) return false;
+        if ((to - 1) / 2 <= (from - 1) / 2 || flaw == Flaw.FIFTH_BY_MAJORITY) return true;
+        for (int p = 0; p < voters; p++) {
+            int acked = Logs.get(c.promises.sure, p);
+            if (in(now, p) && (acked == 0 || Logs.changes(Logs.prefix(c.log, acked)) < changes)) return false;
+        }
+        return true;
+    }
+
+    /** It has left before that group, and its log does not say so. */
+    private boolean missedItsRemoval(State s, int p, int group) {
+        int last = -1;
+        for (int g = 0; groups[g] != group; g++) if (in(groups[g], p)) last = g;
+        return last >= 0 && !in(group, p) && !s.nodes[p].lost && Logs.changes(s.nodes[p].log) <= 2 * last;
+    }
+
     /** With node n emptied or rolled back. An old disk counts wherever it is, and an empty one only among that group. */
     private boolean tolerates(State s, int group, int n, boolean emptied) {
         int bad = 0;
         for (int p = 0; p < voters; p++)
             if (p == n ? !emptied || in(group, p) : s.nodes[p].bad && (!s.nodes[p].lost || in(group, p))) bad++;
+            else if (limits && p != n && flaw != Flaw.RETIRED_ARE_FREE && Integer.bitCount(group) >= 5 && missedItsRemoval(s, p, group)) bad++;
         return bad <= Math.min(m, (Integer.bitCount(group) - 1) / 2);
     }
 
@@ -322,6 +375,7 @@ final class Model {
         }
         long log = s.nodes[n].log;
         if (wipe) out.accept(new Step(Kind.WIPE, n, -1, 0));
+        if (limits && rollBack && s.nodes[n].away != null) out.accept(new Step(Kind.RETURN, n, -1, 0));
         // A node that founded nothing has no disk that is both blank and unmarked.
         for (int k = in(groups[0], n) ? 0 : 1; rollBack && k <= Logs.len(log); k++) out.accept(new Step(Kind.ROLLBACK, n, -1, Logs.prefix(log, k)));
     }
@@ -339,13 +393,13 @@ final class Model {
     private boolean mustNotStandAlone(State s, int n) {
         Node x = s.nodes[n];
         int changes = Logs.changes(x.log);
-        return (current(changes) | outgoing(changes)) == 1 << n && doubtful(x) && flaw != Flaw.STANDS_ALONE_UNASKED
+        return !limits && (current(changes) | outgoing(changes)) == 1 << n && doubtful(x) && flaw != Flaw.STANDS_ALONE_UNASKED
             && Arrays.stream(s.nodes).anyMatch(p -> p.votesAs() > Logs.lastId(x.log));
     }
 
     private boolean restsOnDoubtedLastVoter(Campaign c) {
         int changes = Logs.changes(c.log), own = 1 << c.owner;
-        if ((current(changes) | outgoing(changes)) == own || flaw == Flaw.LAST_VOTER_IS_BELIEVED) return false;
+        if (limits || (current(changes) | outgoing(changes)) == own || flaw == Flaw.LAST_VOTER_IS_BELIEVED) return false;
         int sole = Integer.bitCount(current(changes)) == 1 ? current(changes) : outgoing(changes) == own ? 0 : outgoing(changes);
         return Integer.bitCount(sole) == 1 && Logs.get(c.promises.sure, Integer.numberOfTrailingZeros(sole)) == 0;
     }
@@ -423,6 +477,7 @@ final class Model {
             if (Logs.get(tally.sure, n) >= index) sure++;
             else if (Logs.get(tally.unsure, n) >= index) { unsure++; lost += Logs.get(tally.lost, n); }
         }
+        if (limits && flaw != Flaw.EMPTY_DISKS_VOTE) return sure + Math.max(0, unsure - lost - Math.min(m, (size - 1) / 2)) > size / 2;
         int old = flaw == Flaw.LOSS_IS_NOT_ADDED ? m : lost + m;
         return sure + Math.max(0, unsure - Math.max(Math.min(old, (size - 1) / 2), lost)) > size / 2;
     }
@@ -571,7 +626,8 @@ final class Model {
             }
         }
         if (Logs.lastId(x.log) >= x.floor && Logs.lastTerm(x.log) == maxTerm) x.floor = 0; // it can no longer matter
-        if (later) noteEarliestLog(s, n);
+        if (limits) adoptSoundDisks(s);
+        else if (later) noteEarliestLog(s, n);
         if (step.kind == Kind.WIN || step.kind == Kind.COMMIT) check(s);
         return s;
     }

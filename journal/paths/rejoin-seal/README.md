@@ -79,4 +79,10 @@ With all three, nothing was lost in 200,000 walks for each of those, for six mor
 returns, and for three longer replacements. The last four lines of output are from before the last two rules took this form, which allow no more in those searches. A log has nine entries, so
 there are at most four changes. These searches have no second machines, frozen processes or seals that prove a disk old, and no command line is out of date.
 
+## Three to five voters
+
+`./three-to-five.sh` runs the searches for [the limits that replaced those rules](../../three-to-five-voters.md), in about ten minutes on two cores, and
+`three-to-five.txt` has its output. With `limits=1` no node waits for another or reads its command line. With `earlier=N`, an earlier release makes the first N changes
+with no limits, and the operator then adopts every disk that is not an old copy, however far behind it is.
+
 **Not checked here:** JRaft, timers, `vouch`, the seal's file, and whether the cluster makes progress.

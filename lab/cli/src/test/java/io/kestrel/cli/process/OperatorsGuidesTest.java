@@ -28,6 +28,7 @@ class OperatorsGuidesTest extends RealProcessTest {
     private final Guide operations = new Guide("docs/operations.md");
     private final Guide security = new Guide("docs/security.md");
     private final Guide membership = new Guide("docs/membership.md");
+    private final Guide histories = new Guide("docs/histories.md");
     private final Guide replicas = new Guide("docs/replicas.md");
     private final Guide healing = new Guide("docs/healing.md");
     private final Map<Integer, Job> voters = new TreeMap<>();
@@ -49,7 +50,7 @@ class OperatorsGuidesTest extends RealProcessTest {
         loseAMachineForGood();
         restore();
 
-        for (Guide guide : List.of(operations, security, membership, healing))
+        for (Guide guide : List.of(operations, security, membership, histories, healing))
             assertThat(guide.notTaken()).as("never run from %s", guide).isEmpty();
         assertThat(replicas.notTaken()).singleElement().asString().startsWith("./kestrel up");
     }
@@ -139,7 +140,7 @@ class OperatorsGuidesTest extends RealProcessTest {
         startVoters(3);
         voter(3).awaitSaying("an old copy of a disk would look the same");
 
-        ask(membership.take("kestrel member vouch").replace("NODE", "10.0.0.1:50051"));
+        ask(histories.take("kestrel member vouch").replace("NODE", "10.0.0.1:50051"));
 
         voter(3).awaitSaying(READY);
         assertThat(ask("kestrel append SeatSold --tag seat:A2")).contains("Committed at 2");
