@@ -66,7 +66,7 @@ final class HistorySubject implements HistoryMonitor.Subject {
                 pointAt(log.lastIndex()),
                 acceptsLoss,
                 hasLeader(),
-                voter.isVoter());
+                voter.isVoter() && !folder.isLogUnproved());
     }
 
     @Override

@@ -8,6 +8,8 @@ import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Vouch;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -141,6 +143,23 @@ class VouchTest {
                 cluster.assertAllHold("a", "b");
                 assertThat(leader.directory.resolve("log/damaged")).isNotEmptyDirectory();
             }
+        }
+    }
+
+    /** Entering a history would claim it, and it might be any cluster's. */
+    @Test
+    void aLogThatNamesNoOwnerIsNoBase() throws IOException {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("a");
+            cluster.nodes.forEach(TestNode::kill);
+            List<TestNode> left = cluster.nodes.subList(0, 2);
+            for (TestNode node : left) Files.delete(node.directory.resolve("log/owner"));
+            left.forEach(TestNode::start);
+
+            Eventually.result(left.getFirst().consensus().vouch(FOR_ALL));
+
+            cluster.await("it to say so", () -> left.getFirst().waitingFor().contains("or has no owner"));
+            assertThat(left).noneMatch(node -> node.applied().historyChange.isDone());
         }
     }
 

@@ -198,9 +198,9 @@ public final class HistoryMonitor {
         if (seen == null && hasGoneOn && System.nanoTime() - startedNanos < AWAITS_THE_SEAL.toNanos())
             return Optional.empty();
         HistoryView whole = compared(new HistoryView(own, subject.log().head(), voters, answers, called));
-        boolean cuts = seen != null && whole.isBarredByAVouch();
-        HistoryView view = cuts ? compared(whole.keepingOnly(seen)) : whole;
-        long cutAfter = cuts ? view.own().lastEntry().index() : HistoryChange.NO_CUT;
+        boolean cuts = whole.isBarredByAVouch();
+        HistoryView view = cuts && seen != null ? compared(whole.keepingOnly(seen)) : whole;
+        long cutAfter = cuts && seen != null ? view.own().lastEntry().index() : HistoryChange.NO_CUT;
         awaitsComparison = !view.toCompareWith().isEmpty();
         if (fence.givenUp(view).orElse(null) instanceof StartupException refusal) throw refusal;
         Optional<StartupException> foreign = fence.foreign(view);

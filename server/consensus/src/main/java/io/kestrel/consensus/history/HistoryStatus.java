@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lineage null if this history has no parent, or the node has yet to hear of one
  * @param acceptsLoss whether an operator has told it to, since it last had a leader
- * @param canLead whether its log is readable and names it as a voter
+ * @param canLead whether its log is readable, is known to be its own, and names it as a voter
  */
 public record HistoryStatus(
         String id,

@@ -64,7 +64,7 @@ record HistoryView(
                 .filter(peer ->
                         peer.hasCommitted() || (!oldOneGoesOn && (pledgedTo == null || isOrFollows(peer, pledgedTo))))
                 .max(Comparator.comparing(HistoryStatus::hasCommitted)
-                        .thenComparing(peer ->
+                        .thenComparingInt(peer ->
                                 Objects.requireNonNull(peer.lineage()).forks().size()))
                 .map(HistoryStatus::lineage)
                 .filter(this::canEnter)

@@ -129,7 +129,7 @@ record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
         if (!base.hasReadItsSeal()) return new Verdict.Starting();
         if (!base.status().canLead()) {
             return new Verdict.NotYet(
-                    "the longest log is that of %s, which does not name that node as a voter. Stop that node."
+                    "the longest log is that of %s, which does not name that node as a voter, or has no owner. Stop that node, or see its status for `kestrel member adopt`."
                             .formatted(base.id()));
         }
         return new Verdict.Begin(

@@ -269,8 +269,11 @@ public final class Vouching implements VouchPeers.Participant {
 
     @Override
     public boolean onPledge(Proposal proposal, long boot) {
-        return status().boot() == boot
-                && pledge.giveTo(proposal.history(), proposal.commandedAtNanos(), System.nanoTime());
+        if (status().boot() != boot
+                || !pledge.giveTo(proposal.history(), proposal.commandedAtNanos(), System.nanoTime())) return false;
+        // A voter that counts by itself has had no word.
+        subject.onWilling();
+        return true;
     }
 
     @Override
