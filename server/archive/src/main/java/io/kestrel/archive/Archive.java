@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * v1.cluster.HISTORY/log/            {@link ArchivedLog}
  *                    index/          {@link ArchivedIndexes}
+ *                    histories/      {@link ArchivedHistories}
  * </pre>
  *
- * The history is part of every key, so two cannot mix, even if two clusters take an empty place at the same moment.
+ * The history that began it is part of every key, so two cannot mix, even if two clusters take an empty place at the same moment.
  */
 public final class Archive {
     private static final String VERSION = "v1";
@@ -48,14 +50,16 @@ public final class Archive {
     }
 
     private final Kind kind;
-    private final UUID history;
+    private final UUID first;
+    private final List<ArchivedHistories.Entry> lineages;
     private final ArchiveObjects objects;
     private final ArchivedLog log;
 
-    private Archive(ArchiveObjects place, Kind kind, UUID history) {
+    private Archive(ArchiveObjects objects, Kind kind, UUID first, List<ArchivedHistories.Entry> lineages) {
+        this.objects = objects;
         this.kind = kind;
-        this.history = history;
-        objects = place.under(new Root(VERSION, kind.name().toLowerCase(Locale.ROOT), history.toString()).folder());
+        this.first = first;
+        this.lineages = lineages;
         log = new ArchivedLog(objects.under("log/"), objects.under("ends/"));
     }
 
@@ -71,27 +75,55 @@ public final class Archive {
     }
 
     /**
-     * The archive of this history, which may still be empty. Nothing is written.
+     * The archive of this history, which may still be empty, or have been carried on by a later one. Nothing is written.
      *
      * @throws ArchiveException if something else is there
      */
     public static Archive of(UUID history, Kind kind, ObjectStore store, Duration patience) throws IOException {
         var place = new ArchiveObjects(store, "", patience);
-        if (impatient(place).isEmpty()) return new Archive(place, kind, history);
+        if (impatient(place).isEmpty()) return new Archive(folderOf(place, kind, history), kind, history, List.of());
         if (!(find(place) instanceof Archive found)) {
             throw new ArchiveException(
                     "It is neither empty nor an archive. Nothing was changed. Choose another folder or prefix.");
         }
-        if (!found.history.equals(history)) {
+        if (!found.wasWrittenBy(history)) {
             throw new ArchiveException(
                     "It is a backup of history %s, but this cluster's is %s. Nothing was changed. Keep it, and choose another folder or prefix."
-                            .formatted(found.history, history));
+                            .formatted(found.history(), history));
         }
         if (found.kind == kind) return found;
         throw new ArchiveException(
                 kind == Kind.BACKUP
                         ? "The cluster keeps that archive current by itself. Check it with --check, or choose another folder or prefix."
                         : "It was written by 'kestrel backup', and a cluster cannot continue that. Choose another folder or prefix.");
+    }
+
+    /**
+     * Like {@link #of}, for a writer.
+     *
+     * @throws ArchiveException also if a later history has carried it on
+     */
+    public static Archive toExtend(UUID history, Kind kind, ObjectStore store, Duration patience) throws IOException {
+        Archive found = of(history, kind, store, patience);
+        if (found.history().equals(history)) return found;
+        throw new ArchiveException(
+                "History %s has carried it on, so this cluster's, %s, was given up. Nothing was changed. Stop this cluster."
+                        .formatted(found.history(), history));
+    }
+
+    /** Null unless the place holds an archive of that kind, of whatever history. */
+    public static @Nullable Archive ofAnyHistory(Kind kind, ObjectStore store, Duration patience) throws IOException {
+        return find(new ArchiveObjects(store, "", patience)) instanceof Archive found && found.kind == kind
+                ? found
+                : null;
+    }
+
+    private static ArchiveObjects folderOf(ArchiveObjects place, Kind kind, UUID history) {
+        return place.under(new Root(VERSION, kind.name().toLowerCase(Locale.ROOT), history.toString()).folder());
+    }
+
+    private static ArchivedHistories historiesIn(ArchiveObjects objects) {
+        return new ArchivedHistories(objects.under("histories/"));
     }
 
     private static @Nullable Archive find(ArchiveObjects place) throws IOException {
@@ -104,7 +136,13 @@ public final class Archive {
         Root root = roots.getFirst();
         if (!root.version.equals(VERSION))
             throw new ArchiveException("This Kestrel is too old for that archive. Run the release that wrote it.");
-        return new Archive(place, Kind.valueOf(root.kind.toUpperCase(Locale.ROOT)), UUID.fromString(root.history));
+        Kind kind = Kind.valueOf(root.kind.toUpperCase(Locale.ROOT));
+        ArchiveObjects objects = place.under(root.folder());
+        return new Archive(
+                objects,
+                kind,
+                UUID.fromString(root.history),
+                historiesIn(objects).list());
     }
 
     private static ArchiveObjects impatient(ArchiveObjects place) {
@@ -132,8 +170,34 @@ public final class Archive {
                                 last.chain().position()));
     }
 
+    /** The latest that has written it. */
     public UUID history() {
-        return history;
+        return lineages.isEmpty() ? first : lineages.getLast().history();
+    }
+
+    /** That of {@link #history}, as it was given to {@link #carriedOnBy}. Null if none was. */
+    public byte @Nullable [] lineage() throws IOException {
+        return lineages.isEmpty() ? null : historiesIn(objects).lineageOf(lineages.getLast());
+    }
+
+    /**
+     * Stores that history's lineage, unless it is there, and returns the archive as it then is. It must come before that history
+     * stores any entry in another's archive.
+     */
+    public Archive carriedOnBy(UUID history, int ancestors, byte[] lineage) throws IOException {
+        var entry = new ArchivedHistories.Entry(ancestors, history);
+        if (lineages.contains(entry)) return this;
+        historiesIn(objects).put(entry, lineage);
+        return new Archive(
+                objects,
+                kind,
+                first,
+                Stream.concat(lineages.stream(), Stream.of(entry)).toList());
+    }
+
+    private boolean wasWrittenBy(UUID history) {
+        return first.equals(history)
+                || lineages.stream().anyMatch(entry -> entry.history().equals(history));
     }
 
     public ArchivedLog log() {

@@ -6,6 +6,7 @@ import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.raft.AgreedFormat;
+import io.kestrel.consensus.raft.ArchiveGate;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
@@ -109,6 +110,10 @@ final class ConsensusTicker implements RaftHost {
         return driver;
     }
 
+    ArchiveGate archiveGate() {
+        return listener instanceof CommitListener started ? started.archiveGate() : ArchiveGate.OPEN;
+    }
+
     FormatUpgrade formatUpgrade() {
         return formatUpgrade;
     }
@@ -200,7 +205,7 @@ final class ConsensusTicker implements RaftHost {
                 ? new LogPoint(committed + 1, running.term())
                 : null;
         if (term != 0) formatUpgrade.tick(running, term);
-        archiveUpkeep.tick(Objects.requireNonNull(listener).archiveGate(), running, term);
+        archiveUpkeep.tick(archiveGate(), running, term);
         if (context.clock().nanos() >= nextConnectNanos) {
             nextConnectNanos = context.clock().nanos() + CONNECT_INTERVAL_NANOS;
             driver.transport().keepConnected(running.recentVoters().all());

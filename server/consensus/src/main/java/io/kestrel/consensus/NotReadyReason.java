@@ -41,6 +41,7 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
         if (context.self().lostCommit() instanceof Witness commit) return NotReadyMessages.lostCommit(commit);
         String diskTrouble = context.self().diskTrouble();
         if (diskTrouble != null) return diskTrouble;
+        if (ticker.archiveGate().waitingFor() instanceof String archive) return archive;
         if (voter.leader() == null && peerThatNeverHadThisVoter() instanceof PeerStatus peer)
             return NotReadyMessages.forgottenVoter(peer);
         boolean caughtUp = context.self().standing() == Standing.CONFIRMED;

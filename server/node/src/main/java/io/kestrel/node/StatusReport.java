@@ -77,7 +77,6 @@ record StatusReport(
     private @Nullable String waitingFor(boolean ready) {
         if (verdict.provesALoss()) return verdict.waitingFor();
         if (healing.whyItKeepsItsLog() instanceof String reason) return reason;
-        if (guard != null && guard.waitingFor() instanceof String reason) return reason;
         if (consensus.waitingFor() instanceof String reason)
             return guard != null && guard.whyOthersMayWait() instanceof String more ? reason + ' ' + more : reason;
         if (healing.waitingFor() instanceof String reason) return reason;

@@ -353,6 +353,13 @@ class RightDiskTest {
 
         List.of("n1", "n3", "n2").forEach(nodes::start);
 
+        // It then counts as having lost data, and the other two have no seals.
+        await(() -> hasTheVerdict("n2") && hasGivenWay("n2"));
+        UUID old = nodes.status("n1").history();
+        await(() -> {
+            List.of("n1", "n3").forEach(id -> vouch(id, false));
+            return !Objects.equals(nodes.status("n1").history(), old);
+        });
         VOTERS.forEach(this::awaitEverySale);
     }
 

@@ -4,9 +4,14 @@ import static io.kestrel.node.ScriptedNode.await;
 import static io.kestrel.node.WholeNodes.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.archive.Archive;
+import io.kestrel.archive.ArchiveReader;
 import io.kestrel.archive.store.ArchiveLocation;
+import io.kestrel.archive.store.ObjectStore;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Vouch;
 import io.kestrel.node.config.ArchiveOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +21,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -33,7 +41,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Tag("slow")
 @EnabledOnOs(OS.LINUX)
 class SilentArchiveTest {
-    private enum Silence {
+    enum Silence {
         NO_FOLDER,
         BARE_MOUNT_POINT,
         SOMETHING_ELSE,
@@ -168,12 +176,104 @@ class SilentArchiveTest {
 
         nodes.start("n1");
 
-        await(() -> String.valueOf(nodes.status("n1").details().get("warnings")).contains("was there, and is gone"));
+        await(() -> warningsOf("n1").contains("was there, and is gone"));
         assertThat(place).isEmptyDirectory();
         await(() -> Files.exists(noteOf("n1")));
         VOTERS.forEach(this::reboot);
         VOTERS.forEach(nodes::start);
         await(() -> waitsForTheArchive("n1"));
+    }
+
+    @Test
+    void aVouchEndsTheWaitAndItsHistoryCarriesTheArchiveOnOnceThatIsBack() throws IOException {
+        UUID old = nodes.status("n1").history();
+        VOTERS.forEach(this::reboot);
+        silence(Silence.BARE_MOUNT_POINT);
+        VOTERS.forEach(nodes::start);
+
+        UUID next = vouchForAll();
+
+        nodes.sellThrough("n1", "seat:2");
+        await(() -> VOTERS.stream().allMatch(id -> warningsOf(id).contains("was there, and is gone")));
+        assertThat(place).isEmptyDirectory();
+        endTheSilence();
+        sell(3);
+        try (ObjectStore store = new ArchiveLocation.Folder(place).open()) {
+            Archive archive = Archive.open(store, Duration.ZERO);
+            assertThat(archive.history()).isEqualTo(next);
+            assertThat(Lineage.parse(Objects.requireNonNull(archive.lineage())).parent())
+                    .isEqualTo(old);
+            assertThat(ArchiveReader.endOf(archive.log()).chain().position()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void disksThatGoBackToBeforeAVouchAreStoppedByTheArchiveThatItCarriedOn() throws IOException {
+        takeSnapshots(VOTERS);
+        VOTERS.forEach(this::reboot);
+        silence(Silence.NO_FOLDER);
+        VOTERS.forEach(nodes::start);
+        vouchForAll();
+        endTheSilence();
+        sell(2);
+        VOTERS.forEach(this::goBack);
+
+        VOTERS.forEach(nodes::start);
+
+        await(() -> VOTERS.stream().allMatch(this::hasTheVerdict));
+    }
+
+    @Test
+    void aVouchForDisksThatHadGoneBackLeavesTheArchiveAsItIsAndIsCalledWrong() throws IOException {
+        takeSnapshots(VOTERS);
+        sell(2);
+        VOTERS.forEach(this::goBack);
+        List<Path> archived = FileKind.filesIn(place);
+        silence(Silence.NO_FOLDER);
+        VOTERS.forEach(nodes::start);
+        vouchForAll();
+        for (int seat = 3; seat <= 9; seat++) nodes.sellThrough("n1", "seat:" + seat);
+
+        endTheSilence();
+
+        await(() -> VOTERS.stream().allMatch(id -> warningsOf(id).contains("were vouched for had gone back")));
+        nodes.sellThrough("n1", "seat:10");
+        assertThat(FileKind.filesIn(place)).isEqualTo(archived);
+    }
+
+    @Test
+    void aVouchIsRefusedIfTheArchiveShowsThatItWouldLoseASale() throws IOException {
+        UUID old = nodes.status("n1").history();
+        takeSnapshots(List.of("n1", "n2"));
+        sell(2);
+        List.of("n1", "n2").forEach(this::goBack);
+        nodes.stop("n3");
+        List.of("n1", "n2").forEach(nodes::start);
+        await(() -> waitingFor("n1").contains("none of the voters")
+                && waitingFor("n2").contains("none of the voters"));
+
+        assertThat(nodes.node("n1").administration().vouch(Vouch.of(false, false, true)))
+                .failsWithin(ScriptedNode.PATIENCE)
+                .withThrowableOfType(ExecutionException.class)
+                .withMessageContaining("archive");
+
+        assertThat(nodes.status("n1").history()).isEqualTo(old);
+    }
+
+    /** As the status advises. Returns the new history. */
+    private UUID vouchForAll() {
+        await(() -> VOTERS.stream().allMatch(this::waitsForTheArchive));
+        UUID old = nodes.status("n1").history();
+        assertThat(nodes.node("n1").administration().vouch(Vouch.of(false, false, true)))
+                .succeedsWithin(ScriptedNode.PATIENCE);
+        await(() -> VOTERS.stream()
+                .map(nodes::status)
+                .allMatch(status -> status.ready() && !Objects.equals(status.history(), old)));
+        return Objects.requireNonNull(nodes.status("n1").history());
+    }
+
+    private String warningsOf(String id) {
+        return String.valueOf(nodes.status(id).details().get("warnings"));
     }
 
     private void sell(int position) {
@@ -192,7 +292,7 @@ class SilentArchiveTest {
 
     private void goBack(String id) {
         reboot(id);
-        nodes.mount(id, snapshots.get(id));
+        nodes.mount(id, Objects.requireNonNull(snapshots.get(id)));
     }
 
     private void reboot(String id) {

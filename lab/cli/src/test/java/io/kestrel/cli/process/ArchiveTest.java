@@ -107,6 +107,25 @@ class ArchiveTest extends ArchiveFixture {
     }
 
     @Test
+    void anOrdinaryRestartDoesNotWaitForABucketThatStalls() throws IOException {
+        FaultyBucket bucket = faultyBucket();
+        start(archivingTo(bucket.location(), options(3)));
+        committed(client().append(sale("A1", "ada")));
+        bucket.suffer(Trouble.STALLS, 100);
+        cluster.killAll();
+
+        List<LocalNode> majority = cluster.allBut(cluster.node("n3"));
+        majority.forEach(LocalNode::start);
+
+        for (LocalNode node : majority) {
+            node.await("it to serve", status -> {
+                assertThat(String.valueOf(status.waitingFor())).doesNotContain("archive");
+                return status.ready();
+            });
+        }
+    }
+
+    @Test
     void aLeaderThatIsLeftAloneUploadsWhatWasCommittedAndNoMore() throws IOException {
         FaultyBucket bucket = faultyBucket();
         bucket.suffer(Trouble.FAILS, 100);

@@ -2,11 +2,13 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Rule;
 import java.io.IOException;
@@ -133,6 +135,28 @@ class BehindTheArchiveTest extends ArchiveFixture {
     }
 
     @Test
+    void aPlainVouchIsRefusedAndNothingIsSold() {
+        start(archivingTo(archiveFolder().toString(), options(3)));
+        UUID history = cluster.leader().awaitReady().history();
+        takeSnapshots();
+        committed(client().append(sale("A1", "ada")));
+        awaitArchived();
+        rollBack();
+        cluster.startAll();
+        for (LocalNode node : cluster.nodes()) node.await("the verdict", BehindTheArchiveTest::hasWithdrawn);
+
+        assertThat(kestrel("member", "vouch", "--all")
+                        .endedWith(ExitCode.INVALID)
+                        .err())
+                .contains("--accept-loss");
+
+        for (LocalNode node : cluster.nodes()) {
+            assertThat(at(node).tryOnce(sale("A1", "bo"))).matches(answer -> !Direct.isFinal(answer));
+            assertThat(node.await("its status", _ -> true).history()).isEqualTo(history);
+        }
+    }
+
+    @Test
     void aDamagedNoteStopsOnlyItsOwnVoter() throws IOException {
         start(3);
         LocalNode node = cluster.node("n3");
@@ -188,8 +212,16 @@ class BehindTheArchiveTest extends ArchiveFixture {
         wrong.await("it to give way", status -> setAsideBy(status) == 1);
         restartOnTheRightDisk(cluster.node("n2"));
 
+        // The third counts as having lost data, and these two have no seals.
+        cluster.node("n2")
+                .await(
+                        "its advice",
+                        status -> String.valueOf(status.waitingFor()).contains("vouch --all"));
+        kestrel("member", "vouch", "--all").succeeded();
         assertEverySaleIsKept();
-        assertThat(cluster.leader().awaitReady().history()).isEqualTo(history);
+        assertThat(cluster.leader().awaitReady().ancestors())
+                .singleElement()
+                .matches(parent -> parent.history().equals(history) && parent.cause() == Ancestor.Cause.VOUCH);
     }
 
     @Test

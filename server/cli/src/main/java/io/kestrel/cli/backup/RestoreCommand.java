@@ -18,6 +18,7 @@ import io.kestrel.log.backup.BackupManifest;
 import io.kestrel.log.backup.BackupReader;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.node.BackupRestorer;
 import io.kestrel.node.archive.IndexRestorer;
 import java.io.IOException;
@@ -143,6 +144,7 @@ public final class RestoreCommand implements Runnable {
     private Filling fromArchive(Archive archive) throws IOException {
         if (point() instanceof RestorePoint.All) archive.requireFinished();
         parent = archive.history();
+        parentsLineage = lineageIn(archive);
         job.begin(
                 "listing",
                 Objects.requireNonNullElse(
@@ -153,6 +155,16 @@ public final class RestoreCommand implements Runnable {
             job.again("fetching and checking the index of " + folder);
             return index.installIn(folder);
         };
+    }
+
+    /** The events matter more than who may follow them, so damage here does not stop a restore. */
+    private @Nullable Lineage lineageIn(Archive archive) throws IOException {
+        try {
+            return archive.lineage() instanceof byte[] stored ? Lineage.parse(stored) : null;
+        } catch (DamagedBlockException _) {
+            output.note("The archive's list of earlier histories is damaged. The new history names only its parent.");
+            return null;
+        }
     }
 
     private Filling fromEarlierFormat(Path backup) {

@@ -19,6 +19,11 @@ public interface ArchiveGate {
 
     boolean isOpen();
 
+    /** For an operator, if the archive keeps this voter from voting, or its cluster from electing a leader. */
+    default @Nullable String waitingFor() {
+        return null;
+    }
+
     /** Whether it is open, and there is an archive. The seal records that. */
     default boolean isCompared() {
         return false;

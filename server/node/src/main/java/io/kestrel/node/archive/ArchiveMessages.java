@@ -22,7 +22,7 @@ public final class ArchiveMessages {
 
     static String endNotFound(ArchiveEnd end) {
         return ("its archive reaches position %d, in entry %d, which none of the voters that answer holds. Start the other voters. "
-                        + "If they are gone, restore from the archive, or give that up with `kestrel member vouch --accept-loss`. "
+                        + "If they are gone, restore from the archive, or give that up with `kestrel member vouch --all --accept-loss`. "
                         + "See docs/archive.md.")
                 .formatted(end.lastListed().chain().position(), end.index());
     }
@@ -35,7 +35,7 @@ public final class ArchiveMessages {
         long position = lost.lastListed().chain().position();
         return ("its archive shows that this cluster has lost what it had committed%s, as when every disk is rolled back. "
                         + "It neither serves nor votes. Restore from the archive, or give that up with "
-                        + "`kestrel member vouch --accept-loss` on each voter. See docs/archive.md.")
+                        + "`kestrel member vouch --all --accept-loss`. See docs/archive.md.")
                 .formatted(position == 0 ? "" : ", up to position " + position);
     }
 }

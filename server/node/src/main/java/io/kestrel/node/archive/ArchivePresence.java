@@ -72,7 +72,9 @@ final class ArchivePresence {
 
     /** Blocks. What the file says of this voter's own place matters more, and so may a damaged one. */
     synchronized void keepTheLogsNote(UUID history) {
-        if (!(inTheLog instanceof String heard) || heard.equals(keptFromTheLog) || !isOf(history, heard)) return;
+        if (!(inTheLog instanceof String heard)
+                || heard.equals(keptFromTheLog)
+                || !historyOf(heard).equals(history)) return;
         try {
             String noted = SightingNote.read(note);
             String kept = identityIn(noted);
@@ -98,12 +100,18 @@ final class ArchivePresence {
         String noted = SightingNote.read(note);
         if (noted != null && identityIn(noted) == null)
             return note + " is damaged, and may have said where the archive is.";
-        return Stream.of(identityIn(noted), inTheLog)
-                .filter(identity -> identity != null && isOf(history, identity))
-                .map(identity -> "It is not there, and was last seen in %s."
-                        .formatted(placeOf(Objects.requireNonNull(identity))))
+        return identities(noted)
+                .filter(identity -> historyOf(identity).equals(history))
+                .map(identity -> "It is not there, and was last seen in %s.".formatted(placeOf(identity)))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** The same, or that the archive which this history is to carry on was here. */
+    @Nullable
+    synchronized String objectionToAnEmptyPlace(Succession succession) throws IOException {
+        if (objectionToFindingNone(succession.history()) instanceof String objection) return objection;
+        return wasHere(succession, SightingNote.read(note)) ? "It was there, and is gone." : null;
     }
 
     /**
@@ -113,12 +121,12 @@ final class ArchivePresence {
      * @param end what a listing has just found
      */
     @Nullable
-    synchronized String objectionTo(UUID history, Fingerprint end, long markedIndex) throws IOException {
-        String own = identityOf(history);
+    synchronized String objectionTo(Succession succession, Fingerprint end, long markedIndex) throws IOException {
+        String own = identityOf(succession.history());
         String noted = SightingNote.read(note);
         boolean damaged = noted != null && identityIn(noted) == null;
         boolean empty = end.index() == 0 && markedIndex == 0;
-        if (empty && (own.equals(identityIn(noted)) || own.equals(inTheLog))) {
+        if (empty && wasHere(succession, noted)) {
             return "This cluster's archive was there, and is gone. Nothing is written until it is back. If it is lost for good, "
                     + "choose another folder or prefix.";
         }
@@ -136,12 +144,23 @@ final class ArchivePresence {
         return null;
     }
 
+    private boolean wasHere(Succession succession, @Nullable String noted) {
+        return identities(noted)
+                .filter(identity -> placeOf(identity).equals(location.toString()))
+                .map(ArchivePresence::historyOf)
+                .anyMatch(history -> history.equals(succession.history()) || succession.carriesOn(history));
+    }
+
+    private Stream<String> identities(@Nullable String noted) {
+        return Stream.concat(Stream.ofNullable(identityIn(noted)), Stream.ofNullable(inTheLog));
+    }
+
     private String identityOf(UUID history) {
         return history + " " + location;
     }
 
-    private static boolean isOf(UUID history, String identity) {
-        return identity.startsWith(history + " ");
+    private static UUID historyOf(String identity) {
+        return UUID.fromString(identity.substring(0, identity.indexOf(' ')));
     }
 
     private static String placeOf(String identity) {
@@ -150,7 +169,10 @@ final class ArchivePresence {
 
     /** Null if there is no note, or it is damaged. */
     private static @Nullable String identityIn(@Nullable String noted) {
-        return noted != null && SightingNote.isIntact(noted) ? SightingNote.sightingIn(noted) : null;
+        if (noted == null || !SightingNote.isIntact(noted)) return null;
+        // The first version has no checksum.
+        String identity = SightingNote.sightingIn(noted);
+        return identity.matches("(?s)\\w{8}(-\\w{4}){3}-\\w{12} .*") ? identity : null;
     }
 
     private void setAside() throws IOException {

@@ -141,7 +141,7 @@ public final class Archiver implements AutoCloseable {
             return;
         }
         ArchiveEnd end = found.log().end();
-        if (end.index() == 0 && presence.objectionToFindingNone(history) instanceof String objection)
+        if (end.index() == 0 && presence.objectionToAnEmptyPlace(succession(history)) instanceof String objection)
             throw new ArchiveException(objection);
         guard.onListedForAll(history, end);
     }
@@ -154,13 +154,11 @@ public final class Archiver implements AutoCloseable {
                 && age < INTERVALS_PER_FULL_LISTING * options.interval().toNanos()) return uploader;
         archive = null;
         uploader = null;
-        Archive found = Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ZERO);
+        var committed = new CommittedLog(state.log(), consensus, this::requireWanted);
+        Archive found = succession(history).toWriteIn(store, committed);
         archive = found;
         listedAllNanos = System.nanoTime();
-        uploader = new LogUploader(
-                found.log(),
-                new CommittedLog(state.log(), consensus, this::requireWanted),
-                config.size().log().segmentBytes());
+        uploader = new LogUploader(found.log(), committed, config.size().log().segmentBytes());
         return uploader;
     }
 
@@ -201,12 +199,18 @@ public final class Archiver implements AutoCloseable {
         Archive known = Objects.requireNonNull(archive);
         Fingerprint reached = log.findEnd();
         long marked = known.log().markedEnd();
+        Succession succession = succession(known.history());
         // It may have vanished between the two listings, and a mark in the empty place would pass for the archive.
         if (marked == 0 && reached.index() > 0) reached = log.findEnd();
-        if (presence.objectionTo(known.history(), reached, marked) instanceof String objection)
-            throw vanished(objection);
+        if (presence.objectionTo(succession, reached, marked) instanceof String objection) throw vanished(objection);
         if (reached.index() == 0 && marked == 0) store.allowANewBeginning();
+        // Not into an empty place, which would then pass for an archive.
+        else archive = succession.withLineage(known);
         return new Sighting(reached, new ArchiveEnd(log.lastListed(), marked));
+    }
+
+    private Succession succession(UUID history) {
+        return new Succession(history, consensus.lineage());
     }
 
     private boolean isAhead(Sighting seen) {
@@ -214,6 +218,8 @@ public final class Archiver implements AutoCloseable {
     }
 
     private ArchiveException vanished(String objection) {
+        // What comes back may lie under another name than an empty place suggests.
+        uploader = null;
         report(ChainHead.EMPTY);
         return new ArchiveException(objection);
     }

@@ -84,7 +84,7 @@ public final class LossGuard implements AutoCloseable {
         presence = config.archive() instanceof ArchiveOptions archive
                 ? new ArchivePresence(config.folder(), archive.location(), config.onFatal())
                 : null;
-        gate = presence == null ? ArchiveGate.OPEN : new VoterGate(verdict, presence, loop::signal);
+        gate = new VoterGate(verdict, presence, this::waitingFor, loop::signal);
     }
 
     public void start() {
@@ -122,9 +122,9 @@ public final class LossGuard implements AutoCloseable {
     }
 
     /** Null unless the archive keeps this voter from voting, or keeps a cluster with no leader from electing one. */
-    public @Nullable String waitingFor() {
-        if (verdict.provesALoss()) return verdict.waitingFor();
-        if (consensus.leader() != null) return null;
+    private @Nullable String waitingFor() {
+        // A verdict comes first in the status anyway, and is logged as it falls.
+        if (verdict.provesALoss() || consensus.leader() != null) return null;
         if (knownEnd.endNotFound() instanceof ArchiveEnd end) return ArchiveMessages.endNotFound(end);
         if (firstLook.isOver() || presence == null) return null;
         return firstLook.whySilent() instanceof String why && !firstLook.hasHeardEnough()

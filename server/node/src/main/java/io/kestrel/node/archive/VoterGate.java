@@ -1,10 +1,17 @@
 package io.kestrel.node.archive;
 
 import io.kestrel.consensus.raft.ArchiveGate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What consensus asks and tells about the archive, for a voter that has one. */
-record VoterGate(ArchiveVerdict verdict, ArchivePresence presence, Runnable onNews) implements ArchiveGate {
+/**
+ * What consensus asks and tells about the archive.
+ *
+ * @param presence null if this voter has no archive
+ */
+record VoterGate(
+        ArchiveVerdict verdict, @Nullable ArchivePresence presence, Supplier<@Nullable String> reason, Runnable onNews)
+        implements ArchiveGate {
     /** A voter with the verdict counts as having lost data, so its vote can only help right disks. */
     @Override
     public boolean isOpen() {
@@ -13,7 +20,12 @@ record VoterGate(ArchiveVerdict verdict, ArchivePresence presence, Runnable onNe
 
     @Override
     public boolean isCompared() {
-        return verdict.allowsServing();
+        return presence != null && verdict.allowsServing();
+    }
+
+    @Override
+    public @Nullable String waitingFor() {
+        return reason.get();
     }
 
     @Override
@@ -28,17 +40,18 @@ record VoterGate(ArchiveVerdict verdict, ArchivePresence presence, Runnable onNe
 
     @Override
     public void onNoted(String identity) {
+        if (presence == null) return;
         presence.onNotedInTheLog(identity);
         onNews.run();
     }
 
     @Override
     public boolean isNoted() {
-        return presence.isNotedInTheLog();
+        return presence == null || presence.isNotedInTheLog();
     }
 
     @Override
     public @Nullable String identity() {
-        return presence.identity();
+        return presence == null ? null : presence.identity();
     }
 }

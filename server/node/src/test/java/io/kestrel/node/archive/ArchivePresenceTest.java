@@ -73,8 +73,10 @@ class ArchivePresenceTest {
         var elsewhere =
                 new ArchivePresence(folder, new ArchiveLocation.Folder(folder.resolve("new")), Assertions::fail);
 
-        assertThat(presence.objectionTo(new UUID(0, 2), empty, 0)).isNull();
-        assertThat(elsewhere.objectionTo(HISTORY, empty, 0)).isNull();
+        assertThat(presence.objectionTo(new Succession(new UUID(0, 2), null), empty, 0))
+                .isNull();
+        assertThat(elsewhere.objectionTo(new Succession(HISTORY, null), empty, 0))
+                .isNull();
     }
 
     @Test
@@ -83,7 +85,8 @@ class ArchivePresenceTest {
         Files.writeString(note, HISTORY + " " + new ArchiveLocation.Folder(folder.resolve("archive")) + "\n");
 
         assertThat(objectionToAnArchiveOf(0)).contains("was there, and is gone");
-        assertThat(presence.objectionTo(new UUID(0, 2), new Fingerprint(0, 0, ChainHead.EMPTY), 0))
+        assertThat(presence.objectionTo(
+                        new Succession(new UUID(0, 2), null), new Fingerprint(0, 0, ChainHead.EMPTY), 0))
                 .isNull();
 
         assertThat(objectionToAnArchiveOf(5)).isNull();
@@ -92,6 +95,7 @@ class ArchivePresenceTest {
     }
 
     private @Nullable String objectionToAnArchiveOf(long entries) throws IOException {
-        return presence.objectionTo(HISTORY, new Fingerprint(entries, entries, ChainHead.EMPTY), entries);
+        return presence.objectionTo(
+                new Succession(HISTORY, null), new Fingerprint(entries, entries, ChainHead.EMPTY), entries);
     }
 }
