@@ -56,6 +56,9 @@ down, so it fixes the base only then.
 - **That only the vouched voters' seals matter.** Entering a history erases a floor, so a voter that was not needed for
   the majority would have lost its proof. Every running voter's floor is held against the base, and a voter that
   returns with a floor beyond a plain vouch's fork point stops.
+- **That the base's own survey finds the best log.** `VouchTest` cuts one link, and twice a voter beyond that link had one
+  more entry and was shut out. The first time that was put down to the test. The base now asks each willing voter for the
+  best log that it reaches, and hands the command on if there is a better one.
 
 ## The simulation
 

@@ -69,6 +69,38 @@ class VouchTest {
     }
 
     @Test
+    void theBestLogIsTheBaseThoughTheNodeThatIsAskedCannotReachIt() {
+        try (var cluster = TestCluster.founded(directory, 5)) {
+            TestNode best = cluster.leader();
+            List<TestNode> behind = cluster.others(best).subList(0, 3);
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            cluster.others(best).forEach(TestNode::kill);
+            best.offer("b");
+            cluster.await("it to be stored", () -> best.log().head().position() == 2);
+            best.kill();
+            cluster.cut(best, behind.getFirst());
+            best.start();
+            behind.forEach(TestNode::start);
+            cluster.await(
+                    "them to meet",
+                    () -> String.valueOf(behind.getLast().consensus().details().get("votersHeard"))
+                            .contains(best.id));
+
+            Eventually.result(behind.getFirst().consensus().vouch(Vouch.of(true, false, true)));
+            cluster.await(
+                    "it to say so",
+                    () -> behind.getFirst().waitingFor().contains(best.id + " has not been vouched for"));
+            Eventually.result(best.consensus().vouch(Vouch.ACCEPTING_LOSS));
+            cluster.followIntoNewHistory();
+            cluster.wires.mend();
+
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
+    @Test
     void aVouchForAClusterThatCommitsChangesNothing() {
         try (var cluster = TestCluster.founded(directory, 3)) {
             cluster.commit("a");

@@ -158,7 +158,7 @@ public final class MemberCommand {
     private static String anyVoterWithAHistory(ClusterProbe probe) {
         return probe.statuses().stream()
                 .filter(status -> status.role() != NodeStatus.Role.REPLICA && status.history() != null)
-                .max(Comparator.comparing(NodeStatus::term).thenComparing(NodeStatus::head))
+                .max(Comparator.comparingLong(NodeStatus::term).thenComparing(NodeStatus::head))
                 .map(NodeStatus::node)
                 .orElseThrow(() -> CommandFailure.invalid(
                         "No voter that answers has a history, so there is nothing to vouch for."));

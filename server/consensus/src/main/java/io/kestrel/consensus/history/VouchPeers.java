@@ -3,6 +3,7 @@ package io.kestrel.consensus.history;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.raft.ConsensusServices;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.model.Vouch.Word;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
 final class VouchPeers {
     static final Duration ASK_LIMIT = Duration.ofSeconds(1);
 
-    /** The base asks every voter twice meanwhile. */
+    /** The base asks every voter several times meanwhile. */
     private static final Duration BEGIN_LIMIT = Duration.ofSeconds(15);
 
     private static final int FIRST_PROTOCOL = 4;
@@ -31,7 +33,8 @@ final class VouchPeers {
         WORD,
         BEGIN,
         PLEDGE,
-        RELEASE
+        RELEASE,
+        BEST_LOG
     }
 
     /** One node's side of them. */
@@ -40,11 +43,14 @@ final class VouchPeers {
 
         void onWord(Word word);
 
-        Attempt onBegin(Proposal proposal);
+        VouchAttempt onBegin(Proposal proposal);
 
         boolean onPledge(Proposal proposal, long boot);
 
         void onRelease(UUID history);
+
+        /** Where the best log ends, of those that this node reaches. */
+        LogPoint bestLog();
     }
 
     /** @param commandedAtNanos by this node's clock. It travels as an age. */
@@ -104,11 +110,22 @@ final class VouchPeers {
                 .forEach(CompletableFuture::join);
     }
 
-    Attempt begin(String base, Proposal proposal) {
+    VouchAttempt begin(String base, Proposal proposal) {
         return call(base, proposal.writeTo(to(base, Step.BEGIN)), BEGIN_LIMIT)
                 .join()
-                .map(answer -> Attempt.readFrom(new Decoder(answer)))
-                .orElse(Attempt.underWay(base + " has the best log, and has not answered."));
+                .map(answer -> VouchAttempt.readFrom(new Decoder(answer)))
+                .orElse(VouchAttempt.underWay(base + " has the best log, and has not answered."));
+    }
+
+    /** Those of the voters that reach a log which ends after {@code base}. */
+    List<String> reachingMoreThan(LogPoint base, List<String> voters) {
+        Map<String, CompletableFuture<Optional<byte[]>>> calls = new TreeMap<>();
+        voters.forEach(id -> calls.put(id, call(id, to(id, Step.BEST_LOG), ASK_LIMIT.multipliedBy(3))));
+        calls.values()
+                .removeIf(call -> call.join()
+                        .filter(answer -> LogPoint.readFrom(new Decoder(answer)).isAfter(base))
+                        .isEmpty());
+        return List.copyOf(calls.keySet());
     }
 
     boolean askPledge(VouchStatus voter, Proposal proposal) {
@@ -156,6 +173,7 @@ final class VouchPeers {
             case WORD -> self.onWord(in.choice(Word.values()));
             case BEGIN -> self.onBegin(Proposal.readFrom(in)).writeTo(out);
             case PLEDGE -> out.flag(self.onPledge(Proposal.readFrom(in), in.number()));
+            case BEST_LOG -> self.bestLog().writeTo(out);
             case RELEASE -> self.onRelease(in.uuid());
         }
         return out.toBytes();

@@ -4,6 +4,7 @@ import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.history.VouchPeers.Proposal;
 import io.kestrel.consensus.history.VouchSurvey.Verdict;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
@@ -82,7 +83,7 @@ public final class Vouching implements VouchPeers.Participant {
     private long surveyedAtNanos = startedNanos - TIME_TO_ELECT.toNanos();
     private long quorumSinceNanos;
 
-    private record Progress(Proposal proposal, Attempt last) {}
+    private record Progress(Proposal proposal, VouchAttempt last) {}
 
     public Vouching(Subject subject, HistoryFence fence, PeerNetwork network, Quorum quorum, Executor pool) {
         this.subject = subject;
@@ -120,13 +121,13 @@ public final class Vouching implements VouchPeers.Participant {
         if (objection(vouch, survey, own, verdict) instanceof String objection)
             throw InvalidRequestException.malformed("acceptLoss", objection);
         if (verdict instanceof Verdict.Needless) {
-            command.set(new Progress(proposal, Attempt.NEEDLESS));
+            command.set(new Progress(proposal, VouchAttempt.NEEDLESS));
             return;
         }
         requireThisRelease(own, survey);
         peers.tell(
                 survey.running().stream().map(VouchStatus::id).filter(isMeant).toList(), vouch.word());
-        command.set(new Progress(proposal, Attempt.underWay("the voters are being asked.")));
+        command.set(new Progress(proposal, VouchAttempt.underWay("the voters are being asked.")));
         pool.execute(() -> carryOut(proposal));
     }
 
@@ -181,16 +182,17 @@ public final class Vouching implements VouchPeers.Participant {
     private void carryOut(Proposal proposal) {
         while (!stopped) {
             VouchSurvey survey = survey();
-            Attempt last = survey.running().isEmpty()
-                    ? Attempt.underWay("no voter answers.")
+            VouchAttempt last = survey.running().isEmpty()
+                    ? VouchAttempt.underWay("no voter answers.")
                     : peers.begin(survey.base().id(), proposal);
             if (!last.isOver() && ageOf(proposal).compareTo(COMMAND_LASTS) > 0)
-                last = new Attempt(Attempt.State.REFUSED, last.reason() + " The command has lapsed, so give it again.");
+                last = new VouchAttempt(
+                        VouchAttempt.State.REFUSED, last.reason() + " The command has lapsed, so give it again.");
             if (!(command.get() instanceof Progress current)
                     || !current.proposal.equals(proposal)
                     || current.last.isOver()
                     || !command.compareAndSet(current, new Progress(proposal, last))) return;
-            if (last.state() == Attempt.State.REFUSED) LOG.warn("No new history has begun: {}", last.reason());
+            if (last.state() == VouchAttempt.State.REFUSED) LOG.warn("No new history has begun: {}", last.reason());
             if (last.isOver()) return;
             LockSupport.parkNanos(BETWEEN_ATTEMPTS.toNanos());
         }
@@ -198,26 +200,32 @@ public final class Vouching implements VouchPeers.Participant {
 
     /** An emptied node may know fewer voters than this one, so the survey is made again. */
     @Override
-    public Attempt onBegin(Proposal proposal) {
-        if (begun) return Attempt.BEGUN;
+    public VouchAttempt onBegin(Proposal proposal) {
+        if (begun) return VouchAttempt.BEGUN;
         if (System.nanoTime() - startedNanos < LISTENS_AFTER_START.toNanos())
-            return Attempt.underWay(id + " has only just started.");
+            return VouchAttempt.underWay(id + " has only just started.");
         // Before the survey, which must include what the archive has shown.
         boolean mayBeTheBase = subject.mayBeTheBase();
         VouchSurvey survey = survey();
         boolean mayYetElect = mayYetElect(survey);
-        if (survey.named(id).isEmpty()) return Attempt.underWay(id + " cannot read or write its disk.");
+        if (survey.named(id).isEmpty()) return VouchAttempt.underWay(id + " cannot read or write its disk.");
         if (!survey.base().id().equals(id)) return peers.begin(survey.base().id(), proposal);
         return switch (survey.verdict()) {
-            case Verdict.Needless() -> Attempt.NEEDLESS;
-            case Verdict.Refused(String reason) -> new Attempt(Attempt.State.REFUSED, reason);
-            case Verdict.NotYet(String reason) -> new Attempt(Attempt.State.WAITING, reason);
-            case Verdict.Starting() -> Attempt.underWay("a voter is still reading its disk.");
+            case Verdict.Needless() -> VouchAttempt.NEEDLESS;
+            case Verdict.Refused(String reason) -> new VouchAttempt(VouchAttempt.State.REFUSED, reason);
+            case Verdict.NotYet(String reason) -> new VouchAttempt(VouchAttempt.State.WAITING, reason);
+            case Verdict.Starting() -> VouchAttempt.underWay("a voter is still reading its disk.");
             case Verdict.Begin plan -> {
-                if (mayYetElect) yield Attempt.underWay("the voters may yet elect a leader by themselves.");
+                if (mayYetElect) yield VouchAttempt.underWay("the voters may yet elect a leader by themselves.");
                 if (!mayBeTheBase)
-                    yield Attempt.underWay(id + " is comparing its log with the others, or with the archive.");
-                yield begin(plan, proposal);
+                    yield VouchAttempt.underWay(id + " is comparing its log with the others, or with the archive.");
+                // A running voter with a better log would be shut out, though only its link to this one is down.
+                List<String> willing =
+                        plan.willing().stream().map(VouchStatus::id).toList();
+                List<String> reachingMore = plan.base().leads()
+                        ? List.of()
+                        : peers.reachingMoreThan(plan.base().lastEntry(), willing);
+                yield reachingMore.isEmpty() ? begin(plan, proposal) : peers.begin(reachingMore.getFirst(), proposal);
             }
         };
     }
@@ -231,22 +239,22 @@ public final class Vouching implements VouchPeers.Participant {
     }
 
     /** Pledges are taken in the order of the ids, so that of two commands one gets them all. */
-    private Attempt begin(Verdict.Begin plan, Proposal proposal) {
+    private VouchAttempt begin(Verdict.Begin plan, Proposal proposal) {
         synchronized (beginning) {
-            if (begun) return Attempt.BEGUN;
+            if (begun) return VouchAttempt.BEGUN;
             var own = new Proposal(plan.idFor(proposal.history()), proposal.commandedAtNanos());
             List<VouchStatus> asked = new ArrayList<>();
             for (VouchStatus voter : plan.willing()) {
                 asked.add(voter);
                 if (peers.askPledge(voter, own)) continue;
                 asked.forEach(each -> peers.release(each.id(), own.history()));
-                return Attempt.underWay(
+                return VouchAttempt.underWay(
                         "%s has agreed to another command's history, or is silent. If this lasts for %d seconds, vouch again."
                                 .formatted(voter.id(), Pledge.HOLDS.toSeconds()));
             }
             begun = true;
             onBegin.accept(plan.changeOfTheBase(own.history()));
-            return Attempt.BEGUN;
+            return VouchAttempt.BEGUN;
         }
     }
 
@@ -277,6 +285,11 @@ public final class Vouching implements VouchPeers.Participant {
     }
 
     @Override
+    public LogPoint bestLog() {
+        return survey().running().stream().map(VouchStatus::lastEntry).reduce(LogPoint.START, LogPoint::later);
+    }
+
+    @Override
     public void onRelease(UUID history) {
         pledge.release(history);
     }
@@ -285,7 +298,7 @@ public final class Vouching implements VouchPeers.Participant {
     void onLeader() {
         if (!acceptsLoss()) return;
         word = null;
-        command.updateAndGet(last -> last == null ? null : new Progress(last.proposal, Attempt.NEEDLESS));
+        command.updateAndGet(last -> last == null ? null : new Progress(last.proposal, VouchAttempt.NEEDLESS));
     }
 
     boolean acceptsLoss() {

@@ -8,9 +8,10 @@ import io.kestrel.consensus.wire.Encoder;
  *
  * @param reason what it waits for, or why it was refused
  */
-record Attempt(State state, String reason) {
-    static final Attempt NEEDLESS = new Attempt(State.NEEDLESS, "");
-    static final Attempt BEGUN = new Attempt(State.BEGUN, "its base is restarting into it. No action is needed.");
+record VouchAttempt(State state, String reason) {
+    static final VouchAttempt NEEDLESS = new VouchAttempt(State.NEEDLESS, "");
+    static final VouchAttempt BEGUN =
+            new VouchAttempt(State.BEGUN, "its base is restarting into it. No action is needed.");
 
     /** The status names them, and the command line goes by them. */
     enum State {
@@ -23,8 +24,8 @@ record Attempt(State state, String reason) {
         REFUSED
     }
 
-    static Attempt underWay(String reason) {
-        return new Attempt(State.UNDER_WAY, reason);
+    static VouchAttempt underWay(String reason) {
+        return new VouchAttempt(State.UNDER_WAY, reason);
     }
 
     boolean isOver() {
@@ -35,7 +36,7 @@ record Attempt(State state, String reason) {
         out.choice(state).text(reason);
     }
 
-    static Attempt readFrom(Decoder in) {
-        return new Attempt(in.choice(State.values()), in.text());
+    static VouchAttempt readFrom(Decoder in) {
+        return new VouchAttempt(in.choice(State.values()), in.text());
     }
 }
