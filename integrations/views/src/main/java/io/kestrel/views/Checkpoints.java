@@ -36,7 +36,7 @@ record Checkpoints(String view, int version) {
 
     private static final String UNMARKED = " AND (failure IS NULL OR failure NOT LIKE '" + MARK_BEGINS + "%')";
 
-    /** @param history null until the partition is first claimed, and never changed after that */
+    /** @param history null until the partition is first claimed. After that only {@link #follow} changes it. */
     record Row(
             int partition,
             Position position,
@@ -103,6 +103,16 @@ record Checkpoints(String view, int version) {
             sql.update(text, owner, history.toString(), view, version, partition);
         }
         return row;
+    }
+
+    /**
+     * Moves every partition into a later history, or none if one may not go there. That fences off each instance that is still in
+     * the earlier one, and might apply events from beyond the fork point.
+     */
+    void follow(Sql sql, Dialect dialect, Lineage later) throws SQLException {
+        if (!later.continues(lockAll(sql, dialect))) return;
+        String text = "UPDATE kestrel_view_checkpoints SET history_id = ? WHERE view_name = ? AND view_version = ?";
+        sql.update(text, later.history().toString(), view, version);
     }
 
     /** Comes after {@link #lock}, and before anything that {@link #advance} is to cover. */

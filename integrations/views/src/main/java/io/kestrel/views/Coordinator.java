@@ -56,7 +56,7 @@ final class Coordinator {
      * Renews the lease, and starts and stops workers to match those who hold one. While a handler hangs it gives the lease up
      * instead, unless no other instance could take over and no other writer is kept waiting.
      */
-    void renew(UUID history) {
+    void renew(Lineage lineage) {
         String found = null;
         try {
             List<Leases.Holder> live = database.autoCommitted(sql -> {
@@ -68,11 +68,12 @@ final class Coordinator {
                 }
                 return leases.live(sql);
             });
-            stopWorkersWhoseCheckpointsHaveChanged();
-            found = assign(leases.peers(live), history);
+            stopWorkersWhoseCheckpointsHaveChanged(lineage.history());
+            found = assign(leases.peers(live), lineage.history());
             database.reading(sql -> endTransactionsOfTheSilent(sql, live));
             int lost = database.endLostTransactions();
             if (lost > 0) LOG.warn("{} has ended {} transactions whose connections it had lost", view, lost);
+            follow(lineage);
         } catch (Exception e) {
             found = Failures.describe(e);
             if (!found.equals(trouble)) LOG.warn("{} cannot renew its lease or take over: {}", view, found);
@@ -114,6 +115,17 @@ final class Coordinator {
         }
     }
 
+    /** Until this is done, no worker of a later history can claim its partition. */
+    private void follow(Lineage lineage) throws Exception {
+        Checkpoints checkpoints = Checkpoints.of(view);
+        if (database.reading(checkpoints::all).stream().noneMatch(row -> row.isOfAnotherHistoryThan(lineage.history())))
+            return;
+        database.transaction(sql -> {
+            checkpoints.follow(sql, database.dialect(), lineage);
+            return true;
+        });
+    }
+
     private boolean hasOverdueWork() {
         return workers.values().stream().anyMatch(worker -> worker.isOverdue(patience));
     }
@@ -131,10 +143,11 @@ final class Coordinator {
     }
 
     /**
-     * Another instance has fenced it off, or the database has gone back. A worker would notice only at its next write. If the
+     * Another instance has fenced it off, the database has gone back, or the log has a new history.
+     * A worker would notice only at its next write. If the
      * partition is still this instance's, a new one claims it from where it really is.
      */
-    private void stopWorkersWhoseCheckpointsHaveChanged() throws Exception {
+    private void stopWorkersWhoseCheckpointsHaveChanged(UUID history) throws Exception {
         // Noted first, so that the checkpoints must hold all of it.
         Map<Integer, Position> committed = new HashMap<>();
         workers.forEach((partition, worker) -> {
@@ -144,7 +157,8 @@ final class Coordinator {
             PartitionWorker worker = workers.get(row.partition());
             Position reached = committed.get(row.partition());
             if (worker == null || reached == null) continue;
-            if (!leases.instance().equals(row.owner()) || reached.isAfter(row.position())) worker.stop();
+            boolean isOwn = leases.instance().equals(row.owner()) && history.equals(row.history());
+            if (!isOwn || reached.isAfter(row.position())) worker.stop();
         }
     }
 
@@ -169,7 +183,7 @@ final class Coordinator {
 
     private void start(int partition, UUID history) {
         PartitionWriter writer = new PartitionWriter(view, database, leases.instance(), partition, history);
-        PartitionWorker worker = new PartitionWorker(view, feeds.newReader(), writer, partition, onCommit);
+        PartitionWorker worker = new PartitionWorker(view, feeds.newReader(history), writer, partition, onCommit);
         workers.put(partition, worker);
         worker.start();
     }

@@ -3,6 +3,7 @@ package io.kestrel.views;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -16,7 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Looks at the database and the log now and then, and keeps what it saw, so that asking for the status costs nothing. */
@@ -58,12 +58,22 @@ final class Monitor {
             log = new Log(result.head(), due.isEmpty() ? null : due.get(0).timestampMillis(), System.nanoTime());
             clusterHasAnotherHistory = false;
         } catch (RuntimeException e) {
-            // Silence after that answer does not take it back.
-            clusterHasAnotherHistory |=
-                    e instanceof InvalidRequestException bad && bad.answer().kind() == Invalid.Kind.OTHER_HISTORY;
             found = "Kestrel cannot be read: " + Failures.describe(e);
+            if (e instanceof InvalidRequestException bad && bad.answer().kind() == Invalid.Kind.OTHER_HISTORY)
+                seeWhetherTheClientHasFollowed();
         }
         trouble = found;
+    }
+
+    /** One that has followed its cluster through a restore refuses reads, but its subscriptions go on, and so can the view. */
+    private void seeWhetherTheClientHasFollowed() {
+        try {
+            NodeStatus node = client.status();
+            clusterHasAnotherHistory = !client.history().equals(Optional.ofNullable(node.history()));
+            if (node.ready() && !clusterHasAnotherHistory) log = new Log(node.head(), null, System.nanoTime());
+        } catch (RuntimeException silent) {
+            clusterHasAnotherHistory = true;
+        }
     }
 
     Stage stage() {
@@ -78,10 +88,14 @@ final class Monitor {
     }
 
     boolean hasAnotherHistory() {
-        Optional<UUID> history = client.history();
-        return clusterHasAnotherHistory
-                || (history.isPresent()
-                        && stored.checkpoints().stream().anyMatch(row -> row.isOfAnotherHistoryThan(history.get())));
+        return clusterHasAnotherHistory || isLeftBehind();
+    }
+
+    /** Whether the client is in a history in which the checkpoints may not go on. */
+    private boolean isLeftBehind() {
+        return Lineage.of(client)
+                .filter(lineage -> !lineage.continues(stored.checkpoints()))
+                .isPresent();
     }
 
     /** @param otherTrouble what the rest of this instance has to complain of */
@@ -116,7 +130,12 @@ final class Monitor {
     }
 
     private Optional<String> whyStopped(Stored now) {
-        if (hasAnotherHistory()) {
+        if (clusterHasAnotherHistory) {
+            return Optional.of(
+                    "The cluster has begun a new history, as after a restore, which this client may not follow."
+                            + " Restart the application. The view then carries on, or says that it must be rebuilt.");
+        }
+        if (isLeftBehind()) {
             return Optional.of(
                     "The cluster has begun a new history, as after a restore, so the view may hold events that"
                             + " no longer exist. Raise its version and restart the application, which rebuilds it.");

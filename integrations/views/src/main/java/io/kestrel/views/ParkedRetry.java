@@ -98,7 +98,8 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
                 if (new Parking(view).remove(sql, parked.position())) due.add(parked);
             }
             for (ParkedEvent parked : due)
-                PartitionWriter.handle(view, sql, database.dialect(), partition, List.of(read(parked.position())));
+                PartitionWriter.handle(
+                        view, sql, database.dialect(), partition, List.of(read(history, parked.position())));
             Checkpoints.of(view).advance(sql, database.dialect(), partition, checkpoint.position());
             return due.size();
         });
@@ -110,12 +111,14 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
         return client.history().orElseThrow();
     }
 
-    private StoredEvent read(Position position) {
+    private StoredEvent read(UUID history, Position position) {
         Selection one = Selection.events(Query.ALL).startingAt(position).limit(1);
-        return fromKestrel(() -> client.read(Read.of(one).with(Consistency.atLeast(position)))
+        StoredEvent event = fromKestrel(() -> client.read(Read.of(one).with(Consistency.atLeast(position)))
                 .first()
                 .events()
                 .get(0));
+        if (!history.equals(history())) throw new BlockedException("the cluster has begun a new history");
+        return event;
     }
 
     private static <T> T fromKestrel(Supplier<T> read) {

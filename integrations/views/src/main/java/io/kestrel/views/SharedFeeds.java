@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +44,9 @@ final class SharedFeeds {
         this.query = query;
     }
 
-    Reader newReader() {
-        return new Reader();
+    /** @param history of the positions that it will be given */
+    Reader newReader(UUID history) {
+        return new Reader(history);
     }
 
     private static long sizeOf(Event event) {
@@ -60,16 +63,21 @@ final class SharedFeeds {
 
     /** One partition's place. */
     final class Reader implements AutoCloseable {
+        private final UUID history;
         private @Nullable Feed feed;
         private Position position = Position.START;
         private long askedNanos;
         private boolean closed;
 
+        private Reader(UUID history) {
+            this.history = history;
+        }
+
         /**
          * Waits for consecutive deliveries that reach beyond {@code after}. The first may begin before it.
          *
          * @param enoughEvents it adds no further delivery once it has so many
-         * @throws CancellationException once this reader is closed
+         * @throws CancellationException once this reader is closed, or the client has moved to a later history
          */
         List<Delivery> next(Position after, long enoughEvents) throws InterruptedException {
             synchronized (lock) {
@@ -81,6 +89,9 @@ final class SharedFeeds {
                     Feed best = join();
                     List<Delivery> found = best.after(after, enoughEvents);
                     best.fetchIfThereIsRoom(found.isEmpty());
+                    // Asked last, since the client moves before it delivers anything from beyond the fork point.
+                    if (!client.history().equals(Optional.of(history)))
+                        throw new CancellationException("the cluster has begun a new history");
                     if (!found.isEmpty()) return found;
                     lock.wait(LONGEST_STALL.toMillis() / 4);
                 }
@@ -102,7 +113,7 @@ final class SharedFeeds {
                 if (candidate.covers(position) && (best == null || candidate.end.isAfter(best.end))) best = candidate;
             }
             if (best == null) {
-                best = new Feed(position);
+                best = new Feed(position, history);
                 feeds.add(best);
             }
             if (!best.equals(feed)) {
@@ -135,8 +146,8 @@ final class SharedFeeds {
         private boolean fetching;
         private @Nullable Throwable failure;
 
-        Feed(Position after) {
-            subscription = client.subscribe(query, after);
+        Feed(Position after, UUID history) {
+            subscription = client.subscribe(query, after, history);
             start = after;
             end = after;
         }

@@ -21,7 +21,7 @@ class SharedFeedsTest {
     void eventsWithMuchMetadataLeaveTheBufferToo() throws Exception {
         Event event = Event.of("Noted").withMetadata(Map.of("note", "x".repeat(METADATA_BYTES)));
         try (TestCluster cluster = TestCluster.start(1);
-                SharedFeeds.Reader reader = new SharedFeeds(cluster.client(), Query.ALL).newReader()) {
+                SharedFeeds.Reader reader = new SharedFeeds(cluster.client(), Query.ALL).newReader(cluster.history())) {
             Position reached = cluster.append(List.of(event));
             var first = new WeakReference<>(reader.next(Position.START, 1).getFirst());
 

@@ -8,10 +8,12 @@ import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
+import io.kestrel.model.Read;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
@@ -30,6 +32,11 @@ record TestCluster(LocalCluster nodes, KestrelClient client) implements AutoClos
 
     static ConditionFactory eventually() {
         return Awaitility.await().atMost(PATIENCE).pollInterval(Duration.ofMillis(20));
+    }
+
+    UUID history() {
+        client.read(Read.of());
+        return client.history().orElseThrow();
     }
 
     /** Returns the position of the last. */

@@ -1,0 +1,232 @@
+package io.kestrel.views;
+
+import static io.kestrel.views.TestCluster.PATIENCE;
+import static io.kestrel.views.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.Main;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.views.ViewStatus.State;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which views carry on in a new history. The seats A and D are in different partitions. */
+@Tag("slow")
+class ViewHistoryTest {
+    private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+    private final Set<String> poison = ConcurrentHashMap.newKeySet();
+    private final View seats = View.named("seats", Query.ofTypes("SeatSold"))
+            .table("seats", "sale VARCHAR")
+            .partitionedBy("seat:", 2)
+            .onFailure(ViewFixture.QUICK_STOP)
+            .onEvent((event, sql) -> {
+                String sale = event.tagValue("seat:") + event.position();
+                if (poison.contains(sale)) throw new IllegalStateException("cannot apply " + sale);
+                sql.update("INSERT INTO {seats} VALUES (?)", sale);
+            });
+
+    @TempDir
+    Path folder;
+
+    private TestCluster cluster;
+
+    @AfterEach
+    void closeEverything() throws Exception {
+        while (!opened.isEmpty()) opened.pop().close();
+    }
+
+    @Test
+    void afterAPlainVouchARunningViewCarriesOnAndSoDoesOneThatWasDown() throws Exception {
+        startCluster(3);
+        TestDatabase up = database("up");
+        TestDatabase down = database("down");
+        RunningView running = start(up);
+        RunningView closed = start(down);
+        Position sold = sell("A", "D");
+        awaitRows(running, up, sold, "A1", "D2");
+        awaitRows(closed, down, sold, "A1", "D2");
+        closed.close();
+        List<String> before = historiesIn(up);
+
+        cluster.nodes().killAllAndLoseSeals();
+        List<LocalNode> survivors = cluster.nodes().allBut(cluster.nodes().node("n3"));
+        survivors.forEach(LocalNode::start);
+        for (LocalNode node : survivors) node.await("to answer", _ -> true);
+        for (LocalNode node : survivors)
+            kestrel("member", "vouch", "--connect", node.spec().grpc());
+        survivors.forEach(LocalNode::awaitReady);
+        Position last = sell("D", "A");
+
+        awaitRows(running, up, last, "A1", "A4", "D2", "D3");
+        awaitRows(start(down), down, last, "A1", "A4", "D2", "D3");
+        assertThat(historiesIn(up)).hasSize(1).isNotEqualTo(before).isEqualTo(historiesIn(down));
+        eventually()
+                .until(() -> running.status().state() == State.LIVE
+                        && running.status().problem() == null);
+    }
+
+    @Test
+    void afterARestoreWhoseParentIsDeadAViewBeforeTheForkPointCarriesOn() throws Exception {
+        startCluster(1);
+        TestDatabase up = database("up");
+        TestDatabase down = database("down");
+        RunningView running = start(up);
+        RunningView closed = start(down);
+        awaitRows(closed, down, sell("A"), "A1");
+        closed.close();
+        awaitRows(running, up, sell("D"), "A1", "D2");
+        backUp();
+
+        restore("--parent-dead");
+        Position last = sell("D", "A");
+
+        awaitRows(running, up, last, "A1", "A4", "D2", "D3");
+        awaitRows(start(down), down, last, "A1", "A4", "D2", "D3");
+        eventually()
+                .until(() -> running.status().state() == State.LIVE
+                        && running.status().position().equals(last));
+    }
+
+    @Test
+    void butNotIntoARehearsal() throws Exception {
+        startCluster(1);
+        TestDatabase database = database("views");
+        RunningView running = start(database);
+        awaitRows(running, database, sell("A", "D"), "A1", "D2");
+        backUp();
+
+        restore();
+        Position last = sell("D", "A");
+
+        requireStopped(running, database, last, "Restart the application", "A1", "D2");
+        running.close();
+        requireStopped(start(database), database, last, "Raise its version", "A1", "D2");
+    }
+
+    @Test
+    void norIfOneOfItsPartitionsHasPassedTheForkPoint() throws Exception {
+        startCluster(1);
+        TestDatabase database = database("views");
+        poison.add("D2");
+        RunningView before = start(database);
+        sell("A", "D");
+        backUp();
+        sell("A");
+        eventually().until(() -> rowsIn(database).equals(List.of("A1", "A3")));
+        before.close();
+        poison.clear();
+        List<String> histories = historiesIn(database);
+
+        restore("--parent-dead");
+        Position last = sell("D", "A");
+
+        requireStopped(start(database), database, last, "Raise its version", "A1", "A3");
+        assertThat(historiesIn(database)).isEqualTo(histories);
+    }
+
+    private void requireStopped(RunningView view, TestDatabase database, Position last, String advice, String... rows)
+            throws InterruptedException {
+        eventually().untilAsserted(() -> assertThat(view.status().problem()).contains("new history", advice));
+        assertThat(view.await(last, Duration.ofSeconds(2))).isFalse();
+        assertThat(view.status().state()).isEqualTo(State.STOPPED);
+        assertThat(rowsIn(database)).containsExactly(rows);
+    }
+
+    private static void awaitRows(RunningView view, TestDatabase database, Position last, String... rows)
+            throws InterruptedException {
+        assertThat(view.await(last, PATIENCE))
+                .as(() -> view.status().toString())
+                .isTrue();
+        assertThat(rowsIn(database)).containsExactly(rows);
+    }
+
+    private static List<String> rowsIn(TestDatabase database) {
+        return database.select("SELECT sale FROM seats ORDER BY sale");
+    }
+
+    private static List<String> historiesIn(TestDatabase database) {
+        return database.select("SELECT DISTINCT history_id FROM kestrel_view_checkpoints");
+    }
+
+    private void backUp() {
+        kestrel(
+                "backup",
+                folder.resolve("backup").toString(),
+                "--connect",
+                cluster.nodes().grpcAddresses().getFirst());
+    }
+
+    private void restore(String... options) {
+        LocalNode node = cluster.nodes().node("n1");
+        cluster.nodes().killAllAndLoseSeals();
+        node.wipe();
+        Stream<String> words = Stream.of(
+                "restore",
+                folder.resolve("backup").toString(),
+                "--data",
+                node.dataDir().toString());
+        kestrel(Stream.concat(words, Stream.of(options)).toArray(String[]::new));
+        node.start();
+        node.await("to answer", _ -> true);
+        kestrel("init", "--connect", node.spec().grpc());
+        node.awaitReady();
+    }
+
+    private static void kestrel(String... words) {
+        StringWriter said = new StringWriter();
+        PrintWriter to = new PrintWriter(said, true);
+        assertThat(Main.run(to, to, words)).as(said::toString).isZero();
+    }
+
+    private Position sell(String... seats) {
+        List<Event> sales = Stream.of(seats)
+                .map(seat -> Event.of("SeatSold", "seat:" + seat))
+                .toList();
+        try (KestrelClient client = newClient()) {
+            return ((AppendResult.Committed) client.append(Append.of(sales))).last();
+        }
+    }
+
+    /** With a new client, as when an application starts. */
+    private RunningView start(TestDatabase database) {
+        return closedAfterwards(seats.start(closedAfterwards(newClient()), database.pool()));
+    }
+
+    private KestrelClient newClient() {
+        return KestrelClient.builder(cluster.nodes().grpcAddresses())
+                .timeout(PATIENCE)
+                .build();
+    }
+
+    private void startCluster(int voters) throws IOException {
+        cluster = closedAfterwards(TestCluster.start(voters));
+    }
+
+    private TestDatabase database(String name) {
+        return closedAfterwards(TestDatabase.at("jdbc:sqlite:" + folder.resolve(name + ".db")));
+    }
+
+    private <T extends AutoCloseable> T closedAfterwards(T resource) {
+        opened.push(resource);
+        return resource;
+    }
+}
