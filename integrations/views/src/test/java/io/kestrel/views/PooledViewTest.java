@@ -74,25 +74,30 @@ class PooledViewTest extends ViewDeliveryBehaviour {
         closeAll(sessions);
     }
 
-    /** The name that the driver has given to COMMIT means something else in the other sessions. */
+    /** The name that the driver has given to that query means something else in the other sessions. */
     @Test
-    void aConnectionOnWhichTheApplicationHasCommittedRunsNobodyElsesStatement() throws Exception {
+    void aQueryThatTheApplicationHasRunOnTheSameConnectionRunsNobodyElsesStatement() throws Exception {
         database.execute("CREATE TABLE strays (stray INT)");
+        // On another connection, since DDL makes the driver forget its names too.
+        seats().onEvent(this::apply).start(cluster.client(), database.own()).close();
         database.pool().setMaximumPoolSize(1);
         try (Connection shared = database.pool().getConnection()) {
             shared.setAutoCommit(false);
-            new Sql(shared).execute("SELECT 1");
+            for (int use = 0; use < 6; use++) new Sql(shared).query("SELECT 1", _ -> true);
             shared.commit();
         }
         List<Connection> sessions = inSeveralSessions();
         for (Connection session : sessions) {
             new Sql(session).execute("DEALLOCATE ALL");
             for (int name = 1; name <= 3; name++)
-                new Sql(session).execute("PREPARE \"S_" + name + "\" AS INSERT INTO strays VALUES (1)");
+                new Sql(session).execute("PREPARE \"S_" + name + "\" AS INSERT INTO strays VALUES (1) RETURNING 1");
         }
         closeAll(sessions);
 
-        RunningView view = start(seats().onEvent(this::apply));
+        RunningView view = start(seats().onEvent((event, sql) -> {
+            sql.query("SELECT 1", _ -> true);
+            apply(event, sql);
+        }));
 
         awaitRows(view, append("A:1"), "A:1");
         assertThat(database.select("SELECT stray FROM strays")).isEmpty();

@@ -64,6 +64,25 @@ abstract class ViewVersionBehaviour extends ViewFixture {
         assertThat(start(old.view()).status().state()).isEqualTo(State.RETIRED);
     }
 
+    /** Unless the live one is held still, one of its partitions is always ahead of one of the other's. */
+    @Test
+    void aVersionGoesLiveThoughEveryPartitionOfBothIsBusy() throws Exception {
+        View.BatchHandler slow = (_, _) -> Thread.sleep(20);
+        View.Builder busy = seats().partitionedBy("seat:", 4);
+        start(busy.onBatch(slow));
+        AtomicBoolean selling = new AtomicBoolean(true);
+        Thread sales = Thread.startVirtualThread(() -> {
+            while (selling.get()) append("A:1", "B:1", "C:1", "D:1", "E:1", "F:1", "G:1", "H:1");
+        });
+        try {
+            RunningView rebuilt = start(busy.version(2).onBatch(slow));
+            eventually().until(() -> rebuilt.status().state() == State.LIVE);
+        } finally {
+            selling.set(false);
+            sales.join();
+        }
+    }
+
     @Test
     void aVersionThatIsBehindTheLiveOneCannotGoLive() throws Exception {
         RunningView old = start(seats().onEvent(this::apply));
