@@ -31,7 +31,7 @@ sealed interface Dialect permits PostgresDialect, SqliteDialect {
     boolean rollsBackByItself();
 
     /** Comes before each piece of work, while the connection commits each statement by itself. */
-    void prepare(Sql sql) throws SQLException;
+    void prepare(Sql sql) throws Exception;
 
     /** Runs work that writes. */
     default <T> T inTurn(Sql sql, Database.Work<T> work) throws Exception {

@@ -30,7 +30,7 @@ record Hold(View view, Database database) {
     /** Waits while a later version holds this one. */
     void awaitEnd() throws Exception {
         Leases leases = new Leases(view, database.dialect(), PREFIX + view.version());
-        SwitchOver.within(
+        Polling.within(
                 SwitchOver.LONGEST_HOLD,
                 () -> database.reading(leases::live).stream().noneMatch(this::isOfALaterVersion));
     }

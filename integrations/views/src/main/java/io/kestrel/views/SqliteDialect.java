@@ -4,7 +4,9 @@ import io.kestrel.model.Position;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +21,8 @@ final class SqliteDialect implements Dialect {
     private static final int[] OLDEST_RELEASE = {3, 51, 3};
 
     private static final int SYNCHRONOUS_FULL = 2;
+    private static final int BUSY = 5;
+    private static final Duration LONGEST_WAIT_FOR_THE_LOG = Duration.ofSeconds(3);
 
     /** The driver has begun a transaction that would lock only at its first write, and fail then if it had read before. */
     private static final String BEGIN_WRITING = "COMMIT; BEGIN IMMEDIATE";
@@ -63,13 +67,25 @@ final class SqliteDialect implements Dialect {
 
     /** Each time, since the URL can set both for each new connection. Without the log, readers and the writer block each other. */
     @Override
-    public void prepare(Sql sql) throws SQLException {
-        String mode =
-                sql.query("PRAGMA journal_mode = WAL", row -> row.getString(1)).get(0);
-        if (!mode.equals("wal"))
-            throw new BlockedException("SQLite cannot keep a write-ahead log for this file. Put it on a local disk.");
+    public void prepare(Sql sql) throws Exception {
+        if (!Polling.within(LONGEST_WAIT_FOR_THE_LOG, () -> usesTheLog(sql)))
+            throw new SQLTransientException(
+                    "SQLite cannot turn on its write-ahead log while others are using the file");
         if (sql.query("PRAGMA synchronous", row -> row.getInt(1)).get(0) < SYNCHRONOUS_FULL)
             sql.execute("PRAGMA synchronous = FULL");
+    }
+
+    /** SQLite does not wait by itself where two connections turn the log on at once. */
+    private static boolean usesTheLog(Sql sql) throws SQLException {
+        try {
+            if (sql.query("PRAGMA journal_mode = WAL", row -> row.getString(1))
+                    .get(0)
+                    .equals("wal")) return true;
+            throw new BlockedException("SQLite cannot keep a write-ahead log for this file. Put it on a local disk.");
+        } catch (SQLException e) {
+            if (e.getErrorCode() != BUSY) throw e;
+            return false;
+        }
     }
 
     @Override

@@ -8,8 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.Callable;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +21,6 @@ import org.slf4j.LoggerFactory;
 record SwitchOver(View view, Database database) {
     private static final Logger LOG = LoggerFactory.getLogger(SwitchOver.class);
     static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
-    private static final Duration POLL = Duration.ofMillis(5);
 
     enum Result {
         LIVE,
@@ -43,7 +40,7 @@ record SwitchOver(View view, Database database) {
         Hold hold = new Hold(view, database);
         hold.begin();
         try {
-            within(
+            Polling.within(
                     LONGEST_HOLD,
                     () -> database.reading(sql -> hasReached(sql, history, furthest(sql, versions, history))));
             return goLive(versions, history, head, despiteParked);
@@ -63,7 +60,7 @@ record SwitchOver(View view, Database database) {
             if (!outlastsSnapshots(sql)) return Result.OLDER_SNAPSHOT;
             Position furthest = furthest(sql, versions, history);
             Duration patience = database.dialect().hasOneWriter() ? Duration.ZERO : LONGEST_HOLD;
-            if (!within(patience, () -> hasReached(sql, history, furthest))) return Result.BEHIND;
+            if (!Polling.within(patience, () -> hasReached(sql, history, furthest))) return Result.BEHIND;
             if (!outlastsSnapshots(sql)) return Result.OLDER_SNAPSHOT;
             // Counted last, since catching up may be what parks them.
             if (!despiteParked && new Parking(view).count(sql) > 0) return Result.BEHIND;
@@ -90,19 +87,10 @@ record SwitchOver(View view, Database database) {
     /** Returns whether every snapshot that is held now has ended in time. */
     private boolean outlastsSnapshots(Sql sql) throws Exception {
         Set<String> older = new HashSet<>(database.dialect().snapshots(sql));
-        return within(LONGEST_HOLD, () -> {
+        return Polling.within(LONGEST_HOLD, () -> {
             if (!older.isEmpty()) older.retainAll(database.dialect().snapshots(sql));
             return older.isEmpty();
         });
-    }
-
-    static boolean within(Duration patience, Callable<Boolean> condition) throws Exception {
-        long deadlineNanos = System.nanoTime() + patience.toNanos();
-        while (!condition.call()) {
-            if (System.nanoTime() - deadlineNanos > 0) return false;
-            LockSupport.parkNanos(POLL.toNanos());
-        }
-        return true;
     }
 
     private boolean hasReached(Sql sql, UUID history, Position position) throws SQLException {

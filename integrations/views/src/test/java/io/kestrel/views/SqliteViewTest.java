@@ -10,9 +10,13 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
@@ -88,6 +92,23 @@ class SqliteViewTest {
                     .hasMessageContaining("3.51.3");
             SqliteDialect.requireSoundRelease("3.51.3");
             SqliteDialect.requireSoundRelease("3.100.0");
+        }
+
+        @Test
+        void instancesMayTurnOnANewFilesLogAtOnce() throws Exception {
+            for (int file = 0; file < 50; file++) {
+                try (TestDatabase fresh = TestDatabase.at("jdbc:sqlite:" + folder.resolve(file + ".db"))) {
+                    Database instance = new Database(fresh.pool(), "seats", "test");
+                    List<Connection> warm = new ArrayList<>();
+                    for (int each = 0; each < 4; each++) warm.add(fresh.pool().getConnection());
+                    for (Connection connection : warm) connection.close();
+                    Callable<Boolean> use = () -> instance.reading(_ -> true);
+                    try (var threads = Executors.newCachedThreadPool()) {
+                        for (var used : threads.invokeAll(Collections.nCopies(4, use)))
+                            assertThat(used.get()).isTrue();
+                    }
+                }
+            }
         }
 
         @Test

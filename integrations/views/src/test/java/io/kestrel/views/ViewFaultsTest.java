@@ -30,6 +30,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Instances, leaders and the database fail under load. Afterwards the view must equal the log, in order, with nothing parked. */
 @Tag("slow")
@@ -52,11 +54,14 @@ class ViewFaultsTest {
         cluster.close();
     }
 
-    @Test
-    void onPostgresWhileInstancesAndLeadersAreKilledAndFrozen() throws Exception {
-        try (PostgresServer postgres = TestDatabase.startPostgresOrSkip()) {
-            String url = postgres.newDatabase();
-            try (TestDatabase database = TestDatabase.at(url)) {
+    @ParameterizedTest(name = "behind a pooler: {0}")
+    @ValueSource(booleans = {false, true})
+    void onPostgresWhileInstancesAndLeadersAreKilledAndFrozen(boolean pooled) throws Exception {
+        try (PostgresServer postgres = TestDatabase.startPostgresOrSkip();
+                PgBouncer pooler = pooled ? PgBouncer.startOrSkip(postgres.newDatabase()) : null) {
+            String direct = postgres.newDatabase();
+            String url = pooled ? pooler.before(direct) : direct;
+            try (TestDatabase database = TestDatabase.at(direct)) {
                 Instance killed = startInstance(url);
                 Instance frozen = startInstance(url);
                 awaitShare(database, killed);
