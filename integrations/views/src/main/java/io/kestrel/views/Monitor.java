@@ -1,9 +1,12 @@
 package io.kestrel.views;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.kestrel.client.KestrelClient;
+import io.kestrel.client.Subscription;
 import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.Delivery;
 import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -60,19 +63,33 @@ final class Monitor {
         } catch (RuntimeException e) {
             found = "Kestrel cannot be read: " + Failures.describe(e);
             if (e instanceof InvalidRequestException bad && bad.answer().kind() == Invalid.Kind.OTHER_HISTORY)
-                seeWhetherTheClientHasFollowed();
+                clusterHasAnotherHistory = !hearsBySubscription();
         }
         trouble = found;
     }
 
-    /** One that has followed its cluster through a restore refuses reads, but its subscriptions go on, and so can the view. */
-    private void seeWhetherTheClientHasFollowed() {
-        try {
-            NodeStatus node = client.status();
-            clusterHasAnotherHistory = !client.history().equals(Optional.ofNullable(node.history()));
-            if (node.ready() && !clusterHasAnotherHistory) log = new Log(node.head(), null, System.nanoTime());
-        } catch (RuntimeException silent) {
-            clusterHasAnotherHistory = true;
+    /** A client that has followed its cluster through a restore refuses reads, but may subscribe, which is all that a view needs. */
+    private boolean hearsBySubscription() {
+        Optional<Lineage> lineage =
+                Lineage.of(client).filter(own -> !own.ancestors().isEmpty());
+        if (lineage.isEmpty()) return false;
+        Position position = position();
+        // One event early, so that even an idle log has something to deliver.
+        Position after = Position.of(Math.max(0, position.value() - 1));
+        try (Subscription probe =
+                client.subscribe(Query.ALL, after, lineage.get().history())) {
+            Delivery first = probe.nextAsync()
+                    .orTimeout(view.lease().toNanos(), NANOSECONDS)
+                    .join();
+            Long firstDueMillis = first.events().stream()
+                    .filter(event -> event.position().isAfter(position))
+                    .map(StoredEvent::timestampMillis)
+                    .findFirst()
+                    .orElse(null);
+            log = new Log(client.lastSeen(), firstDueMillis, System.nanoTime());
+            return true;
+        } catch (RuntimeException refusedOrSilent) {
+            return false;
         }
     }
 
