@@ -33,9 +33,9 @@ function describe(result: AppendResult | Outcome<string>, success = "committed")
   }
 }
 
-function buy({ seat, fan, key, timeoutMillis: timeout }: Json): Promise<Outcome<string>> {
+function buy({ seat, fan, key, metadata, timeoutMillis: timeout }: Json): Promise<Outcome<string>> {
   const sale = {
-    append: { type: "SeatSold", tags: [seat, fan] },
+    append: { type: "SeatSold", tags: [seat, fan], metadata },
     limits: [{ taken: { types: ["SeatSold"], tags: [fan] }, atMost: 2 }],
   };
   const facts = { sold: Fact.exists({ types: ["SeatSold"], tags: [seat] }) };
@@ -71,7 +71,8 @@ async function run(command: Json): Promise<Json | undefined> {
         returned: returned?.items,
         atMost,
       }));
-      return describe(await kestrel.append(command.events, { condition, limits, key, timeout }));
+      const events = command.events.map((event: Json) => ({ ...event, metadata: command.metadata }));
+      return describe(await kestrel.append(events, { condition, limits, key, timeout }));
     }
     case "abandon":
       return describe(await kestrel.abandon(key, { timeout }));
@@ -88,7 +89,7 @@ async function run(command: Json): Promise<Json | undefined> {
     case "number":
       return describe(await number(command), "accepted");
     case "subscribe":
-      for await (const event of kestrel.subscribe(command.query.items, { after })) {
+      for await (const event of kestrel.subscribe(command.query.items, { after, history: command.history })) {
         reply(command.id, { answer: "event", ...describeEvent(event) });
       }
       return undefined;

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The history that a client's positions belong to, and how far it has seen. It moves on to a later history only if all of
  * that is the same there, so whatever the client has handed out is true in {@link #history}.
  *
- * <p>Only the loop changes it. Any thread may ask for a history, the ancestors or {@link #lastSeen}.
+ * <p>Only the loop changes it. Any thread may ask for a history, the ancestors or {@link #lastSeen}. For their
+ * sake a move writes the history last, and they read it first.
  */
 final class Pin {
     private volatile @Nullable UUID history;
@@ -49,11 +50,11 @@ final class Pin {
     }
 
     void see(long position) {
-        if (position > lastSeen) lastSeen = position;
         Ancestor left = origin;
         if (left != null
                 && position < leastSeenBeyondOrigin
                 && position > left.sharedThrough().value()) leastSeenBeyondOrigin = position;
+        if (position > lastSeen) lastSeen = position;
     }
 
     /**
@@ -92,16 +93,18 @@ final class Pin {
     /** The history to which the positions in a new call belong. */
     @Nullable
     UUID historyOfACall() {
+        UUID pinned = history;
         Ancestor left = origin;
-        return left != null && leastSeenBeyondOrigin == Long.MAX_VALUE ? left.history() : history;
+        return left != null && leastSeenBeyondOrigin == Long.MAX_VALUE ? left.history() : pinned;
     }
 
     /** For a subscription that does not say. It is the pinned one only if this client can have handed the position out. */
     @Nullable
     UUID historyOf(Position checkpoint) {
+        UUID pinned = history;
         Ancestor left = origin;
         boolean isOwn = checkpoint.value() >= leastSeenBeyondOrigin && checkpoint.value() <= lastSeen;
-        return left == null || isOwn ? history : left.history();
+        return left == null || isOwn ? pinned : left.history();
     }
 
     /** Whether {@link #objectionToReader} can be asked yet. */

@@ -51,7 +51,7 @@ abstract class ReadCall<T> extends Call<T> {
 
             @Override
             Position furthestGiven() {
-                return furthestIn(read.selections(), consistency);
+                return furthestIn(read.selections(), read.consistency());
             }
 
             @Override
@@ -89,15 +89,15 @@ abstract class ReadCall<T> extends Call<T> {
             }
 
             @Override
+            Position furthestGiven() {
+                return furthestIn(List.of(), wanted);
+            }
+
+            @Override
             long reach(KeyLookup found) {
                 return found.head().value();
             }
         };
-    }
-
-    @Override
-    Position furthestGiven() {
-        return furthestIn(List.of(), consistency);
     }
 
     static Position furthestIn(List<Selection> selections, Consistency consistency) {

@@ -34,7 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What every client must do. A subclass for each client says how to start its runner; see clients/README.md. */
-abstract class ClientScenarios extends ClientScenarioFixture {
+abstract class ClientScenarios extends HistoryScenarios {
     @Scenario
     void appendsWithConditionsLimitsAndKeys() {
         connect();
@@ -85,6 +85,34 @@ abstract class ClientScenarios extends ClientScenarioFixture {
                 .with("after", first)
                 .expect("events")
                 .hasEvents(cluster.log(ofFan).subList(1, 4));
+    }
+
+    @Scenario
+    void aRepeatWithNewTraceContextIsADuplicate() {
+        connect();
+        Map<String, String> first = Map.of("traceparent", "00-1", "Baggage", "a=1", "till", "4");
+        Map<String, String> retried = Map.of("traceparent", "00-2", "tracestate", "b=2", "till", "4");
+        Map<String, String> other = Map.of("traceparent", "00-1", "till", "5");
+        Event note = Event.of("Noted", fan);
+        client.append(note).with("metadata", first).key(key).expect("committed");
+        client.append(note)
+                .with("metadata", retried)
+                .key(key)
+                .expect("committed")
+                .has("duplicate", true);
+        client.append(note).with("metadata", other).key(key).expect("invalid").has("kind", "KEY_REUSED");
+
+        String order = tag("second");
+        client.buy(seat, fan).with("metadata", first).key(order).expect("accepted");
+        client.buy(seat, fan)
+                .with("metadata", retried)
+                .key(order)
+                .expect("accepted")
+                .has("duplicate", true);
+        client.buy(seat, fan).with("metadata", other).key(order).expect("keyReused");
+        assertThat(cluster.log(ofFan))
+                .extracting(stored -> stored.event().metadata())
+                .containsExactly(first, first);
     }
 
     @Scenario

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -68,8 +69,16 @@ final class DrivenClient implements AutoCloseable {
     }
 
     Subscribed subscribe(Query query, long after) {
+        return subscribe(new Command("subscribe"), query, after);
+    }
+
+    Subscribed subscribe(Query query, long after, UUID history) {
+        return subscribe(new Command("subscribe").with("history", history.toString()), query, after);
+    }
+
+    private Subscribed subscribe(Command command, Query query, long after) {
         var subscribed = new Subscribed(new ConcurrentLinkedQueue<>());
-        Command command = new Command("subscribe").with("query", json(query)).with("after", after);
+        command.with("query", json(query)).with("after", after);
         runner.send(command.json, reply -> subscribed.replies.add(new Reply(reply)));
         return subscribed;
     }

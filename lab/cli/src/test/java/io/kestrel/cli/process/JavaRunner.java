@@ -28,9 +28,11 @@ import io.kestrel.model.UnavailableException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The Java client's runner. It takes the same commands as the others, but needs no process of its own. */
 @SuppressWarnings("NullAway.Init")
@@ -61,10 +63,7 @@ final class JavaRunner implements Runner {
                         timed(command).abandon(command.get("key").asText()),
                         command.get("key").asText());
             case "read" -> read(command);
-            case "buy" ->
-                decide(
-                        command,
-                        buy(command.get("seat").asText(), command.get("fan").asText()));
+            case "buy" -> decide(command, buy(command));
             case "number" -> decide(command, number(command));
             case "subscribe" -> subscribe(command, replies);
             case "state" ->
@@ -87,7 +86,8 @@ final class JavaRunner implements Runner {
     }
 
     private JsonNode append(JsonNode command) {
-        Append append = Append.of(each(command.get("events"), JavaRunner::event));
+        Append append =
+                Append.of(each(command.get("events"), json -> event(json).withMetadata(metadata(command))));
         List<Clause> clauses = each(command.get("condition"), JavaRunner::clause);
         List<Limit> limits = each(command.get("limits"), JavaRunner::limit);
         Append atOnce = append.onlyIf(new Condition(clauses)).within(limits);
@@ -109,16 +109,24 @@ final class JavaRunner implements Runner {
     }
 
     private JsonNode subscribe(JsonNode command, Consumer<JsonNode> replies) {
-        try (Subscription subscription = client.subscribe(query(command.get("query")), after(command))) {
+        Query query = query(command.get("query"));
+        try (Subscription subscription = command.has("history")
+                ? client.subscribe(
+                        query,
+                        after(command),
+                        UUID.fromString(command.get("history").asText()))
+                : client.subscribe(query, after(command))) {
             while (true) subscription.next().events().forEach(event -> replies.accept(json(event)));
         }
     }
 
-    private static Decision<String> buy(String seat, String fan) {
+    private static Decision<String> buy(JsonNode command) {
+        String seat = command.get("seat").asText();
+        String fan = command.get("fan").asText();
+        Event sale = Event.of("SeatSold", seat, fan).withMetadata(metadata(command));
         Fact<Boolean> sold = Fact.exists(Query.typeAndTags("SeatSold", seat));
         return Decision.given(sold)
-                .<String>then(facts ->
-                        facts.get(sold) ? Verdict.no("taken") : Verdict.append(Event.of("SeatSold", seat, fan)))
+                .<String>then(facts -> facts.get(sold) ? Verdict.no("taken") : Verdict.append(sale))
                 .within(Limit.atMost(2, Query.typeAndTags("SeatSold", fan)), "limit");
     }
 
@@ -199,6 +207,13 @@ final class JavaRunner implements Runner {
                 json.get("type").asText(),
                 each(json.get("tags"), JsonNode::asText),
                 Data.of(json.get("data").asText()));
+    }
+
+    private static Map<String, String> metadata(JsonNode command) {
+        return command.path("metadata")
+                .propertyStream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().asText()));
     }
 
     private static Query query(JsonNode json) {

@@ -171,6 +171,8 @@ class TwoLocalClustersTest extends RealProcessTest {
         String stray = stranger.spec().grpc();
         CommandRun.of("append", "SeatSold", "--connect", all, "--timeout", "120")
                 .succeeded();
+        CommandRun.of("backup", dir.resolve("own").toString(), "--connect", all, "--timeout", "120")
+                .succeeded();
         cluster.killAll();
         if (anEmptyVoterRuns) {
             LocalNode empty = cluster.node("n2");
@@ -278,7 +280,7 @@ class TwoLocalClustersTest extends RealProcessTest {
                 .build();
     }
 
-    private static NodeSpec listeningAt(String grpc, NodeSpec spec) {
+    static NodeSpec listeningAt(String grpc, NodeSpec spec) {
         return new NodeSpec(
                 spec.id(),
                 spec.dataDir(),

@@ -7,7 +7,9 @@ import io.kestrel.client.NodeHandle;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.MalformedBatchException;
+import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.BatchPage;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.UnavailableException;
@@ -66,7 +68,10 @@ public final class BatchSource implements AutoCloseable {
                 if (mustFollow && page.batches().isEmpty())
                     throw new UnavailableException("it has not come so far", BETWEEN_TRIES);
                 return new Page(page.batches().stream().map(Batch::parse).toList(), page.headHash());
-            } catch (UnavailableException | MalformedBatchException e) {
+            } catch (UnavailableException | MalformedBatchException | InvalidRequestException e) {
+                // A node of another cluster counts as no answer.
+                if (e instanceof InvalidRequestException invalid
+                        && invalid.answer().kind() != Invalid.Kind.OTHER_HISTORY) throw invalid;
                 if (tries >= nodes.size() && System.nanoTime() - deadlineNanos > 0) {
                     throw new CommandFailure(
                             ExitCode.UNAVAILABLE,

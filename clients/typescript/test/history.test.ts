@@ -1,0 +1,109 @@
+import { Kestrel, type KestrelOptions } from "@kestrel/client";
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Ancestor_Followers, NodeStatus_Role } from "../src/generated/kestrel/v1/admin_pb.js";
+import { Invalid_Kind } from "../src/generated/kestrel/v1/store_pb.js";
+import { Pin } from "../src/pin.js";
+import { answer, BREAK, HANG, HISTORY, scripted } from "./scripted-node.js";
+
+const { EVERYONE, READERS, NOBODY } = Ancestor_Followers;
+const NEW = "0194a3c0-0000-7000-8000-000000000002";
+const sale = { type: "SeatSold" };
+const committed = answer("committed", { first: 6n, last: 6n });
+const stopped = { code: "OTHER_HISTORY" };
+
+function forked(sharedThrough: bigint, followers: Ancestor_Followers) {
+  return {
+    history: NEW,
+    ancestors: [{ history: HISTORY, sharedThrough, followers, sameCluster: followers !== NOBODY }],
+  };
+}
+
+function connect(t: TestContext, list: string, options: KestrelOptions = {}) {
+  const kestrel = new Kestrel(list, { timeout: 60_000, ...options });
+  t.after(() => kestrel.close());
+  return kestrel;
+}
+
+async function two(t: TestContext) {
+  const [own, other] = [await scripted(t, { append: [committed] }), await scripted(t, { append: [committed] })];
+  return { own, other, both: `${other.address},${own.address}` };
+}
+
+test("nodes of two clusters in one list are an error, whether or not they are ready", async (t) => {
+  const { own, other, both } = await two(t);
+  other.status.history = NEW;
+  for (const ready of [true, false]) {
+    own.status.ready = ready;
+    assert.match(((await connect(t, both).append(sale)) as { message: string }).message, /different clusters/);
+  }
+  assert.deepEqual([own.requests, other.requests], [[], []]);
+});
+
+test("a replica that a restore has left behind is no second cluster", async (t) => {
+  const { own, other, both } = await two(t);
+  Object.assign(own.status, forked(5n, NOBODY));
+  Object.assign(other.status, { ready: false, role: NodeStatus_Role.REPLICA });
+  assert.equal((await connect(t, both).append(sale)).kind, "committed");
+});
+
+test("a name outlasts a vouch, but does not pass to a rehearsal", async (t) => {
+  const { own, other, both } = await two(t);
+  Object.assign(own.status, forked(5n, EVERYONE));
+  Object.assign(other.status, forked(5n, NOBODY), { history: NEW.replace(/2$/, "3") });
+  assert.equal((await connect(t, `${HISTORY}@${both}`).append(sale)).kind, "committed");
+  await assert.rejects(connect(t, `${HISTORY}@${other.address}`).read([]), stopped);
+  assert.deepEqual(other.requests, []);
+});
+
+test("a list that cannot be meant is refused at once", () => {
+  for (const list of ["prod@a:1", "@a:1", `${HISTORY}@`, "a:1,", `${HISTORY}@a:1,${NEW}@b:1`]) {
+    assert.throws(() => new Kestrel(list), TypeError);
+  }
+});
+
+for (const [shared, followers, appended, subscriptionGoesOn] of [
+  [5n, EVERYONE, "committed", true],
+  [4n, EVERYONE, "invalid", false],
+  [5n, READERS, "invalid", true],
+  [5n, NOBODY, "invalid", false],
+] as const) {
+  test(`a client at 5, and a fork at ${shared} that ${Ancestor_Followers[followers]} may follow`, async (t) => {
+    const { kestrel, status } = await scripted(t, {
+      read: [{ head: 0n }],
+      append: [answer("invalid", { kind: Invalid_Kind.OTHER_HISTORY }), committed],
+      subscribe: [
+        [{ through: 5n }, BREAK],
+        [{ through: 6n }, HANG],
+      ],
+    });
+    const batches = kestrel.subscribeInBatches([]);
+    assert.equal((await batches.next()).value?.through, 5);
+    Object.assign(status, forked(shared, followers));
+
+    assert.equal((await kestrel.append(sale)).kind, appended);
+    if (subscriptionGoesOn) assert.equal((await batches.next()).value?.through, 6);
+    else await assert.rejects(batches.next(), stopped);
+    assert.equal(kestrel.history, subscriptionGoesOn ? NEW : HISTORY);
+  });
+}
+
+test("stored positions are judged in the history that the client was given", async (t) => {
+  const script = { read: [{ head: 5n, matches: [{}] }], subscribe: [[{ through: 5n }, HANG]] };
+  const { kestrel, status } = await scripted(t, script, { history: HISTORY });
+  Object.assign(status, forked(2n, EVERYONE));
+  await assert.rejects(kestrel.read([], { after: 3 }), stopped);
+  assert.equal((await kestrel.append(sale, { condition: { query: [], after: 3 } })).kind, "invalid");
+  const { head } = await kestrel.read([]);
+  await assert.rejects(kestrel.subscribeInBatches([], { after: 3 }).next(), stopped);
+  for (const options of [{ after: 2 }, { after: head }, { after: 3, history: NEW }]) {
+    assert.equal((await kestrel.subscribeInBatches([], options).next()).value?.through, 5);
+  }
+});
+
+test("a late answer of the old history is dropped", () => {
+  const pin = new Pin(HISTORY);
+  pin.follow({ ready: true, ...forked(5n, EVERYONE) } as Parameters<Pin["follow"]>[0]);
+  assert.throws(() => pin.see(9n, HISTORY));
+  assert.deepEqual([pin.history, pin.lastSeen], [NEW, 0n]);
+});

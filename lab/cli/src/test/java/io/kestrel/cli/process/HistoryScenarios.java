@@ -1,0 +1,227 @@
+package io.kestrel.cli.process;
+
+import static io.kestrel.cli.process.RealProcessTest.BRIEFLY;
+import static io.kestrel.cli.process.RealProcessTest.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.process.DrivenClient.Reply;
+import io.kestrel.cli.process.DrivenClient.Subscribed;
+import io.kestrel.model.Event;
+import io.kestrel.model.Query;
+import io.kestrel.model.StoredEvent;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+
+/** Which cluster a client goes to, and who carries on when that begins a new history. Most have a cluster of their own. */
+abstract class HistoryScenarios extends ClientScenarioFixture {
+    private final List<DrivenClient> others = new ArrayList<>();
+
+    @AfterEach
+    final void closeOthers() {
+        others.forEach(DrivenClient::close);
+        others.clear();
+    }
+
+    @Scenario
+    void goesOnlyToTheClusterThatItsAddressesName() {
+        try (LocalCluster other = LocalCluster.start(singleNode())) {
+            LocalNode stranger = other.leader();
+            String stray = stranger.spec().grpc();
+            String both = stray + "," + String.join(",", cluster.addresses());
+            UUID own = historyOf(cluster.nodes);
+
+            client.connect(List.of(both)).expect("connected");
+            assertThat(client.append(sale()).expect("invalid").text("message"))
+                    .contains("different clusters", own.toString(), historyOf(other) + "@" + stray);
+            client.read(ofSeat).expect("invalid").has("kind", "MALFORMED");
+            client.subscribe(ofSeat, 0).first().is("invalid");
+            assertThat(cluster.log(ofSeat)).isEmpty();
+
+            clientOf(own + "@" + both).append(sale()).expect("committed");
+            assertThat(cluster.log(ofSeat)).hasSize(1);
+
+            // The cluster that it names is down, and only a stranger answers.
+            DrivenClient lost = clientOf(own + "@127.0.0.1:1", stray);
+            isStopped(lost.append(sale()).start().join());
+            isStopped(lost.subscribe(ofSeat, 0).first());
+            assertThat(stranger.awaitReady().head().value()).isZero();
+        }
+    }
+
+    @Scenario
+    void afterAVouchOnlyThoseStopThatHaveSeenBeyondTheForkPoint() {
+        try (LocalCluster own = LocalCluster.start(singleNode().nodes(3))) {
+            UUID first = historyOf(own);
+            String list = first + "@" + String.join(",", own.grpcAddresses());
+            client.connect(List.of(list)).expect("connected");
+            client.append(sale()).expect("committed").has("last", 1);
+            List<LocalNode> survivors = own.voters().subList(0, 2);
+            survivors.forEach(node ->
+                    node.await("it to have the sale", status -> status.head().value() == 1));
+            own.stopAll();
+            survivors.forEach(node -> Folders.copy(node.dataDir(), snapshotOf(node)));
+            own.startAll();
+            own.awaitReady();
+            DrivenClient late = clientOf(list);
+            Subscribed lateSubscription = late.subscribe(Query.ALL, 0);
+            late.append(sale()).expect("committed").has("last", 2);
+            reaches(lateSubscription, 1, 2);
+
+            // The operator's word is false: both disks are from before the second sale.
+            own.killAllAndLoseSeals();
+            for (LocalNode node : survivors) {
+                Folders.delete(node.dataDir());
+                Folders.copy(snapshotOf(node), node.dataDir());
+            }
+            vouchFor(survivors, own);
+
+            client.append(sale()).expect("committed").has("last", 2);
+            client.append(sale()).expect("committed").has("last", 3);
+            UUID second = historyOf(own);
+            assertThat(second).isNotEqualTo(first);
+            client.state().has("history", second);
+            isStopped(late.read(Query.ALL).start().join());
+            late.append(sale()).timeout(BRIEFLY).expect("invalid", "unknown", "refused");
+            await("its subscription to end", () -> lateSubscription.replies().size() > 2);
+            isStopped(List.copyOf(lateSubscription.replies()).get(2));
+            late.state().has("history", first);
+
+            DrivenClient restarted = clientOf(list);
+            reaches(restarted.subscribe(Query.ALL, 1, first), 2, 3);
+            isStopped(restarted.subscribe(Query.ALL, 2, first).first());
+            DrivenClient given = another();
+            given.connect(List.of(list)).with("history", first.toString()).expect("connected");
+            given.read(Query.ALL).expect("events").has("head", 3);
+            isStopped(given.subscribe(Query.ALL, 2).first());
+            reaches(given.subscribe(Query.ALL, 1), 2, 3);
+        }
+    }
+
+    @Scenario
+    void sellsEachSeatOnceThroughPowerCutsAndVouches() {
+        try (LocalCluster own = LocalCluster.start(singleNode().nodes(3))) {
+            UUID first = historyOf(own);
+            client.connect(List.of(first + "@" + String.join(",", own.grpcAddresses())))
+                    .expect("connected");
+            Subscribed subscription = client.subscribe(Query.ALL, 0);
+            var rush = new Rush(client, tag(""));
+            try {
+                for (int cuts = 0; cuts < 2; cuts++) {
+                    rush.awaitMoreAnswers();
+                    own.killAllAndLoseSeals();
+                    vouchFor(own.voters().subList(0, 2), own);
+                }
+                rush.awaitMoreAnswers();
+            } finally {
+                rush.stop();
+            }
+            assertThat(own.leader().awaitReady().ancestors()).hasSize(2);
+            client.state().has("history", historyOf(own));
+            List<StoredEvent> log = cluster.at(own.leader(), Direct::wholeLog);
+            rush.checkAgainst(log);
+            subscription.delivers(log);
+        }
+    }
+
+    @Scenario
+    void afterARestoreOnlyReadersCarryOnAndOnlyIfTheParentIsDead() {
+        ClusterOptions options = singleNode();
+        Path backup = options.dir().resolveSibling(tag("backup"));
+        String address;
+        UUID parent;
+        Subscribed running;
+        DrivenClient late;
+        try (LocalCluster own = LocalCluster.start(options)) {
+            address = own.leader().spec().grpc();
+            parent = historyOf(own);
+            client.connect(List.of(parent + "@" + address)).expect("connected");
+            client.append(sale()).expect("committed");
+            CommandRun.of("backup", backup.toString(), "--connect", address, "--timeout", "120")
+                    .succeeded();
+            running = client.subscribe(Query.ALL, 0);
+            reaches(running, 1);
+        }
+
+        try (LocalCluster restored = restore(backup, address, "restored", "--parent-dead")) {
+            late = clientOf(parent + "@" + address);
+            late.append(sale()).expect("committed").has("last", 2);
+            reaches(running, 1, 2);
+            isStopped(client.append(sale()).start().join());
+            reaches(late.subscribe(Query.ALL, 1, parent), 2);
+            isStopped(late.subscribe(Query.ALL, 2, parent).first());
+            assertThat(restored.leader().awaitReady().head().value()).isEqualTo(2);
+        }
+
+        try (LocalCluster rehearsal = restore(backup, address, "rehearsal")) {
+            isStopped(clientOf(parent + "@" + address).append(sale()).start().join());
+            isStopped(clientOf(address).subscribe(Query.ALL, 1, parent).first());
+            isStopped(late.read(Query.ALL).start().join());
+            assertThat(rehearsal.leader().awaitReady().head().value()).isEqualTo(1);
+        }
+    }
+
+    private LocalCluster restore(Path backup, String grpc, String name, String... more) {
+        Path dir = backup.resolveSibling(tag(name));
+        List<String> words = new ArrayList<>(
+                List.of("restore", backup.toString(), "--dir", dir.toString(), "--nodes", "1", "--base-port", "0"));
+        words.addAll(List.of(more));
+        CommandRun.of(words.toArray(String[]::new)).succeeded();
+        return LocalCluster.start(
+                ClusterOptions.in(dir).light().customise(spec -> TwoLocalClustersTest.listeningAt(grpc, spec)));
+    }
+
+    private static void vouchFor(List<LocalNode> survivors, LocalCluster own) {
+        survivors.forEach(LocalNode::start);
+        survivors.forEach(node -> node.await("it to have its history", status -> status.history() != null));
+        CommandRun.of("member", "vouch", "--all", "--dir", own.dir().toString(), "--timeout", "120")
+                .succeeded();
+        survivors.forEach(LocalNode::awaitReady);
+    }
+
+    private static Path snapshotOf(LocalNode node) {
+        return node.dataDir().resolveSibling("snapshot-of-" + node.id());
+    }
+
+    private static UUID historyOf(LocalCluster nodes) {
+        return Objects.requireNonNull(nodes.leader().awaitReady().history());
+    }
+
+    private Event sale() {
+        return Event.of("SeatSold", seat);
+    }
+
+    private DrivenClient another() {
+        DrivenClient another = new DrivenClient(newRunner());
+        others.add(another);
+        return another;
+    }
+
+    private DrivenClient clientOf(String... addresses) {
+        DrivenClient another = another();
+        another.connect(List.of(addresses)).expect("connected");
+        return another;
+    }
+
+    private static void reaches(Subscribed subscription, long... positions) {
+        await("the subscription's events", () -> {
+            subscription.replies().forEach(reply -> reply.is("event"));
+            return subscription.replies().size() >= positions.length;
+        });
+        assertThat(subscription.replies().stream()
+                        .mapToLong(reply -> reply.number("position"))
+                        .toArray())
+                .containsExactly(positions);
+    }
+
+    private static void isStopped(Reply reply) {
+        reply.is("invalid").has("kind", "OTHER_HISTORY");
+    }
+}
