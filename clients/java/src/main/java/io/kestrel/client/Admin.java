@@ -230,7 +230,7 @@ public final class Admin {
                     Node node = route.nodeForAppends();
                     if (node == null) throw Failures.unavailable("no node can be reached");
                     boolean hasAlternatives = nodes.size() > 1 && left.compareTo(timeout.dividedBy(2)) > 0;
-                    return oncePinned(node, method, request, hasAlternatives ? timeout.dividedBy(2) : left)
+                    return Unary.call(route, node, method, request, hasAlternatives ? timeout.dividedBy(2) : left)
                             .whenComplete((answer, failure) -> {
                                 if (failure != null && Causes.unwrap(failure) instanceof UnavailableException)
                                     route.avoid(node);
@@ -248,18 +248,6 @@ public final class Admin {
                 LockSupport.parkNanos(pauseNanos);
             }
         }
-    }
-
-    /** Otherwise a client's first rule could go to one cluster, and its first append to another. */
-    private <Q extends MessageLite, A> CompletableFuture<A> oncePinned(
-            Node node, MethodDescriptor<Q, A> method, Q request, Duration within) {
-        if (route.history() != null || !route.pinsAHistory()) return Unary.call(route, node, method, request, within);
-        long deadlineNanos = System.nanoTime() + within.toNanos();
-        return Unary.ownStatus(route, node, within).thenCompose(status -> {
-            if (route.history() != null)
-                return Unary.call(route, node, method, request, Duration.ofNanos(deadlineNanos - System.nanoTime()));
-            throw Failures.unavailable(status.node() + " is not ready: " + status.waitingFor());
-        });
     }
 
     private CompletableFuture<Answering> firstToAnswer(List<Node> nodes) {

@@ -268,11 +268,6 @@ final class ClusterRoute extends Route {
     }
 
     @Override
-    boolean pinsAHistory() {
-        return true;
-    }
-
-    @Override
     void learn(NodeStatus status) {
         if (isClosed() || !pin.follow(status)) return;
         // Nothing more may be heard of the history that was left: it could lie beyond the fork point.

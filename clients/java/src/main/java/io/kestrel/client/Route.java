@@ -130,11 +130,6 @@ abstract class Route {
     /** The node answers, but others should come first for a while. */
     void avoid(Node node) {}
 
-    /** Whether its first ready node gives it a history, if it was given none. */
-    boolean pinsAHistory() {
-        return false;
-    }
-
     /** A message arrived, with whatever it says about the cluster. */
     void heard(Node node, Wire.Replies replies, boolean fromAnotherHistory) {}
 

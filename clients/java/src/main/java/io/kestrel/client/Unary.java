@@ -29,10 +29,13 @@ final class Unary {
     static <Q extends MessageLite, A> CompletableFuture<A> call(
             Route route, Node node, MethodDescriptor<Q, A> method, Q request, Duration timeout) {
         if (route.discovery() == null) return pinned(route, node, method, request, timeout);
-        return ownStatus(route, node, timeout)
-                .thenCompose(status -> route.discovery() == null
-                        ? pinned(route, node, method, request, timeout)
-                        : call(route, node, status.history(), method, request, timeout));
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        return ownStatus(route, node, timeout).thenCompose(status -> {
+            Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+            return route.discovery() == null
+                    ? pinned(route, node, method, request, left)
+                    : call(route, node, status.history(), method, request, left);
+        });
     }
 
     /** A node that turns a call away for its history has not acted on it, so it is made again if the client has moved on. */
