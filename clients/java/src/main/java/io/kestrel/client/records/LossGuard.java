@@ -3,6 +3,7 @@ package io.kestrel.client.records;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
@@ -10,6 +11,8 @@ import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
+import com.fasterxml.jackson.databind.ser.ContextualSerializer;
+import com.fasterxml.jackson.databind.type.MapType;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -20,6 +23,8 @@ import java.time.ZoneId;
 import java.util.Calendar;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** Refuses the values of which Jackson would silently write only a part. */
@@ -74,12 +79,28 @@ final class LossGuard extends BeanSerializerModifier {
     }
 
     @Override
+    public JsonSerializer<?> modifyMapSerializer(
+            SerializationConfig config, MapType type, BeanDescription bean, JsonSerializer<?> usual) {
+        return new Only<Map<?, ?>>(
+                usual,
+                LossGuard::survivesSorting,
+                "a map would lose an entry, since two of its keys compare as equal.");
+    }
+
+    /** Jackson refuses keys that cannot be compared at all. */
+    private static boolean survivesSorting(Map<?, ?> map) {
+        return map instanceof SortedMap
+                || !map.keySet().stream().allMatch(Comparable.class::isInstance)
+                || new TreeSet<Object>(map.keySet()).size() == map.size();
+    }
+
+    @Override
     public JsonSerializer<?> modifyKeySerializer(
             SerializationConfig config, JavaType type, BeanDescription bean, JsonSerializer<?> usual) {
         return type.hasRawClass(String.class) || type.isEnumType() ? usual : new KeyThatComesBack(usual);
     }
 
-    private static final class Only<T> extends JsonSerializer<T> {
+    private static final class Only<T> extends JsonSerializer<T> implements ContextualSerializer {
         private final JsonSerializer<T> usual;
         private final Predicate<T> isWrittenWhole;
         private final String otherwise;
@@ -89,6 +110,12 @@ final class LossGuard extends BeanSerializerModifier {
             this.usual = (JsonSerializer<T>) usual;
             this.isWrittenWhole = isWrittenWhole;
             this.otherwise = otherwise;
+        }
+
+        @Override
+        public JsonSerializer<?> createContextual(SerializerProvider provider, BeanProperty property)
+                throws JsonMappingException {
+            return new Only<T>(provider.handleSecondaryContextualization(usual, property), isWrittenWhole, otherwise);
         }
 
         @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
+import java.math.BigDecimal;
 import java.sql.Date;
 import java.sql.Time;
 import java.sql.Timestamp;
@@ -107,6 +108,7 @@ class WholeOrRefusedTest {
         isRefused(new Noted(Map.of(List.of("a, b"), 1)), "key");
         isRefused(new Noted(Map.of(Timestamp.from(Instant.ofEpochSecond(0, 1)), 1)), "key");
         isRefused(new Noted(Map.of("\uD83D", 1)), "surrogate");
+        isRefused(new Noted(Map.of(new BigDecimal("1.0"), 1, new BigDecimal("1.00"), 2)), "compare as equal");
         isRefused(new Noted(Map.of(1, "a", "1", "b")), "");
     }
 
