@@ -24,6 +24,9 @@ Two tests of the counting went with it. `aCommandThatReachesOnlyAStrangerDoesNot
 `aCommandThatNamesItsClusterAndReachesOnlyAStrangerDoesNotGoThere`. It has more commands, and also the list with nothing
 but the stranger, which takes over from the expected failure `aCommandThatIsGivenAStrangerAndOneSilentAddress…`.
 
+The first fix reported a change of the rules as in doubt if the client's first choice among the addresses was dead, though
+it had asked only for a status. `DiscoveryTest.aChangeThatWasNeverSentIsNotInDoubt` failed until that was mended.
+
 ## Cost
 
 A list without an id, whose only answering node is a stranger, leads to the stranger. The counting caught some of those.

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -225,12 +226,20 @@ public final class Admin {
         boolean inDoubt = false;
         while (true) {
             Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+            AtomicBoolean sent = new AtomicBoolean();
             try {
                 return Loop.await(() -> onLoop(nodes -> {
                     Node node = route.nodeForAppends();
                     if (node == null) throw Failures.unavailable("no node can be reached");
                     boolean hasAlternatives = nodes.size() > 1 && left.compareTo(timeout.dividedBy(2)) > 0;
-                    return Unary.call(route, node, method, request, hasAlternatives ? timeout.dividedBy(2) : left)
+                    Duration within = hasAlternatives ? timeout.dividedBy(2) : left;
+                    long endNanos = System.nanoTime() + within.toNanos();
+                    return clusterFound(node, within)
+                            .thenCompose(found -> {
+                                sent.set(true);
+                                return Unary.call(
+                                        route, node, method, request, Duration.ofNanos(endNanos - System.nanoTime()));
+                            })
                             .whenComplete((answer, failure) -> {
                                 if (failure != null && Causes.unwrap(failure) instanceof UnavailableException)
                                     route.avoid(node);
@@ -242,12 +251,21 @@ public final class Admin {
                     throw Failures.unavailable("an earlier attempt was not answered, and now: " + e.getMessage());
                 throw e;
             } catch (UnavailableException e) {
-                inDoubt = method.equals(AdminGrpc.getChangeRuleMethod());
+                inDoubt |= sent.get() && method.equals(AdminGrpc.getChangeRuleMethod());
                 long pauseNanos = Math.max(e.retryAfter().toNanos(), LEAST_PAUSE_NANOS);
                 if (!route.triesAgain() || deadlineNanos - System.nanoTime() <= pauseNanos) throw e;
                 LockSupport.parkNanos(pauseNanos);
             }
         }
+    }
+
+    /** A step of its own, since a failure here leaves nothing in doubt. */
+    private CompletableFuture<Void> clusterFound(Node node, Duration within) {
+        if (route.discovery() == null) return CompletableFuture.completedFuture(null);
+        return Unary.ownStatus(route, node, within).thenAccept(status -> {
+            if (route.discovery() != null)
+                throw Failures.unavailable(status.node() + " is not ready: " + status.waitingFor());
+        });
     }
 
     private CompletableFuture<Answering> firstToAnswer(List<Node> nodes) {

@@ -55,6 +55,15 @@ class DiscoveryTest {
         assertThat(own.requests).isEmpty();
     }
 
+    /** Each client begins at an address that it picks at random. */
+    @Test
+    void aChangeThatWasNeverSentIsNotInDoubt() {
+        for (int i = 0; i < 30; i++) {
+            Admin admin = connect("127.0.0.1:1," + both).admin();
+            assertThatThrownBy(() -> admin.removeRule("one-holder")).isInstanceOf(InvalidRequestException.class);
+        }
+    }
+
     @Test
     void aListThatNamesItsClusterPassesOverAStranger() {
         assertThat(sell(connect(own.history + "@" + both))).isInstanceOf(Committed.class);
