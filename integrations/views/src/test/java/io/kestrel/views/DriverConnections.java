@@ -8,14 +8,14 @@ import javax.sql.DataSource;
 
 /** Lets a handler go behind the view's back, as a library could that is built into the pool. */
 final class DriverConnections {
-    private final ThreadLocal<Connection> latest = new ThreadLocal<>();
+    private static final ThreadLocal<Connection> LATEST = new ThreadLocal<>();
 
     DataSource watching(DataSource pool) {
         return (DataSource) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {DataSource.class}, (_, method, arguments) -> {
                     try {
                         Object result = method.invoke(pool, arguments);
-                        if (result instanceof Connection connection) latest.set(connection);
+                        if (result instanceof Connection connection) LATEST.set(connection);
                         return result;
                     } catch (InvocationTargetException e) {
                         throw e.getCause();
@@ -25,6 +25,6 @@ final class DriverConnections {
 
     /** The driver's own connection under the transaction in which this thread's handler runs. */
     Connection current() throws SQLException {
-        return latest.get().unwrap(Connection.class);
+        return LATEST.get().unwrap(Connection.class);
     }
 }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 
 /** Behind PgBouncer in transaction mode, with the driver's defaults. */
+@SuppressWarnings("NullAway.Init")
 class PooledViewTest extends ViewDeliveryBehaviour {
     private static PostgresServer server;
     private static PgBouncer pooler;

@@ -60,7 +60,7 @@ class ViewFaultsTest {
         try (PostgresServer postgres = TestDatabase.startPostgresOrSkip();
                 PgBouncer pooler = pooled ? PgBouncer.startOrSkip(postgres.newDatabase()) : null) {
             String direct = postgres.newDatabase();
-            String url = pooled ? pooler.before(direct) : direct;
+            String url = pooler == null ? direct : pooler.before(direct);
             try (TestDatabase database = TestDatabase.at(direct)) {
                 Instance killed = startInstance(url);
                 Instance frozen = startInstance(url);

@@ -47,6 +47,7 @@ class ViewHistoryTest {
     @TempDir
     Path folder;
 
+    @SuppressWarnings("NullAway.Init")
     private TestCluster cluster;
 
     @AfterEach
