@@ -57,7 +57,7 @@ believed only if the anchor names its digest, so it can come from any peer, and 
 
 A new cluster is anchored too, since its first membership is written before any barrier. So every test runs this path.
 
-From the upgrade to the anchor, the `log/digests` of format 3 are read, and never extended. Then they are deleted.
+Until the anchor, the `log/digests` of format 3 go on guarding unlinked entries, with no suspects or disputes. Then they are deleted.
 
 ## Options
 
@@ -89,4 +89,8 @@ and is read for a third of the time: about two hours for a billion entries. A re
   same or a later term counts as a loss. That errs on the safe side: no entry is dropped.
 - The first version called it a break of the chain when a segment's first link did not fit, before it had seen that the next link
   condemned that record. Three changed entries across two segments showed it.
+- At first the digests were only read, and never extended. That left a cluster that is held at format 3, and a restored log, with no
+  guard at all.
+- With `seals` deleted too, a segment's last entry with a forged link passed for a break that only the voters could judge, and was
+  readable meanwhile. Where the batches' chain agrees, the later link now wins.
 - `BarrierComparison` is not replaced. It judges logs that name no owner, and those are all from before the chain.

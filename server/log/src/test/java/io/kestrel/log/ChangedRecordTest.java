@@ -44,7 +44,7 @@ class ChangedRecordTest {
         /** Then only the next record shows it. */
         ITS_LINK_TOO,
         /** Nothing is left but the segments, the mark and the outline. */
-        AND_NO_OFFSET_INDEX
+        AND_NO_SIDE_FILES
     }
 
     private final MemoryDisk disk = new MemoryDisk(new SplittableRandom(1));
@@ -296,7 +296,10 @@ class ChangedRecordTest {
                 System.arraycopy(entry.payload(), 0, bytes, at + header.length, entry.payload().length);
                 return bytes;
             });
-            if (forgery == Forgery.AND_NO_OFFSET_INDEX) Files.deleteIfExists(segment.offsetIndex(folder));
+            if (forgery == Forgery.AND_NO_SIDE_FILES) {
+                Files.deleteIfExists(segment.offsetIndex(folder));
+                Files.deleteIfExists(folder.resolve("seals"));
+            }
         }
     }
 

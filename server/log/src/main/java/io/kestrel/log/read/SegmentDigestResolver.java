@@ -1,5 +1,7 @@
 package io.kestrel.log.read;
 
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.segment.DamageList;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
@@ -86,9 +88,12 @@ public final class SegmentDigestResolver {
         return true;
     }
 
+    /** By the batches' chain. Where only the links differ, the earlier entry is the one that has changed. */
     private boolean endsOtherwise(long index, long segmentDigest) {
         try {
-            return SegmentDigests.of(reader.header(index, LogReader.Proof.NONE).fingerprint()) != segmentDigest;
+            ChainHead own = reader.header(index, LogReader.Proof.NONE).chain();
+            ChainHash link = reader.header(index + 1, LogReader.Proof.REQUIRED).previousLink();
+            return SegmentDigests.of(own.position(), own.hash(), link) != segmentDigest;
         } catch (DamagedLogException beingRepaired) {
             return false;
         }

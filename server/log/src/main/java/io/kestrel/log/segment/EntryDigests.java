@@ -4,22 +4,25 @@ import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file {@code digests} of a folder of format 3, which guards its entries from the upgrade until they are anchored. No row is
- * ever added. It has one for each index, {@code chain:4 digest:4 checksum:4}, and one that fails its checksum says nothing.
+ * The file {@code digests} of format 3, which guards unlinked entries until they are anchored, and is then deleted. It has a row
+ * for each index, {@code chain:4 digest:4 checksum:4}. One that is missing or damaged says nothing, so appends never sync it.
  */
 public final class EntryDigests {
     private static final int ROW_BYTES = 12;
     private static final int DIGEST_AT = 4;
     private static final int CHECKSUM_AT = 8;
+    private static final int ROWS_PER_READ = 256;
 
     /** A power cut may have torn the last rows. */
     private static final int LAST_ROWS_TRIED = 1024;
@@ -27,39 +30,75 @@ public final class EntryDigests {
     private final Path path;
     private volatile long lastIndex;
 
+    /** The offsets of these entries were found without a look at their rows. */
+    private volatile long loadedThrough;
+
     EntryDigests(Path directory) {
         path = directory.resolve("digests");
     }
 
     /**
-     * Puts them to use, unless they may be another log's. All logs have one chain until their first event.
+     * Puts them to use, or drops them if they may be another log's. All logs have one chain until their first event.
      *
      * @param headers null for one that cannot be read
      */
     public void load(long lastInTheLog, LongFunction<@Nullable RecordHeader> headers) throws IOException {
-        if (!Files.exists(path)) return;
-        long last = Math.min(lastInTheLog, Files.size(path) / ROW_BYTES);
+        long last = Math.min(lastInTheLog, storedBytes() / ROW_BYTES);
         var rows = new Rows(1);
         for (long index = last; index > Math.max(0, last - LAST_ROWS_TRIED); index--) {
             if (!rows.isIntact(index) || !(headers.apply(index) instanceof RecordHeader header)) continue;
             if (header.chain().position() > 0 && rows.areOfTheChainOf(header)) lastIndex = last;
-            return;
+            break;
         }
+        loadedThrough = lastIndex;
+        dropAfter(lastIndex);
     }
 
-    long lastIndex() {
-        return lastIndex;
+    long loadedThrough() {
+        return loadedThrough;
     }
 
-    UnlinkedEntries.Check check(int rowsPerRead) {
-        return lastIndex == 0 ? UnlinkedEntries.Check.NONE : new Rows(rowsPerRead);
+    UnlinkedEntries.Check forOneScan() {
+        return new Rows(ROWS_PER_READ);
+    }
+
+    /** The offsets vouch for all of a chained batch that has been written since the start. */
+    UnlinkedEntries.Check forOneRead() {
+        return header -> header.index() <= lastIndex
+                && (header.index() <= loadedThrough || !header.chained())
+                && new Rows(1).contradicts(header);
+    }
+
+    /** For consecutive records that have just been synced. A lack of room or of open files only leaves a gap. */
+    public void append(List<LogRecord> written) throws IOException {
+        if (written.getFirst().header().link() != null) return;
+        List<LogRecord> records = written.stream()
+                .takeWhile(record -> record.header().link() == null)
+                .toList();
+        if (records.getLast().header().chain().position() == 0) return;
+        var rows = ByteBuffer.allocate(records.size() * ROW_BYTES);
+        for (LogRecord record : records) {
+            RecordHeader header = record.header();
+            int at = rows.position();
+            rows.putInt(chainOf(header)).putInt(digestOf(header));
+            rows.putInt(checksum(rows.array(), at, header.index()));
+        }
+        try (var file = Disk.openForWriting(path)) {
+            Disk.write(file, (records.getFirst().header().index() - 1) * ROW_BYTES, rows.array());
+            lastIndex = records.getLast().header().index();
+        } catch (IOException e) {
+            if (Disk.hasFailed(e)) throw e;
+        }
     }
 
     /** Durable on return, or the old rows would condemn the entries that take those places. */
     public void dropAfter(long index) throws IOException {
         lastIndex = Math.min(lastIndex, index);
-        if (!Files.exists(path) || Files.size(path) <= index * ROW_BYTES) return;
+        loadedThrough = Math.min(loadedThrough, index);
+        if (storedBytes() <= index * ROW_BYTES) return;
         try (var file = Disk.openForWriting(path)) {
+            // The next row goes into the same sector.
+            BadSectors.clear(path, file, Math.max(0, index * ROW_BYTES - 1), index * ROW_BYTES);
             Disk.truncate(file, index * ROW_BYTES);
             Disk.syncOnce(() -> file.force(true));
         }
@@ -79,7 +118,29 @@ public final class EntryDigests {
 
     void delete() throws IOException {
         lastIndex = 0;
+        loadedThrough = 0;
         Files.deleteIfExists(path);
+    }
+
+    private long storedBytes() throws IOException {
+        try (var file = FileChannel.open(path)) {
+            return file.size();
+        } catch (NoSuchFileException _) {
+            return 0;
+        }
+    }
+
+    private static int chainOf(RecordHeader header) {
+        return Long.hashCode(SegmentDigests.of(header.fingerprint()));
+    }
+
+    private static int digestOf(RecordHeader header) {
+        return header.digest() ^ (2 * header.kind().ordinal() + (header.chained() ? 1 : 0));
+    }
+
+    /** The index is mixed in so that a row which was written to the wrong place says nothing. */
+    private static int checksum(byte[] rows, int at, long index) {
+        return Bytes.checksum(rows, at, at + CHECKSUM_AT) ^ Long.hashCode(index * 0x9e3779b97f4a7c15L);
     }
 
     private final class Rows implements UnlinkedEntries.Check {
@@ -93,24 +154,23 @@ public final class EntryDigests {
 
         @Override
         public boolean contradicts(RecordHeader header) throws IOException {
-            int digest = header.digest() ^ (2 * header.kind().ordinal() + (header.chained() ? 1 : 0));
+
             return header.index() <= lastIndex
                     && header.link() == null
                     && isIntact(header.index())
                     && areOfTheChainOf(header)
-                    && Bytes.getInt(window, at + DIGEST_AT) != digest;
+                    && Bytes.getInt(window, at + DIGEST_AT) != digestOf(header);
         }
 
         /** Of the row that was last asked for. */
         boolean areOfTheChainOf(RecordHeader header) {
-            return Bytes.getInt(window, at) == Long.hashCode(SegmentDigests.of(header.fingerprint()));
+            return Bytes.getInt(window, at) == chainOf(header);
         }
 
         boolean isIntact(long index) throws IOException {
             if (index < firstInWindow || index - firstInWindow >= window.length / ROW_BYTES) read(index);
             at = (int) (index - firstInWindow) * ROW_BYTES;
-            int checksum = Bytes.checksum(window, at, at + CHECKSUM_AT) ^ Long.hashCode(index * 0x9e3779b97f4a7c15L);
-            return Bytes.getInt(window, at + CHECKSUM_AT) == checksum;
+            return Bytes.getInt(window, at + CHECKSUM_AT) == checksum(window, at, index);
         }
 
         private void read(long index) throws IOException {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What vouches for the entries from before the entry chain began. Once an entry of that chain names the digest of their {@link
  * UnlinkedOutline}, that does. The file {@code outline} holds that entry's index and the outline, and is believed only as far as
- * the entry bears it out. Until then there are the {@link EntryDigests} that an earlier release may have left.
+ * the entry bears it out. Until then there are the {@link EntryDigests}.
  */
 public final class UnlinkedEntries {
     /** Says nothing of what it does not know. */
@@ -96,17 +96,17 @@ public final class UnlinkedEntries {
     }
 
     public Check forOneRead() {
-        return anchored instanceof Anchored known ? known : digests.check(1);
+        return anchored instanceof Anchored known ? known : digests.forOneRead();
     }
 
     /** For one thread. */
     public Check forOneScan() {
-        return anchored instanceof Anchored known ? known : digests.check(256);
+        return anchored instanceof Anchored known ? known : digests.forOneScan();
     }
 
     /** Whether a term that a scan has found may be contradicted since. */
     public boolean covers(long index) {
-        return index <= (anchored instanceof Anchored known ? known.outline.lastIndex() : digests.lastIndex());
+        return index <= (anchored instanceof Anchored known ? known.outline.lastIndex() : digests.loadedThrough());
     }
 
     /** Writes the file again if it has been damaged, and says so. */

@@ -165,6 +165,7 @@ public final class LogWriter implements Closeable {
         }
         Fingerprint last = records.getLast().header().fingerprint();
 
+        catalog.unlinked.digests.append(records);
         for (boolean again = false; !mark.raiseTo(last); again = true) awaitRoom(again);
         // Only after the records' own sync: a mark that reached the disk first would make a tear look like damage.
         boolean witnesses = imitatesAHeader || witnessesEveryWrite.getAsBoolean();
