@@ -33,9 +33,9 @@ sealed interface Damage {
     /** Another cluster's segments, under their own names. They begin so many entries after the last one here. */
     record Strays(int ahead) implements Damage {}
 
-    /** The checksum of a record covers its header alone. */
+    /** Its checksum and its link cover these, and not the payload. */
     static boolean isInARecordsHeader(FlippedBit flip) {
-        return flip.offset < RecordHeader.BYTES;
+        return flip.offset < RecordHeader.LINKED_BATCH_BYTES;
     }
 
     /** Every way to damage that kind, in a folder that holds these. */
@@ -58,7 +58,7 @@ sealed interface Damage {
         boolean matters = kind.worth != FileKind.Worth.NONE;
         return switch (this) {
             case FlippedBit flip ->
-                matters && Set.of("version", "payload", "first byte").contains(flip.field);
+                matters && Set.of("version", "link", "payload", "first byte").contains(flip.field);
             case BytesOf(FileKind other) ->
                 other == FileKind.CHECKPOINT
                         || (other == FileKind.SEALS && matters)
@@ -73,7 +73,7 @@ sealed interface Damage {
 
     private static List<Damage> flips(FileKind kind) {
         String record = "checksum:4 magic:1 version:1 kind:1 chained:1 payloadBytes:4 payloadChecksum:4 syncedThrough:8"
-                + " index:8 term:8 position:8 hash:16 timestamp:8 payload:1";
+                + " index:8 term:8 position:8 hash:16 timestamp:8 link:16 previousLink:16 payload:1";
         List<Damage> flips = new ArrayList<>();
         switch (kind) {
             case LAST_SEGMENT -> {

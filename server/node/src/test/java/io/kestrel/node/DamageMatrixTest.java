@@ -104,7 +104,12 @@ class DamageMatrixTest {
         try (var cluster = newCluster(victim)) {
             cluster.found();
             boolean votes = victim.equals(DamagedCluster.VOTER);
-            var late = EnumSet.of(FileKind.COMPRESSED_SEGMENT, FileKind.INDEX_TABLE, FileKind.SEALS, FileKind.FORMAT);
+            var late = EnumSet.of(
+                    FileKind.COMPRESSED_SEGMENT,
+                    FileKind.INDEX_TABLE,
+                    FileKind.SEALS,
+                    FileKind.FORMAT,
+                    FileKind.OUTLINE);
             if (votes) late.addAll(List.of(FileKind.ARCHIVE_SEEN, FileKind.CHECKPOINT));
             cluster.await(
                     "every file",

@@ -174,7 +174,12 @@ final class DamageTrial {
         if (!hasRecords() || flip.in() == Damage.Which.FIRST) return 0;
         var records = recordsIn(bytes);
         if (flip.in() == Damage.Which.LAST_SHARED) records.values().removeIf(header -> header.index() > lastShared);
-        return records.lastKey();
+        // The fields are laid out for a batch, and any other entry's header is longer.
+        var last = records.lastEntry();
+        return last.getKey()
+                + (Damage.isInARecordsHeader(flip)
+                        ? 0
+                        : last.getValue().headerBytes() - RecordHeader.LINKED_BATCH_BYTES);
     }
 
     private static NavigableMap<Integer, RecordHeader> recordsIn(byte[] segment) {

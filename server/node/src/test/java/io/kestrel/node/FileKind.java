@@ -43,6 +43,8 @@ enum FileKind {
     /** Any one of its three slots will do, and a power cut may tear one. */
     SYNCED(Worth.NONE, "log/synced"),
     OUTLINE(Worth.OPTIONAL, "log/outline"),
+    /** Only until there is an outline. Each row has its own checksum, and a power cut may tear one. */
+    DIGESTS(Worth.NONE, "log/digests"),
     RESERVE(Worth.NONE, "log/reserve"),
 
     INDEX_CURRENT(Worth.NEEDED, "index/CURRENT"),
