@@ -13,7 +13,7 @@ It could not say how many disk reads an append takes, which is what limits the r
 | Keys | 300 million UUIDv4 | Made up in order, and written straight into seven sorted runs with the index's own encodings and RocksDB settings |
 | Fans | 25 million, of 12 to 30 postings. The on-sale's 4 million are spread evenly among them. | A sealed block and a compacted tail in one run, and on average a third of an addition in a younger one |
 | Seats of shows that are over | 75 million, between the on-sale's shows | Additions, in the run of their show's age |
-| The log | A hold and a release for each of 3.2 million seats, shuffled, in 1,570 compressed segments | The real log and index modules, on top of those runs |
+| The log | A hold and a release for each of 3.2 million seats, shuffled, in 1,562 compressed segments | The real log and index modules, on top of those runs |
 
 Nodes run `kestrel node` with three sizes changed: the index's cache, the size of its files and the log's open files. Their filter of all tags is off.
 
@@ -21,12 +21,13 @@ Nodes run `kestrel node` with three sizes changed: the index's cache, the size o
 
 | Question | Tried or weighed | Chosen, and why |
 |---|---|---|
-| How to fill the index | Through `EventIndex.add`: it needs the 500 million events, which are 50 GB even with no data. | Directly. 50 million events' worth took 16 s on four cores, and 24.8 bytes an event. |
+| How to fill the index | Through `EventIndex.add`: it needs the 500 million events, which are 50 GB even with no data. | Directly. The usual model took about two minutes on four cores of a busy machine, log included. It has 6,339 index files in 11 runs, 25.8 bytes an event, and 14 GB in all. |
 | Where the made-up entries point | Before the log's origin, at real positions up to 30 billion. **That failed:** a node clips every query at the origin, so it saw none of them, and each balance took a further rank at the origin, which no real store does. The audit's question about the past found it. | Into the short log, many to a position. An on-sale counts them, and never fetches an event through them. |
 | The node's own audit of its index against its log | Slowing the scrubber so that it never finishes would hide its cost, which is a tenth of a core. | One key is chosen so that the made-up entries' digest sums to zero. The audit runs and passes, and so proves that every entry is well formed. A run fails if any node rebuilds its index. |
-| The page cache | A memory cgroup needs rights, and also caps the heap. Direct reads need a change to the product. | The driver drops the model's pages every 100 ms. With 5,000 files on four full cores a sweep took 186 ms, which `pageCacheSweepMs` reports. |
+| The page cache | A memory cgroup needs rights, and also caps the heap. Direct reads need a change to the product. | The driver drops the model's pages every 100 ms. On four full cores a sweep took 190 to 260 ms and a quarter to a half of a core, which `pageCacheSweepMs` reports. |
 | Disk for three voters | Three copies are 40 GB. | Hard links to files that never change |
 | What "cold" means | New processes would measure the compiler. A pause before the on-sale would leave its first second without releases. | The running load turns to fans and seats that the warm-up never touched. |
+| When to begin | At first the warm-up began as soon as the nodes were ready. They were still opening their 6,339 files a minute later, and at 30 appends a second the p99 was 800 ms. | It waits until they have stopped opening files, and reports that as `openingFilesSeconds`. |
 | When to build it again | A version number would be forgotten at the first change to RocksDB's settings. | A checksum of the classes of the index, the log and the model |
 
 ### How many runs
@@ -39,17 +40,17 @@ The model has seven old runs, and the node's own flushes make the sawtooth. They
 
 ## What the model gets that a real log would not
 
-1. **Fans lie close together.** One in six is active, so a block that is read for one holds about ten more. With 1.5 billion fans it would hold none. The page cache cannot use that, but RocksDB's cache does, with whatever its filters leave of 819 MiB. The fans' tails take about 1 GB. This is the largest gift, and it grows as filters are made smaller.
+1. **Fans lie close together.** One in six is active, so a block that is read for one holds about ten more. With 1.5 billion fans it would hold none. The page cache cannot use that, but RocksDB's cache does, with whatever its filters leave of 819 MiB. By arithmetic the fans' tails take about 1 GB. This is the largest gift, and it grows as filters are made smaller.
 2. **A page survives for up to one sweep,** and the voters of one machine share it. So a follower's read of a seat can spare the leader's. The kernel's read-ahead and each file's inode stay too. So do the files that a node writes during the run.
-3. **Old events lie close together.** 30 seats share a compressed block, where each would have its own. At the full rate about one fetch in twenty may find its block still in memory.
+3. **Old events lie close together.** 30 seats share a compressed block, where each would have its own. At the full rate we reckon that one fetch in ten or twenty finds its block still in memory.
 4. **The on-sale's seats are in the youngest runs,** whose filters are pinned. Their look-ups still ask every old run's filter.
-5. **Whatever is loaded whole loads 60 times sooner:** filters at a start, and anything derived from the index. `votesSeconds` and `restartSeconds` leave that out. A start also lists 1,570 segments, not 94,000.
+5. **Whatever is loaded whole loads 60 times sooner:** filters at a start, and anything derived from the index. `votesSeconds` and `restartSeconds` leave that out. A start also lists 1,562 segments, not 94,000.
 6. **A filter or table in memory is a sixtieth of the size,** so it misses the processor's caches and the TLB less. Anything with a size of its own must be added to `AgedModel.applyTo`.
 7. **The head is 6 million, not 30 billion.** Positions take three or four bytes, not five. Anything that is sized by the head, and not by what the index holds, would be far too small; and anything derived that takes a new index for an empty one would miss the made-up entries. The audit asks for 100 old keys and 100 fans' pasts, and would fail.
 8. **No large merge is under way.** A real store at its peak is nearly always in one, at 8 MiB/s or more. Neither tails nor segments are being compacted or compressed.
 9. **Types, old shows, codes, closed keys and rules have no made-up postings.** An on-sale looks none of them up. The bots have no past, and no fan has a long one.
 10. **Nobody holds an old ticket, and no old key is sent again.** So no fan is refused for the past, and no look-up of a key finds it in an old run.
-11. **The warm-up has cached the filters,** as far as they fit, and has compiled the code. A node that has just started has neither; the kill at the end shows that.
+11. **The files are open and the filters cached,** as far as they fit, and the warm-up has compiled the code. A node that has just started has neither; the kill at the end shows that.
 12. **The whole-log read** covers only the short log.
 13. **The disk may be virtual,** and its host may cache 13 GB where it could not cache 4 TB. Reads are counted all the same.
 

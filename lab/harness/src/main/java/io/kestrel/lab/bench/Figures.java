@@ -65,6 +65,11 @@ public final class Figures {
                 .figure("maxMs", waits.percentileMs(100));
     }
 
+    /** NaN if the yardstick is no finite wait. Against an infinite one, any wait would look short. */
+    public static double timesAsLong(double waitMs, double yardstickMs) {
+        return yardstickMs > 0 && Double.isFinite(yardstickMs) ? waitMs / yardstickMs : Double.NaN;
+    }
+
     public static String name(Checks checks) {
         return checks.name().toLowerCase(Locale.ROOT);
     }

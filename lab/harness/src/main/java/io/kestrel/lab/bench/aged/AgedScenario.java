@@ -13,7 +13,9 @@ import io.kestrel.lab.bench.load.ApplicationServers;
 import io.kestrel.lab.bench.load.Mix;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.measure.DiskReads;
+import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
+import io.kestrel.lab.bench.measure.Proc;
 import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.report.Numbers;
@@ -47,6 +49,9 @@ public final class AgedScenario implements Scenario {
     private static final double SAME_RATE = 0.05;
 
     private static final int QUESTIONS_ABOUT_THE_PAST = 100;
+
+    /** The scrubber opens a few. */
+    private static final int FILES_OF_AN_IDLE_SECOND = 10;
 
     private static final double MOST_COLD_MS = 250;
     private static final double MOST_WORST_MS = 50;
@@ -105,7 +110,7 @@ public final class AgedScenario implements Scenario {
             if (fresh.committedPerSecondAfterTheFirst() >= (1 - SAME_RATE) * plan.rate())
                 shortLogMs = settledP99Ms(fresh);
         }
-        double slowdown = settledP99Ms(aged) / shortLogMs;
+        double slowdown = Figures.timesAsLong(settledP99Ms(aged), shortLogMs);
         run.report()
                 .figure("shortLogP99Ms", shortLogMs)
                 .figure("slowdown", slowdown)
@@ -120,6 +125,7 @@ public final class AgedScenario implements Scenario {
             Fans fans = Fans.of(model, plan);
             try (var sweeper = new PageCacheSweeper(sharedFiles)) {
                 voters.resume();
+                run.report().figure("openingFilesSeconds", awaitOpenFiles(voters));
                 try (TestBed bed = TestBed.withPast(run, voters, "the aged log");
                         OnSale sale = OnSale.startCold(bed, plan, fans.ofWarmUp(), fans.ofOnSale())) {
                     sale.warmUp();
@@ -159,6 +165,22 @@ public final class AgedScenario implements Scenario {
                 .note("The model is 1/%s of 30 billion events, and stays in %s."
                         .formatted(Numbers.format((double) AgedModel.REAL_EVENTS / model.events()), history));
         return voters.here().isEmpty() ? List.of() : files.sharedFiles();
+    }
+
+    /** A node that is ready goes on opening its index's files, which a real one has done long before an on-sale. */
+    private static double awaitOpenFiles(Deployment voters) {
+        long start = System.nanoTime();
+        long before;
+        long now = 0;
+        do {
+            before = now;
+            Pacer.sleep(Duration.ofSeconds(1));
+            now = voters.here().stream()
+                    .mapToLong(node -> Proc.openFiles(node.pid()))
+                    .sum();
+        } while (now - before > FILES_OF_AN_IDLE_SECOND);
+        voters.machines().waitForAll();
+        return (System.nanoTime() - start) / 1e9;
     }
 
     /** A store that had overlooked the made-up entries would sell just as well, and far more easily. */

@@ -117,7 +117,7 @@ final class PastEntries {
     /** Each with its release, between two shares of the log. */
     private void addHolds(int holds, double from, double to) {
         long after = positionAt(from);
-        long room = (positionAt(to) - after) / (2 * holds);
+        long room = (positionAt(to) - after) / (2L * holds);
         for (int i = 0; i < 2 * holds; i++)
             postings.add(after + i * room + 1 + random.nextLong(room), i % 2 == 0 ? HELD : RELEASED);
     }

@@ -15,6 +15,11 @@ public final class Proc {
         return Path.of("/proc", Long.toString(pid));
     }
 
+    /** 0 off Linux, and once the process has ended. */
+    public static int openFiles(long pid) {
+        return of(pid).resolve("fd").toFile().list() instanceof String[] files ? files.length : 0;
+    }
+
     /** From a file with lines such as {@code VmRSS: 812 kB}. NaN off Linux, and once the process or thread has ended. */
     public static double number(Path file, String field) {
         try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {

@@ -11,7 +11,12 @@ import java.util.regex.Pattern;
 /** What the TCP connections between some processes of this machine have carried so far, as {@code ss} tells it. */
 record Sockets(Map<Ends, Sent> sent) {
     /** A connection's addresses, as one of its sockets sees them. */
-    record Ends(String own, String other) {}
+    record Ends(String own, String other) {
+        @SuppressWarnings("ArgumentSelectionDefectChecker")
+        Ends reversed() {
+            return new Ends(other, own);
+        }
+    }
 
     /** @param packets those with data in them. On loopback each may hold 64 KiB. */
     record Sent(long pid, long bytes, long packets) {}
@@ -48,7 +53,7 @@ record Sockets(Map<Ends, Sent> sent) {
         List<Flow> flows = new ArrayList<>();
         sent.forEach((ends, now) -> {
             Sent before = earlier.sent.getOrDefault(ends, new Sent(now.pid, 0, 0));
-            if (sent.get(new Ends(ends.other, ends.own)) instanceof Sent back)
+            if (sent.get(ends.reversed()) instanceof Sent back)
                 flows.add(new Flow(now.pid, back.pid, now.bytes - before.bytes, now.packets - before.packets));
         });
         return flows;

@@ -87,9 +87,9 @@ public final class MovingStormScenario implements Scenario {
         groups.put("bystanderBefore", before.bystanders());
         groups.put("bystander", during.bystanders());
         double bystanderMs = during.bystanders().p99Ms();
-        double refusalOverBystander =
-                Objects.requireNonNull(groups.get("hotRefusal")).p99Ms() / bystanderMs;
-        double slowdown = bystanderMs / before.bystanders().p99Ms();
+        double refusalOverBystander = Figures.timesAsLong(
+                Objects.requireNonNull(groups.get("hotRefusal")).p99Ms(), bystanderMs);
+        double slowdown = Figures.timesAsLong(bystanderMs, before.bystanders().p99Ms());
         long sold = sum(crowds, Tally::sold);
         long unanswered = sum(crowds, Tally::unanswered) + before.unanswered() + during.unanswered();
 

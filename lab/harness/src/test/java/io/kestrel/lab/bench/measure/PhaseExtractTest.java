@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class PhaseExtractTest {
@@ -62,7 +63,7 @@ class PhaseExtractTest {
         for (int i = 0; i < commits; i++) {
             phase.otherBystanders.answered(waitNanos);
             phase.bystandersOverTime.answered(phase.startNanos, waitNanos);
-            phase.commitsByKind.get(Step.HOLD).increment();
+            Objects.requireNonNull(phase.commitsByKind.get(Step.HOLD)).increment();
         }
         phase.end(System.nanoTime());
         return phase;
