@@ -31,12 +31,14 @@ class UmaDbCostTest extends GatewayTest {
     }
 
     @Test
-    void aSubscriptionPaysForTheUnknownFieldsThatItKeeps() throws IOException {
-        int bytes = 10_000;
-        uma.subscribe(Uma.SubscribeRequest.parseFrom(nestedGroups(bytes)));
-        await("it to open", () -> store.openSubscriptions.get() == 1);
-        // A group of two bytes is a set, a tree, its entry, a field and a list.
-        assertThat(gateway.bytesInFlight()).isGreaterThan(90L * bytes);
+    void aSubscriptionKeepsNoUnknownFields() throws IOException {
+        var request = Uma.SubscribeRequest.parseFrom(nestedGroups(10_000));
+
+        assertThatThrownBy(() -> uma.subscribe(request).next())
+                .hasMessageContaining("is no field of umadb.v1.SubscribeRequest");
+
+        assertThat(store.openSubscriptions).hasValue(0);
+        await("its charge to end", () -> gateway.bytesInFlight() == 0);
     }
 
     @Test
