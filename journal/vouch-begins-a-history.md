@@ -59,6 +59,10 @@ down, so it fixes the base only then.
 - **That the base's own survey finds the best log.** `VouchTest` cuts one link, and twice a voter beyond that link had one
   more entry and was shut out. The first time that was put down to the test. The base now asks each willing voter for the
   best log that it reaches, and hands the command on if there is a better one.
+- **That a client should count the positions that its caller passes as seen.** `torture --faults vouched_restart` then
+  found 325 reads called invalid, all within about a second of four true vouches: the caller had a position of the new
+  history from another client, before this one had moved its pin. The same call passed a moment later in any case, so a
+  running client no longer judges them. One that was given an outdated history still does.
 
 ## The simulation
 

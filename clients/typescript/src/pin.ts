@@ -65,6 +65,8 @@ export class Pin {
   /** As `admitReader`, for anything but a subscription. */
   admitCall(madeIn: string | undefined, positions: readonly (bigint | undefined)[]): void {
     if (this.#afterALoss) throw new InvalidError("OTHER_HISTORY", "history", this.#afterALoss);
+    // If this client was running in `madeIn`, its caller may have a position of the new history from another client.
+    if (madeIn !== this.#origin?.history) return;
     for (const position of positions) this.admitReader(madeIn, position ?? 0n);
   }
 

@@ -73,8 +73,12 @@ class Pin:
             return self._origin.history
 
     def admit_call(self, made_in: str | None, furthest: int) -> str:
-        """As `admit_reader`, for anything but a subscription."""
-        history = self.admit_reader(made_in, furthest)
+        """As `admit_reader`, for anything but a subscription.
+
+        Not if this client was running in `made_in`: its caller may have a position of the new history from elsewhere.
+        """
+        origin = self._origin
+        history = self.admit_reader(made_in if origin is not None and origin.history == made_in else None, furthest)
         if self._after_a_loss:
             raise Invalid("OTHER_HISTORY", "history", self._after_a_loss)
         return history

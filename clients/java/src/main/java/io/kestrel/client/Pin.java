@@ -112,6 +112,15 @@ final class Pin {
         return isPinned(other) || ancestors != null;
     }
 
+    /**
+     * Whether the positions in a call that was made in that history must be judged. Not if this client was running there: it
+     * has seen nothing beyond the fork point, and its caller may have a position of the new history from another client.
+     */
+    boolean isOrigin(@Nullable UUID made) {
+        Ancestor left = origin;
+        return left != null && left.history().equals(made);
+    }
+
     /** @param made null if the client had no history yet */
     boolean isPinned(@Nullable UUID made) {
         return made == null || made.equals(history);

@@ -113,7 +113,7 @@ abstract class Route {
      */
     final @Nullable Invalid objectionTo(@Nullable UUID madeIn, Supplier<Position> furthest) {
         Invalid toAll = pin.objectionToCalls();
-        return toAll != null || pin.isPinned(madeIn) ? toAll : pin.objectionToReader(madeIn, furthest.get());
+        return toAll != null || !pin.isOrigin(madeIn) ? toAll : pin.objectionToReader(madeIn, furthest.get());
     }
 
     /** Answers as a node would that turns this attempt away. An earlier one stays in doubt. */

@@ -56,6 +56,18 @@ class ForkTest {
     }
 
     @Test
+    void aPositionOfTheNewHistoryMayReachAClientBeforeItHasHeardOfTheVouch() {
+        KestrelClient client = cluster.connectAndSettle();
+        client.count(Query.ALL);
+        cluster.fork(3, Followers.EVERYONE);
+        sell();
+
+        assertThat(client.read(Read.of(Selection.events(Query.ALL).after(Position.of(4))))
+                        .head())
+                .isEqualTo(Position.of(4));
+    }
+
+    @Test
     void afterAVouchAClientThatHasSeenBeyondTheForkPointIsStopped() {
         KestrelClient client = cluster.connectAndSettle();
         Subscription all = client.subscribe(Query.ALL, Position.START);
