@@ -33,12 +33,14 @@ class UmaDbCostTest extends GatewayTest {
     @Test
     void aSubscriptionKeepsNoUnknownFields() throws IOException {
         var request = Uma.SubscribeRequest.parseFrom(nestedGroups(10_000));
+        uma.head(Uma.HeadRequest.getDefaultInstance());
+        long ofTheConnection = gateway.bytesInFlight();
 
         assertThatThrownBy(() -> uma.subscribe(request).next())
                 .hasMessageContaining("is no field of umadb.v1.SubscribeRequest");
 
         assertThat(store.openSubscriptions).hasValue(0);
-        await("its charge to end", () -> gateway.bytesInFlight() == 0);
+        await("its charge to end", () -> gateway.bytesInFlight() <= ofTheConnection);
     }
 
     @Test
