@@ -12,6 +12,7 @@ import io.kestrel.cli.common.Output;
 import io.kestrel.cli.remote.BatchSource;
 import io.kestrel.cli.remote.ConnectOptions;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.log.backup.BackupManifest;
 import io.kestrel.log.backup.BackupReader;
 import io.kestrel.log.batch.Batch;
@@ -128,16 +129,36 @@ public final class BackupCommand implements Runnable {
             history = client.history().orElseGet(() -> Objects.requireNonNull(status.history()));
             addresses = BatchSource.addressesOf(connection, status);
         }
-        Archive archive = Archive.of(history, Archive.Kind.BACKUP, store, TIMEOUT);
-        Fingerprint earlier = ArchiveReader.endOf(archive.log());
-        var appender = new BatchAppender(archive.log(), earlier, SEGMENT_BYTES);
+        Archive archive;
+        Fingerprint earlier;
+        BatchAppender appender;
         try (var source = new BatchSource(connection, addresses, history, connection.timeoutOr(TIMEOUT))) {
+            Lineage lineage = source.after(ChainHead.EMPTY, false, false).lineage();
+            if (lineage != null) carryOn(store, source, lineage);
+            archive = Archive.toExtend(history, Archive.Kind.BACKUP, store, TIMEOUT);
+            earlier = ArchiveReader.endOf(archive.log());
+            appender = new BatchAppender(archive.log(), earlier, SEGMENT_BYTES);
             fetch(source, appender, target);
+            if (lineage != null) store(lineage, archive);
         }
         ChainHead head = checkLog(archive, quick ? earlier : ArchiveReader.START);
         if (head.isBefore(appender.head()))
             throw new CommandFailure(ExitCode.FAILED, place + " does not hold what was written to it.");
         report(history, head, head.position() - earlier.chain().position(), !quick);
+    }
+
+    /** A history that began with a plain vouch adds to the earlier one's backup, if the cluster has all of that. */
+    private void carryOn(ObjectStore store, BatchSource source, Lineage lineage) throws IOException {
+        if (!(Archive.ofAnyHistory(Archive.Kind.BACKUP, store, TIMEOUT) instanceof Archive found)) return;
+        Fingerprint last = found.log().end().lastListed();
+        if (!lineage.carriesOn(found.history(), last.chain())) return;
+        BatchSource.Page rest = source.after(last.chain(), false, !any);
+        new BatchAppender(found.log(), last, SEGMENT_BYTES).requireGoesOnFromTheLast(rest.batches(), rest.headHash());
+        store(lineage, found);
+    }
+
+    private static void store(Lineage lineage, Archive archive) throws IOException {
+        archive.carriedOnBy(lineage.history(), lineage.forks().size(), lineage.toBytes());
     }
 
     private void fetch(BatchSource source, BatchAppender appender, long target) throws IOException {

@@ -4,6 +4,7 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.NodeHandle;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.MalformedBatchException;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches committed batches of one history from whichever node will give them, staying with one while it does. */
 public final class BatchSource implements AutoCloseable {
@@ -51,7 +53,9 @@ public final class BatchSource implements AutoCloseable {
                 .toList();
     }
 
-    public record Page(List<Batch> batches, String headHash) {}
+    /** @param lineage null if the history has no ancestor */
+    public record Page(
+            List<Batch> batches, String headHash, @Nullable Lineage lineage) {}
 
     /** The batches that follow {@code head}. There are none if it is the node's head too, which will not do if more {@code mustFollow}. */
     public Page after(ChainHead head, boolean mustFollow, boolean fresh) {
@@ -67,7 +71,10 @@ public final class BatchSource implements AutoCloseable {
                                 fresh);
                 if (mustFollow && page.batches().isEmpty())
                     throw new UnavailableException("it has not come so far", BETWEEN_TRIES);
-                return new Page(page.batches().stream().map(Batch::parse).toList(), page.headHash());
+                return new Page(
+                        page.batches().stream().map(Batch::parse).toList(),
+                        page.headHash(),
+                        page.lineage().length == 0 ? null : Lineage.parse(page.lineage()));
             } catch (UnavailableException | MalformedBatchException | InvalidRequestException e) {
                 // A node of another cluster counts as no answer.
                 if (e instanceof InvalidRequestException invalid
