@@ -105,6 +105,9 @@ class SafetyChecksTest {
     void aBarrierThatWasAppliedFromMemoryConfirmsNobody() throws IOException {
         try (var cluster = new TestCluster(directory, 3)) {
             cluster.startAndFound();
+            // A founding may take several terms, and a stalled disk could not cut an entry that one of them left.
+            cluster.commit("a");
+            cluster.assertAllHold("a");
             TestNode restarted = cluster.others(cluster.leader()).getFirst();
             restarted.kill();
             cluster.isolate(restarted);

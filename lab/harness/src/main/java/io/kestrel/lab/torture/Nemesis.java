@@ -380,7 +380,8 @@ final class Nemesis {
     }
 
     private boolean awaitHealing(String after) {
-        if (choice.anyDiskIsHarmed()) rejoin.vouchIfEmptyDisksLeaveTooFew(rig.allBut(choice.harmedDisks()));
+        if (choice.anyDiskIsHarmed())
+            rejoin.vouchIfEmptyDisksLeaveTooFew(rig.allBut(choice.harmedDisks()), newEpisode());
         healed = expect.everyNodeHeals(after);
         if (healed && damage.isOutstanding()) {
             damage.awaitRepair();

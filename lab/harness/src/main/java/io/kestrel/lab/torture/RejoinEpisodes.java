@@ -47,13 +47,13 @@ record RejoinEpisodes(
         laggards.forEach(emptied ? Machine::wipe : Machine::rollBack);
         episode.add(Fault.COLD_START_WITH_LAGGARDS, machines.slowDisk(laggards, dice.between(50, 200)));
         episode.heal(cut);
-        vouchIfEmptyDisksLeaveTooFew(rig.allBut(laggards));
+        vouchIfEmptyDisksLeaveTooFew(rig.allBut(laggards), episode);
         expect.majorityCarriesOn(rig.allBut(laggards), episode.toString());
         episode.healAll(dice);
     }
 
     /** The one wait in which every voter runs and an operator is needed all the same. It ends only if a status asks for that. */
-    void vouchIfEmptyDisksLeaveTooFew(List<Machine> sound) {
+    void vouchIfEmptyDisksLeaveTooFew(List<Machine> sound, Episode episode) {
         BooleanSupplier asks = () -> sound.stream()
                 .flatMap(machine -> machine.node().status().stream())
                 .map(status -> String.valueOf(status.waitingFor()))
@@ -65,7 +65,9 @@ record RejoinEpisodes(
             return asks.getAsBoolean()
                     || sound.stream().allMatch(machine -> machine.node().isReady());
         });
-        if (asks.getAsBoolean()) sound.forEach(machine -> operator.vouch(machine, false));
+        if (!asks.getAsBoolean()) return;
+        boolean vouched = sound.stream().allMatch(machine -> operator.vouch(machine, false));
+        episode.heal(episode.add(Fault.VOUCHED_RESTART, new Strike(sound, "beside an empty disk", vouched, () -> {})));
     }
 
     void leaderLostDuringCatchUp(Episode episode) {
