@@ -88,6 +88,10 @@ class BackupTest extends SecureProcessTest {
 
         // From here on it is a cluster like any other.
         cluster.killAllAndLoseSeals();
+        cluster.startAll();
+        cluster.awaitReady();
+        cluster.killAll();
+        cluster.node("n1").loseSeal();
         cluster.node("n1").wipe();
         cluster.startAll();
         cluster.awaitReady();
