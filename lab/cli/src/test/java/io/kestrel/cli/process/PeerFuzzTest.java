@@ -118,10 +118,10 @@ class PeerFuzzTest extends RealProcessTest {
 
     private static byte[] feedRequest(Wish wish, Fingerprint last) {
         Encoder out = member(new Encoder().choice(wish));
-        ChainHead chain = last.chain();
-        out.number(last.index()).number(last.term()).number(chain.position());
-        out.number(chain.hash().high()).number(chain.hash().low()).number(chain.timestampMillis());
-        return branch(out.flag(true)).toBytes();
+        branch(out.fingerprint(last).flag(true));
+        // The largest entry that it takes whole, and how much it has of the next.
+        if (wish == Wish.ENTRIES) out.number(1 << 20).number(0);
+        return out.toBytes();
     }
 
     private static Encoder branch(Encoder out) {
