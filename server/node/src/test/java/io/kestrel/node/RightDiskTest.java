@@ -11,8 +11,10 @@ import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.NodeStatus;
@@ -31,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -211,6 +214,30 @@ class RightDiskTest {
 
         nodes.stop("n1");
         SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+
+        assertThat(givesWayOnItsRightDisk("n1")).isFalse();
+        assertHoldsEverySale("n1");
+    }
+
+    /** That entry's term is earlier than those of the right disk, although their leader's is later. */
+    @Test
+    void alsoIfTheWrongDisksKeptAnEntryThatTheRightOnesHadReplaced() throws IOException {
+        takeSnapshots(Later.WRONG_DISKS);
+        Path longest = snapshots.values().stream()
+                .max(Comparator.comparingLong(disk -> {
+                    try (var log = SegmentLog.open(disk.resolve("log"), LogOptions.tiny())) {
+                        return log.lastIndex();
+                    }
+                }))
+                .orElseThrow();
+        try (var log = SegmentLog.open(longest.resolve("log"), LogOptions.tiny())) {
+            long last = log.lastIndex();
+            log.append(
+                    List.of(new LogEntry(last + 1, log.termAt(last), LogEntry.Kind.BARRIER, Barrier.PLAIN.toBytes())));
+        }
+        sell();
+        rollBack(Later.WRONG_DISKS);
+        goOnWithoutN1(SALES + 2);
 
         assertThat(givesWayOnItsRightDisk("n1")).isFalse();
         assertHoldsEverySale("n1");

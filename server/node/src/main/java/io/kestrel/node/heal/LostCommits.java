@@ -36,11 +36,18 @@ record LostCommits(SegmentLog log, RepairPeers voters, Supplier<@Nullable Finger
         if (!(of(rival, committed) instanceof Fingerprint theirLast)
                 || !(of(rival, common + 1) instanceof Fingerprint theirFirst)) return Finding.UNKNOWN;
         if (theirLast.chain().equals(last.chain())) return Finding.NONE;
-        if (own(common + 1) instanceof Fingerprint first && first.term() < theirFirst.term()) return Finding.PROVED;
+        if (own(common + 1) instanceof Fingerprint first && hadALaterLeader(first, last, theirFirst, theirLast))
+            return Finding.PROVED;
         if (!(archivedEnd.get() instanceof Fingerprint archived)) return Finding.NONE;
         return archived.index() > common && archived.equals(of(rival, archived.index()))
                 ? Finding.NONE
                 : Finding.AWAITS_THE_ARCHIVE;
+    }
+
+    /** The rival's side of the fork may begin with entries of an earlier term, which this side's leader had replaced. */
+    private static boolean hadALaterLeader(
+            Fingerprint first, Fingerprint last, Fingerprint theirFirst, Fingerprint theirLast) {
+        return theirFirst.term() > first.term() || (theirFirst.term() < first.term() && theirLast.term() > last.term());
     }
 
     private @Nullable Fingerprint own(long index) {
