@@ -37,7 +37,7 @@ record ThreeNodes(LocalCluster cluster, KestrelClient client) implements AutoClo
     /** Another cluster, restored from what this one holds now. */
     ThreeNodes restored(boolean parentDead) throws IOException {
         Path dir = Files.createTempDirectory("kestrel-axon");
-        UUID history = client.status().history();
+        UUID history = Objects.requireNonNull(client.status().history());
         try (LocalCluster empty = LocalCluster.prepare(ClusterOptions.in(dir).light())) {
             for (LocalNode node : empty.nodes()) {
                 try (BackupRestorer restorer = BackupRestorer.begin(node.dataDir())) {
@@ -46,7 +46,7 @@ record ThreeNodes(LocalCluster cluster, KestrelClient client) implements AutoClo
                         byte[] after = head.writeTo(ByteBuffer.allocate(ChainHead.BYTES))
                                 .array();
                         List<byte[]> page = client.admin()
-                                .batchesAfter(Objects.requireNonNull(history), after, true)
+                                .batchesAfter(history, after, true)
                                 .batches();
                         for (byte[] bytes : page) {
                             Batch batch = Batch.parse(bytes);

@@ -228,7 +228,8 @@ class RejoinTest extends RealProcessTest {
                 .execute(proxy::reachAll);
         CommandRun run = CommandRun.of("member", "vouch", "--all", "--connect", proxy.addressOf("n1"));
 
-        assertThat(run.succeeded().out()).contains("n1's disk", "n2's disk");
+        assertThat(run.succeeded().out()).contains("has gone on as history");
+        cluster.allBut(cluster.node("n3")).forEach(LocalNode::awaitReady);
     }
 
     @Test

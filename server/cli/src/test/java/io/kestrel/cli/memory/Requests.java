@@ -129,6 +129,7 @@ final class Requests {
                 Kept.WAITING,
                 Uma.TrackingRequest.newBuilder().setSource("s").build());
         least(UMADB + "Head", Kept.WAITING);
+        least(UMADB + "GetServerInfo", Kept.IN_GATEWAY);
     }
 
     private void rules() {
