@@ -160,3 +160,11 @@ def test_stored_positions_are_judged_in_the_history_that_the_client_was_given() 
     is_stopped(lambda: next(client.deliveries(after=3)))
     for after, history in [(2, None), (head, None), (3, NEW)]:
         assert next(client.deliveries(after=after, history=history)).through == head
+
+
+def test_a_client_that_was_idle_until_after_a_vouch_takes_positions_of_the_new_history() -> None:
+    client = Played("a:1", {"a:1": node(OLD)})
+    client._cluster.pin.follow(client.nodes["a:1"])
+    client.nodes["a:1"] = forked(2, "EVERYONE")
+    assert client.append(SALE, condition=[k.Clause(k.Query(), after=3)]).last == 5
+    assert next(client.deliveries(after=3)).through == 5

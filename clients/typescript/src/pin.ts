@@ -9,6 +9,7 @@ export class Pin {
   /** The furthest position that this client has written or read. */
   lastSeen = 0n;
 
+  readonly #wasGiven: boolean;
   readonly #ancestors = new Map<string, Ancestor>();
   /** The history of any position that the application holds and this client has not seen, if not the pinned one. */
   #origin?: Ancestor;
@@ -16,7 +17,9 @@ export class Pin {
   /** Set for good once the client has crossed a fork that only readers may cross. */
   #afterALoss?: string;
 
-  constructor(public history: string | undefined) {}
+  constructor(public history: string | undefined) {
+    this.#wasGiven = history !== undefined;
+  }
 
   /** An answer from a history that the client has left since may lie beyond the fork point, so then this throws. */
   see(position: bigint, history: string | undefined): void {
@@ -39,8 +42,8 @@ export class Pin {
           `${node.history}. Only subscriptions carry on. Drop the positions that callers hold, and connect afresh`;
       }
       if (this.#origin) this.#origin = named(this.#origin.history) ?? this.#origin;
-      // A client that has seen nothing cannot tell how far the application had come before it.
-      else if (lossy || this.lastSeen === 0n) this.#origin = left;
+      // A history is given for stored positions, and this client has seen nothing of how far those go.
+      else if (lossy || (this.#wasGiven && this.lastSeen === 0n)) this.#origin = left;
       this.history = node.history;
     }
     if (node.history === this.history) node.ancestors.forEach((each) => this.#ancestors.set(each.history, each));

@@ -107,3 +107,10 @@ test("a late answer of the old history is dropped", () => {
   assert.throws(() => pin.see(9n, HISTORY));
   assert.deepEqual([pin.history, pin.lastSeen], [NEW, 0n]);
 });
+
+test("a client that was idle until after a vouch takes positions of the new history", () => {
+  const pin = new Pin(undefined);
+  pin.follow({ ready: true, history: HISTORY, ancestors: [] } as unknown as Parameters<Pin["follow"]>[0]);
+  pin.follow({ ready: true, ...forked(2n, EVERYONE) } as Parameters<Pin["follow"]>[0]);
+  assert.deepEqual([pin.historyOfACall, pin.historyOf(3n)], [NEW, NEW]);
+});

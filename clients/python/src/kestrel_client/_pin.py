@@ -13,6 +13,7 @@ class Pin:
 
     def __init__(self, given: str | None) -> None:
         self.history = given
+        self._was_given = given is not None
         self.last_seen = 0
         self._lock = threading.Lock()
         self._ancestors: dict[str, Ancestor] = {}
@@ -48,8 +49,8 @@ class Pin:
                     )
                 if self._origin is not None:
                     self._origin = ancestors.get(self._origin.history, self._origin)
-                # A client that has seen nothing cannot tell how far the application had come before it.
-                elif lossy or self.last_seen == 0:
+                # A history is given for stored positions, and this client has seen nothing of how far those go.
+                elif lossy or (self._was_given and self.last_seen == 0):
                     self._origin = left
                 self.history = node.history
             if self.history == node.history:

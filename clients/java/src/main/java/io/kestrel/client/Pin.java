@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * sake a move writes the history last, and they read it first.
  */
 final class Pin {
+    private final boolean wasGiven;
     private volatile @Nullable UUID history;
     private volatile long lastSeen;
 
@@ -34,6 +35,7 @@ final class Pin {
 
     Pin(@Nullable UUID given) {
         history = given;
+        wasGiven = given != null;
     }
 
     @Nullable
@@ -79,8 +81,8 @@ final class Pin {
         Ancestor earlier = origin;
         if (earlier != null)
             origin = Ancestor.named(earlier.history(), node.ancestors()).orElse(earlier);
-        // A client that has seen nothing cannot tell how far the application had come before it.
-        else if (lossy || lastSeen == 0) origin = left;
+        // A history is given for stored positions, and this client has seen nothing of how far those go.
+        else if (lossy || (wasGiven && lastSeen == 0)) origin = left;
         ancestors = node.ancestors();
         history = node.history();
         return true;

@@ -68,6 +68,19 @@ class ForkTest {
     }
 
     @Test
+    void aClientThatWasIdleUntilAfterAVouchTakesPositionsOfTheNewHistory() {
+        KestrelClient standby = cluster.connectAndSettle();
+        assertThat(standby.history()).contains(old);
+        cluster.fork(3, Followers.EVERYONE);
+        sell();
+        Position stored = Position.of(4);
+
+        assertThat(standby.append(sale().onlyIf(new Clause(Query.ALL, stored, 0))))
+                .isInstanceOf(Committed.class);
+        assertThat(takeThrough(standby.subscribe(Query.ALL, stored), 5)).isEqualTo(1);
+    }
+
+    @Test
     void afterAVouchAClientThatHasSeenBeyondTheForkPointIsStopped() {
         KestrelClient client = cluster.connectAndSettle();
         Subscription all = client.subscribe(Query.ALL, Position.START);
