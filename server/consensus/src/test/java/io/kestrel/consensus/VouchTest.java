@@ -178,6 +178,36 @@ class VouchTest {
         }
     }
 
+    /** Its new process has not agreed to that history, which cannot commit without it. */
+    @Test
+    void aVoterWithAStaleEventThatRebootsInTheMiddleOfAVouchNeedsOnlyAnotherVouch() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode stale = cluster.leader();
+            cluster.isolate(stale);
+            stale.offer("never committed");
+            cluster.await("it to be stored", () -> stale.log().head().position() == 2);
+            cluster.commitAmong(cluster.others(stale), "b");
+            TestNode base = cluster.leaderAmong(cluster.others(stale));
+            cluster.nodes.forEach(TestNode::kill);
+            cluster.wires.mend();
+            List<TestNode> left = List.of(base.start(), stale.start());
+            left.forEach(node -> Eventually.result(node.consensus().vouch(Vouch.PLAIN)));
+            base.changeHistory(stale::kill);
+
+            stale.start();
+            cluster.await("its advice", () -> stale.waitingFor().contains("run `kestrel member vouch` here"));
+            assertThat(stale.applied().historyChange).isNotDone();
+            cluster.vouchFor(List.of(stale));
+            cluster.vouchFor(left);
+
+            cluster.commitAmong(left, "c");
+            cluster.assertAllHold("a", "b", "c");
+            assertThat(lineageOf(stale).ancestors()).allMatch(each -> each.followers() == Ancestor.Followers.EVERYONE);
+        }
+    }
+
     /** Entering a history would claim it, and it might be any cluster's. */
     @Test
     void aLogThatNamesNoOwnerIsNoBase() throws IOException {

@@ -66,6 +66,7 @@ public final class HistoryMonitor {
     private volatile @Nullable HistoryChange begun;
     private volatile boolean lacksBase;
     private volatile boolean awaitsComparison;
+    private volatile @Nullable String shutOut;
     private volatile boolean stopped;
     private final long startedNanos = System.nanoTime();
     private boolean hadLeader = true;
@@ -110,6 +111,7 @@ public final class HistoryMonitor {
                     + "Start the voter whose log that was begun from. If its disk is gone too, copy this node's folder, and run "
                     + "`kestrel member vouch --accept-loss` here.";
         }
+        if (shutOut instanceof String why) return why;
         return lacksBase
                 ? "it cannot reach the voter whose log this history was begun from. Start that one. If its disk is gone too, "
                         + "accept that loss as docs/histories.md describes."
@@ -176,6 +178,7 @@ public final class HistoryMonitor {
             vouching.onLeader();
             lacksBase = false;
             awaitsComparison = false;
+            shutOut = null;
         }
         HistoryStatus before = ownStatus();
         if (before != null && before.lineage() == null && hasLeader) inquire(before);
@@ -197,11 +200,13 @@ public final class HistoryMonitor {
                 Stream.concat(answers.stream(), called.stream()).anyMatch(peer -> peer.descendsFrom(own.history()));
         if (seen == null && hasGoneOn && System.nanoTime() - startedNanos < AWAITS_THE_SEAL.toNanos())
             return Optional.empty();
-        HistoryView whole = compared(new HistoryView(own, subject.log().head(), voters, answers, called));
+        HistoryView whole = compared(
+                new HistoryView(own, subject.log().head(), voters, answers, called).withWord(vouching.hasWord()));
         boolean cuts = whole.isBarredByAVouch();
         HistoryView view = cuts && seen != null ? compared(whole.keepingOnly(seen)) : whole;
         long cutAfter = cuts && seen != null ? view.own().lastEntry().index() : HistoryChange.NO_CUT;
         awaitsComparison = !view.toCompareWith().isEmpty();
+        shutOut = view.shutOutBy().map(next -> wayInto(next, whole)).orElse(null);
         if (fence.givenUp(view).orElse(null) instanceof StartupException refusal) throw refusal;
         Optional<StartupException> foreign = fence.foreign(view);
         if (foreign.isEmpty()) lastAtHomeNanos = System.nanoTime();
@@ -209,6 +214,15 @@ public final class HistoryMonitor {
         if (led) return Optional.empty();
         return view.change(vouching.pledgedTo())
                 .map(next -> new HistoryChange(next.lineage(), next.trusted(), false, cutAfter));
+    }
+
+    private static String wayInto(Lineage next, HistoryView view) {
+        String way = view.wouldEnterOnAWord(next)
+                ? "run `kestrel member vouch` here. This node then follows, and keeps a copy of what it gives up."
+                : "move this node's folder elsewhere and keep it, start the node again, and accept the loss as docs/histories.md describes.";
+        return ("another voter has gone on to history %s, which lacks entries that this node holds or knows of, and has no leader. "
+                        + "Start every other voter. If the missing ones are gone for good, %s")
+                .formatted(next.history(), way);
     }
 
     private void inquire(HistoryStatus own) {

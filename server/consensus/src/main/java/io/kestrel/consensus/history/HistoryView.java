@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param answers from the nodes that this one asked, at the addresses that it knows them by
  * @param callers from the nodes that asked this one. Anyone may call, so they can never stop it.
  * @param keptBy for each later history that has said so, whether it took over all of this voter's batches
+ * @param hasWord whether an operator has vouched for this process
  */
 record HistoryView(
         HistoryStatus own,
@@ -31,14 +32,15 @@ record HistoryView(
         Voters voters,
         List<HistoryStatus> answers,
         List<HistoryStatus> callers,
-        Map<UUID, Boolean> keptBy) {
+        Map<UUID, Boolean> keptBy,
+        boolean hasWord) {
     HistoryView(
             HistoryStatus own,
             ChainHead head,
             Voters voters,
             List<HistoryStatus> answers,
             List<HistoryStatus> callers) {
-        this(own, head, voters, answers, callers, Map.of());
+        this(own, head, voters, answers, callers, Map.of(), false);
     }
 
     /** The nodes of later histories that must say whether those have this voter's batches, before it can enter one. */
@@ -101,7 +103,26 @@ record HistoryView(
     }
 
     HistoryView knowing(Map<UUID, Boolean> kept) {
-        return new HistoryView(own, head, voters, answers, callers, kept);
+        return new HistoryView(own, head, voters, answers, callers, kept, hasWord);
+    }
+
+    HistoryView withWord(boolean given) {
+        return new HistoryView(own, head, voters, answers, callers, keptBy, given);
+    }
+
+    /** A later history that this voter cannot enter, and that has yet to show that it can do without it. */
+    Optional<Lineage> shutOutBy() {
+        if (answers.stream().anyMatch(peer -> peer.history().equals(own.history()) && peer.hasLeader()))
+            return Optional.empty();
+        return answers.stream()
+                .filter(peer -> voters.contains(peer.id()) && peer.descendsFrom(own.history()))
+                .map(peer -> Objects.requireNonNull(peer.lineage()))
+                .filter(this::isBarredFrom)
+                .findFirst();
+    }
+
+    boolean wouldEnterOnAWord(Lineage next) {
+        return !withWord(true).isBarredFrom(next);
     }
 
     /** The history in which the cluster has gone on without entries that this node holds. */
@@ -127,19 +148,19 @@ record HistoryView(
 
     /** If the one log that could settle the doubt is gone, the new history may need this voter in order to accept that loss too. */
     private boolean canEnter(Lineage next) {
-        boolean baseIsAway = Stream.concat(answers.stream(), callers.stream())
-                .filter(peer -> peer.history().equals(next.history()))
-                .allMatch(HistoryStatus::lacksBase);
+        boolean baseIsAway = nodesOf(next).allMatch(HistoryStatus::lacksBase);
         return !isBarredFrom(next) && (!isInDoubt(next) || (own.acceptsLoss() && baseIsAway));
     }
 
     /**
-     * A voter cannot tell whether its last batches were acknowledged, so it gives them up only if it agreed to that history, whose
-     * majority may need it. A floor beyond the fork proves a plain vouch wrong, and would be erased by entering.
+     * A voter cannot tell whether its last batches were acknowledged, so it gives them up only to a history whose majority may need
+     * it: one that it agreed to, or, on an operator's word, one that does not commit. A floor beyond the fork proves a plain vouch
+     * wrong, and would be erased by entering.
      */
     private boolean isBarredFrom(Lineage next) {
         Fork fork = forkTo(next);
-        boolean lacksBatches = fork.endsBefore(head) || !keptBy.getOrDefault(next.history(), true);
+        boolean isCalledUpon = hasWord && nodesOf(next).noneMatch(HistoryStatus::hasCommitted);
+        boolean lacksBatches = !isCalledUpon && (fork.endsBefore(head) || !keptBy.getOrDefault(next.history(), true));
         boolean provesALoss =
                 fork.cause() == Cause.VOUCH && !fork.covers(own.incarnation().floor());
         return !fork.covers(own.lastEntry()) || ((lacksBatches || provesALoss) && !agreedTo(next));
@@ -152,6 +173,11 @@ record HistoryView(
                 && !keptBy.containsKey(next.history())
                 && !agreedTo(next)
                 && !isBarredFrom(next);
+    }
+
+    private Stream<HistoryStatus> nodesOf(Lineage next) {
+        return Stream.concat(answers.stream(), callers.stream())
+                .filter(peer -> peer.history().equals(next.history()));
     }
 
     private boolean agreedTo(Lineage next) {

@@ -301,6 +301,10 @@ public final class Vouching implements VouchPeers.Participant {
         command.updateAndGet(last -> last == null ? null : new Progress(last.proposal, VouchAttempt.NEEDLESS));
     }
 
+    boolean hasWord() {
+        return word != null;
+    }
+
     boolean acceptsLoss() {
         return word instanceof Word given && given.acceptsLoss();
     }

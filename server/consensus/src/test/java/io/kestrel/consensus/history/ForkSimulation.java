@@ -393,7 +393,8 @@ final class ForkSimulation {
                 voters,
                 others.stream().map(Node::status).toList(),
                 List.of(),
-                keptBy);
+                keptBy,
+                node.word != null);
         if (view.givenUpBy().isPresent()
                 || view.foreignAmong(voters.all(), nodes.size()).isPresent()) {
             moveFolderAway(node, others);

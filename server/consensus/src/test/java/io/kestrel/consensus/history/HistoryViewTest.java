@@ -2,6 +2,7 @@ package io.kestrel.consensus.history;
 
 import static io.kestrel.consensus.rejoin.Standing.CONFIRMED;
 import static io.kestrel.consensus.rejoin.Standing.LOST_DATA;
+import static io.kestrel.consensus.rejoin.Standing.SEALED;
 import static io.kestrel.consensus.rejoin.Standing.UNCONFIRMED;
 import static io.kestrel.consensus.rejoin.Standing.VOUCHED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,6 +47,23 @@ class HistoryViewTest {
     void trustFromTheOldHistoryIsWorthNothingInTheNew(Standing standing) {
         assertThat(changeOf(inOld(3, standing, 10, false), inNew(1, CONFIRMED)))
                 .contains(new HistoryChange(LINEAGE, false));
+    }
+
+    @Test
+    void anOperatorsWordLetsOnlyAStaleEndGoAndOnlyForAHistoryThatDoesNotCommit() {
+        Lineage next = lineageBy(Cause.VOUCH);
+        Map<UUID, Boolean> lacking = Map.of(NEW, false);
+        HistoryStatus stale = inOld(3, UNCONFIRMED, 9, false);
+        HistoryView needed = view(stale, in(next, 1, SEALED)).knowing(lacking);
+        HistoryView spare = view(stale, in(next, 1, CONFIRMED)).knowing(lacking);
+        HistoryView ahead = view(inOld(3, UNCONFIRMED, 11, false), in(next, 1, SEALED));
+
+        assertThat(needed.change(null)).isEmpty();
+        assertThat(needed.withWord(true).change(null)).contains(new HistoryChange(next, false));
+        assertThat(spare.withWord(true).givenUpBy()).contains(next);
+        assertThat(ahead.withWord(true).change(null)).isEmpty();
+        assertThat(ahead.shutOutBy()).contains(next);
+        assertThat(ahead.wouldEnterOnAWord(next)).isFalse();
     }
 
     @Test
@@ -138,7 +156,7 @@ class HistoryViewTest {
         HistoryStatus own = inOld(3, UNCONFIRMED, 9, false);
         List<HistoryStatus> answers = List.of(inNew(1, CONFIRMED));
         var unanswered = new HistoryView(own, fork, THREE, answers, List.of());
-        var returning = new HistoryView(own, fork, THREE, answers, List.of(), Map.of(NEW, false));
+        var returning = new HistoryView(own, fork, THREE, answers, List.of()).knowing(Map.of(NEW, false));
 
         assertThat(unanswered.change(null)).isEmpty();
         assertThat(unanswered.toCompareWith()).isEqualTo(answers);
@@ -155,7 +173,9 @@ class HistoryViewTest {
 
         assertThat(unanswered.givenUpBy()).isEmpty();
         assertThat(unanswered.foreignAmong(THREE.all(), 3)).isEmpty();
-        assertThat(new HistoryView(own, earlier, THREE, answers, List.of(), Map.of(NEW, true)).change(null))
+        assertThat(new HistoryView(own, earlier, THREE, answers, List.of())
+                        .knowing(Map.of(NEW, true))
+                        .change(null))
                 .isPresent();
 
         HistoryStatus told = inOld(3, UNCONFIRMED, 9, true);
