@@ -7,6 +7,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.memory.MemoryDisk;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.repair.LogCheck;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.Segment;
 import java.io.IOException;
@@ -46,6 +47,28 @@ class EntryDigestsTest {
                 log.repair().repair(1, expected.asPeer());
                 expected.assertHeldBy(log);
             }
+        }
+    }
+
+    @Test
+    void aCheckOfTheFolderFindsItAndChangesNothing() throws IOException {
+        byte[] digests = Files.readAllBytes(folder.resolve("digests"));
+        for (long index = 1; index < ENTRIES; index++) {
+            take(new Segment(1, 1).file(write(disk.path("/other" + index), withAnotherTermAt(index))));
+
+            assertThat(problems()).singleElement().asString().contains("entries %d to %1$d".formatted(index));
+        }
+        assertThat(Files.readAllBytes(folder.resolve("digests"))).isEqualTo(digests);
+    }
+
+    @Test
+    void withoutThemItStillFindsTermsThatFall() throws IOException {
+        Files.delete(folder.resolve("digests"));
+        for (long index = 1; index < ENTRIES; index++) {
+            long higher = expected.entry(index + 1).term() + 1;
+            take(new Segment(1, 1).file(write(disk.path("/other" + index), withTermAt(index, higher))));
+
+            assertThat(problems()).singleElement().asString().contains("entry " + (index + 1));
         }
     }
 
@@ -102,7 +125,12 @@ class EntryDigestsTest {
         assertWhole();
     }
 
-    private void assertWhole() {
+    private List<String> problems() throws IOException {
+        return LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems();
+    }
+
+    private void assertWhole() throws IOException {
+        assertThat(problems()).isEmpty();
         for (int start = 0; start < 2; start++) {
             try (var log = open()) {
                 assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
@@ -112,9 +140,13 @@ class EntryDigestsTest {
     }
 
     private List<LogEntry> withAnotherTermAt(long index) {
+        return withTermAt(index, expected.entry(index).term() + 1);
+    }
+
+    private List<LogEntry> withTermAt(long index, long term) {
         List<LogEntry> changed = new ArrayList<>(entries);
         LogEntry right = expected.entry(index);
-        changed.set((int) index - 1, new LogEntry(index, right.term() + 1, right.kind(), right.payload()));
+        changed.set((int) index - 1, new LogEntry(index, term, right.kind(), right.payload()));
         return changed;
     }
 

@@ -3,20 +3,18 @@ package io.kestrel.log.repair;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
-import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.segment.UnlinkedEntries;
 import io.kestrel.log.write.DataLossMarker;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The result of reading a whole log that is not in use. Nothing is changed.
@@ -36,18 +34,25 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
         List<String> notes = new ArrayList<>();
         var tail = new TailRecovery(directory, origin);
         var unlinked = new UnlinkedEntries(directory);
-        if (!unlinked.load(index -> linkedEntry(index, directory, tail.segments)))
+        var stored = new StoredEntries(directory, tail.segments);
+        if (!unlinked.load(stored::linkedEntry))
             notes.add(directory + ": its outline is damaged, and will be worked out again");
+        if (unlinked.outline() == null && !tail.digestsMayBeStale())
+            unlinked.digests.inspect(tail.tip.index(), stored::header);
+        var lastTerm = new AtomicLong();
         Fingerprint reached = new Fingerprint(0, 0, origin);
         for (int i = 0; i < tail.segments.size(); i++) {
             Segment segment = tail.segments.get(i);
             boolean finished = i + 1 < tail.segments.size();
             long lastIndex = finished ? tail.segments.get(i + 1).firstIndex() - 1 : tail.tip.index();
+            Path file = segment.file(directory);
             var scan = SegmentScan.through(
                     lastIndex, directory, segment, reached, unlinked.forOneScan(), onBytesRead, record -> {
+                        Fingerprint entry = record.header().fingerprint();
+                        if (lastTerm.getAndSet(entry.term()) > entry.term())
+                            problems.add("%s: the term falls at entry %d".formatted(file, entry.index()));
                         if (record.batch() instanceof Batch batch) onBatch.accept(batch);
                     });
-            Path file = segment.file(directory);
             for (Hole hole : scan.holes()) {
                 problems.add("%s: entries %d to %d, from byte %d on, are damaged or missing"
                         .formatted(file, hole.firstIndex(), hole.lastIndex(), hole.offset()));
@@ -70,21 +75,5 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
         if (new DataLossMarker(directory).read() != 0)
             notes.add("this node lost synced entries, and has not been confirmed since");
         return new LogCheck(tail.segments.size(), tail.tip, List.copyOf(problems), List.copyOf(notes));
-    }
-
-    private static @Nullable LogEntry linkedEntry(long index, Path directory, List<Segment> segments) {
-        List<LogEntry> found = new ArrayList<>();
-        try {
-            for (Segment segment : segments.reversed()) {
-                if (segment.firstIndex() > index) continue;
-                SegmentScan.ofCopy(directory, segment, null, index, record -> {
-                    if (record.header().index() == index && record.header().link() != null) found.add(record.entry());
-                });
-                break;
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot read the log in " + directory, e);
-        }
-        return found.isEmpty() ? null : found.getFirst();
     }
 }

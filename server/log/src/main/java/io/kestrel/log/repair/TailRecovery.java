@@ -180,9 +180,13 @@ public final class TailRecovery {
         return lossMayPass;
     }
 
+    /** A release that writes such a mark replaces entries, and leaves their digests. */
+    boolean digestsMayBeStale() {
+        return marked != null && marked.entry() == null;
+    }
+
     public RecoveryResult carryOut(SyncMark mark, DiskReserve reserve) throws IOException {
-        // A release that writes such a mark replaces entries, and leaves their digests.
-        if (marked != null && marked.entry() == null) new UnlinkedEntries(directory).digests.dropAfter(0);
+        if (digestsMayBeStale()) new UnlinkedEntries(directory).digests.dropAfter(0);
         strayEnd.setAside(directory);
         var note = new DataLossMarker(directory);
         if (mayLoseSyncedEntries()) {

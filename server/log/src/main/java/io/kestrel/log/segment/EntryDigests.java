@@ -37,12 +37,18 @@ public final class EntryDigests {
         path = directory.resolve("digests");
     }
 
+    /** Like {@link #inspect}, and drops those that it does not put to use. */
+    public void load(long lastInTheLog, LongFunction<@Nullable RecordHeader> headers) throws IOException {
+        inspect(lastInTheLog, headers);
+        dropAfter(lastIndex);
+    }
+
     /**
-     * Puts them to use, or drops them if they may be another log's. All logs have one chain until their first event.
+     * Only reads. Puts them to use, unless they may be another log's. All logs have one chain until their first event.
      *
      * @param headers null for one that cannot be read
      */
-    public void load(long lastInTheLog, LongFunction<@Nullable RecordHeader> headers) throws IOException {
+    public void inspect(long lastInTheLog, LongFunction<@Nullable RecordHeader> headers) throws IOException {
         long last = Math.min(lastInTheLog, storedBytes() / ROW_BYTES);
         var rows = new Rows(1);
         for (long index = last; index > Math.max(0, last - LAST_ROWS_TRIED); index--) {
@@ -51,7 +57,6 @@ public final class EntryDigests {
             break;
         }
         loadedThrough = lastIndex;
-        dropAfter(lastIndex);
     }
 
     long loadedThrough() {
