@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -44,6 +45,9 @@ final class AnchorKeeper {
     /** It reads for so long, and then rests for {@link #SOON_NANOS}. */
     private static final long WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+    /** @param end the first linked entry, which stands for all that the outline describes */
+    private record Own(UnlinkedOutline outline, Fingerprint end) {}
+
     private final SegmentLog log;
     private final Consensus consensus;
     private final RepairPeers voters;
@@ -54,7 +58,7 @@ final class AnchorKeeper {
     private @Nullable Fingerprint firstLinked;
 
     private UnlinkedOutline.Builder unfinished = new UnlinkedOutline.Builder();
-    private volatile @Nullable UnlinkedOutline own;
+    private volatile @Nullable Own own;
     private @Nullable Fingerprint searchedThrough;
     private @Nullable LogEntry anchor;
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
@@ -69,10 +73,12 @@ final class AnchorKeeper {
         this.resync = resync;
     }
 
-    /** For another node. Null until all of the entries have been read. */
+    /** For another node. Null until all of the entries have been read, and from the moment that one of them is replaced. */
     @Nullable
     UnlinkedOutline outline() {
-        return log.anchor().outline() instanceof UnlinkedOutline anchored ? anchored : own;
+        if (log.anchor().outline() instanceof UnlinkedOutline anchored) return anchored;
+        if (!(own instanceof Own(UnlinkedOutline outline, Fingerprint end))) return null;
+        return log.repair().readableFingerprint(end.index()).equals(Optional.of(end)) ? outline : null;
     }
 
     /** Null unless something is known to be wrong. */
@@ -115,13 +121,16 @@ final class AnchorKeeper {
     }
 
     private @Nullable UnlinkedOutline readOutline(long deadlineNanos) {
-        if (own != null || !(firstLinked instanceof Fingerprint end)) return own;
+        if (own instanceof Own finished) return finished.outline;
+        if (!(firstLinked instanceof Fingerprint end)) return null;
         while (unfinished.nextIndex() < end.index()) {
             log.anchor().addNextTo(unfinished);
             if (System.nanoTime() - deadlineNanos > 0) return null;
         }
-        if (holds(end)) own = unfinished.build();
-        return own;
+        if (!holds(end)) return null;
+        UnlinkedOutline outline = unfinished.build();
+        own = new Own(outline, end);
+        return outline;
     }
 
     /** Returns whether it has come to the anchor, or to where the log ended at the call. */
