@@ -27,6 +27,7 @@ class NoMajorityTest extends RealProcessTest {
         start(3);
         LocalNode alone = cluster.leader();
         committed(at(alone).settle(sale("A0", "ada")));
+        kestrel("append", "SeatSold").succeeded();
         cluster.allBut(alone).forEach(LocalNode::kill);
 
         Map<Append, AppendResult> answers = new LinkedHashMap<>();
@@ -73,6 +74,7 @@ class NoMajorityTest extends RealProcessTest {
         LocalNode alone = cluster.followers().getFirst();
         // On two busy cores, loading the code of a first append can take all of the time that the one below is given.
         committed(at(alone).settle(sale("A0", "ada")));
+        kestrel("append", "SeatSold").succeeded();
         cluster.allBut(alone).forEach(LocalNode::kill);
         alone.await("waiting for a leader", status -> status.leader() == null && status.waitingFor() != null);
 
