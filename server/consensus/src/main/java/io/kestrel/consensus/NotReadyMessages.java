@@ -39,6 +39,13 @@ final class NotReadyMessages {
                 .formatted(String.join(" and ", logged.all()), String.join(", ", new TreeSet<>(commandLine)));
     }
 
+    /** For one that serves, since a leader has confirmed it. */
+    static String staleCommandLine(Voters logged) {
+        return ("--voters names other nodes than %s, so this node cannot lead, and its next start will be refused. Correct that, "
+                        + "and restart it, before you stop the other voter.")
+                .formatted(String.join(" and ", logged.all()));
+    }
+
     static String lostCommit(Witness commit) {
         return ("its seal proved that entry %d was committed, but the cluster has gone on without it, as when most disks were "
                         + "rolled back, or an earlier release vouched for old ones. Acknowledged events may be lost, and their positions used again, so this node serves nothing. "

@@ -16,6 +16,7 @@ import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
@@ -398,8 +399,16 @@ final class Voter implements Consensus {
         List<PeerStatus> others = ticker.driver().peers().values().stream()
                 .filter(peer -> voters.contains(peer.id()))
                 .toList();
-        return Stream.ofNullable(RollbackTolerances.disagreement(
-                        ticker.driver().status(), others, voters.current().size()))
+        Candidacy candidacy = context.self().rejoin().candidacy();
+        return Stream.concat(
+                        Stream.ofNullable(RollbackTolerances.disagreement(
+                                ticker.driver().status(),
+                                others,
+                                voters.current().size())),
+                        Stream.ofNullable(
+                                confirmed() && candidacy.isOutgrown(voters)
+                                        ? NotReadyMessages.staleCommandLine(voters)
+                                        : null))
                 .toList();
     }
 

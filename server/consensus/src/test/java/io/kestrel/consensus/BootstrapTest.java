@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -180,6 +182,27 @@ class BootstrapTest {
                     TestNode.batch(log.head(), RestoreMark.TERM, "before").bytes();
             log.append(List.of(new LogEntry(1, RestoreMark.TERM, LogEntry.Kind.BATCH, batch)));
             new RestoreMark(node.directory).finish(log);
+        }
+    }
+
+    /** It is the first of two to be upgraded, and upgrading the second in the same way would leave neither able to lead. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aVoterOfTwoThatServesBesideALargerCommandLineSaysThatItCannotLead() {
+        try (var pair = TestCluster.sealed(directory, 2)) {
+            TestNode upgraded = pair.others(pair.leader()).getFirst();
+            upgraded.stop();
+            TestCluster.asAnEarlierReleaseLeftIt(upgraded);
+            pair.newNode();
+            upgraded.nameVoters(pair.nodes);
+
+            upgraded.start();
+
+            pair.awaitAllConfirmed();
+            assertThat(upgraded.consensus().warnings())
+                    .singleElement()
+                    .asString()
+                    .contains("cannot lead");
         }
     }
 

@@ -126,9 +126,11 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     private ClusterOptions options() {
+        // A folder that is resumed keeps its voters, and an earlier release may have given it more than a new one gets.
+        boolean resuming = Files.exists(dir.resolve(ClusterFile.NAME));
         ClusterOptions options = shape(
                         dir,
-                        Objects.requireNonNullElse(nodes, DEFAULT_NODES),
+                        nodes == null ? DEFAULT_NODES : resuming ? Math.min(nodes, ClusterSize.MOST) : nodes,
                         Objects.requireNonNullElse(replicas, 0),
                         Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT))
                 .detached(detach)

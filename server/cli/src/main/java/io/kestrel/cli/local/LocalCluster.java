@@ -52,7 +52,7 @@ public final class LocalCluster implements AutoCloseable {
                         .count()));
             }
             name = file.cluster();
-            foundingVoters = file.voters();
+            foundingVoters = EarlierFolders.votersToName(options.dir(), file);
             founded = file.founded();
         } else {
             for (int i = 0; i < options.nodes(); i++) nodes.add(newNode("n", i));
@@ -160,13 +160,19 @@ public final class LocalCluster implements AutoCloseable {
 
     /**
      * Like {@link #awaitReady}, but not for a voter that was removed, which never gets ready. The limit is for a time in which no
-     * node gets further with its index, since to audit or rebuild one can take hours.
+     * node gets further with its index, since to audit or rebuild one can take hours. Fails early if
+     * only an operator can end the wait, by adopting the folders.
      */
     public void awaitMembers(Duration limit) {
         Map<String, Object> progress = new HashMap<>();
+        var adoption = new EarlierFolders.AdoptionWatch(this);
         Waiting.whileItProgresses(
                 limit,
-                () -> isEach(node -> node.isReady() || isRemoved(node)),
+                () -> {
+                    if (isEach(node -> node.isReady() || isRemoved(node))) return true;
+                    adoption.requireNotAwaited();
+                    return false;
+                },
                 () -> {
                     nodes.forEach(node -> noteProgress(node, progress));
                     return Map.copyOf(progress);

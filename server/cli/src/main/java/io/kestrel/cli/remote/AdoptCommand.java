@@ -3,10 +3,13 @@ package io.kestrel.cli.remote;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.Output;
+import io.kestrel.cli.local.ClusterFile;
+import io.kestrel.cli.local.EarlierFolders;
 import io.kestrel.consensus.folder.AdoptionRequest;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,7 +25,9 @@ import picocli.CommandLine.Parameters;
         })
 @SuppressWarnings("NullAway.Init")
 final class AdoptCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FOLDER", description = "The voter's data folder.")
+    @Parameters(
+            paramLabel = "FOLDER",
+            description = "The voter's data folder, or that of 'kestrel up' for all of its voters.")
     private Path folder;
 
     @Mixin
@@ -40,8 +45,14 @@ final class AdoptCommand implements Callable<Integer> {
     }
 
     private boolean file() throws IOException {
+        List<Path> voters = ClusterFile.readFrom(folder)
+                .map(cluster -> EarlierFolders.ofVoters(folder, cluster))
+                .filter(found -> !found.isEmpty())
+                .orElse(List.of(folder));
         try {
-            return AdoptionRequest.file(folder);
+            boolean filed = false;
+            for (Path voter : voters) filed |= AdoptionRequest.file(voter);
+            return filed;
         } catch (StartupException refusal) {
             throw CommandFailure.invalid(String.valueOf(refusal.getMessage()));
         }

@@ -1,0 +1,58 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.ClusterFile;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.RunningNodes;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** {@code up} in a folder that the previous release's {@code up} has made. */
+class UpAfterAnUpgradeTest extends RealProcessTest {
+    @AfterEach
+    void leaveNothingRunning() {
+        if (cluster == null) return;
+        ClusterFile.readFrom(cluster.dir())
+                .ifPresent(
+                        file -> new RunningNodes(cluster.dir(), file).list().forEach(ProcessHandle::destroyForcibly));
+    }
+
+    /** The limit includes the first build of the previous release. */
+    @Test
+    @Timeout(value = 20, unit = TimeUnit.MINUTES)
+    void afterARebootOneCommandAdoptsItThoughAVoterOfThreeWasRemoved() throws IOException {
+        PreviousRelease previous = PreviousRelease.findOrBuild();
+        cluster = closedAfterwards(LocalCluster.prepare(options(3).customise(previous::runs)));
+        cluster.startAll();
+        cluster.found();
+        cluster.awaitReady();
+        committed(client().append(sale("A1", "ada")));
+        String first = cluster.node("n1").spec().grpc();
+        assertThat(kestrel(
+                                "member",
+                                "replace",
+                                "n3",
+                                "n4",
+                                cluster.node("n3").spec().peer())
+                        .endedWith(ExitCode.INVALID)
+                        .err())
+                .contains("earlier release");
+        previous.kestrel("member", "remove", "n3", "--connect", first, "--timeout", "120");
+        cluster.stopAll();
+        cluster.killAllAndLoseSeals();
+        String folder = cluster.dir().toString();
+
+        CommandRun refused = CommandRun.of("up", "--detach", "--dir", folder).endedWith(ExitCode.FAILED);
+
+        assertThat(CommandRun.of("up", "--nodes", "7", "--dir", folder).err()).contains("has 3 nodes");
+        assertThat(refused.err()).contains("'kestrel member adopt " + folder + "'");
+        CommandRun.of("member", "adopt", folder).succeeded();
+        CommandRun.of("up", "--detach", "--dir", folder).succeeded();
+        assertThat(CommandRun.of("read", "--dir", folder).succeeded().out()).contains("seat:A1");
+    }
+}
