@@ -2,12 +2,14 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.rejoin.ClusterSize;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -82,6 +84,33 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
     /** Whether these voters have no leader, and would elect one if every folder were adopted. */
     boolean couldElectOnceAdopted() {
         return statuses.values().stream().allMatch(peer -> peer.leader().isEmpty()) && couldElect(this::worthOf);
+    }
+
+    /**
+     * Null unless a folder that awaits adoption is known to be old. One or two voters all store a change, so a later log with
+     * another voter proves that. Adopted, such a folder could lead without the rest.
+     */
+    @Nullable
+    String forOutgrownDisk() {
+        for (String voter : voters.all()) {
+            if (!(statuses.get(voter) instanceof PeerStatus small) || !small.awaitsAdoption()) continue;
+            for (PeerStatus later : statuses.values()) {
+                if (!hasOutgrown(later, small)) continue;
+                return ("%s runs on a disk from before the cluster grew: %s has a later log, in which %s vote. Do not adopt it. It "
+                                + "catches up once the others have a leader. If they elect none, stop %s, and their status will say how to go on.")
+                        .formatted(voter, later.id(), names(later.voters().all()), voter);
+            }
+        }
+        return null;
+    }
+
+    private static boolean hasOutgrown(PeerStatus later, PeerStatus small) {
+        return Objects.equals(later.history(), small.history())
+                && later.lastEntry().isAfter(small.lastEntry())
+                && !later.voters().isChanging()
+                && !small.voters().isChanging()
+                && ClusterSize.isFixed(small.voters().all().size())
+                && !small.voters().all().containsAll(later.voters().all());
     }
 
     /** Null unless they need the vote of one that awaits adoption. */

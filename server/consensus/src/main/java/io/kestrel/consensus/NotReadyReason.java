@@ -59,8 +59,9 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
 
     private String forLeader(Voters voters, String address) {
         Candidacy candidacy = context.self().rejoin().candidacy();
-        if (candidacy.isOutgrown(voters)) return NotReadyMessages.outgrown(voters, candidacy.commandLine());
         ClusterWait wait = clusterWait(voters);
+        if (wait.forOutgrownDisk() instanceof String old) return old;
+        if (candidacy.isOutgrown(voters)) return NotReadyMessages.outgrown(voters, candidacy.commandLine());
         Path folder = context.options().directory().toAbsolutePath();
         if (candidacy.log() == Candidacy.Log.OWNERLESS && wait.couldElectOnceAdopted())
             return NotReadyMessages.ownerless(folder);

@@ -80,6 +80,21 @@ class OutgrownDiskTest {
         cluster.awaitAllConfirmed();
     }
 
+    /** Adopted, it would lead alone at once. */
+    @Test
+    void nobodyAsksForItsAdoptionWhileTheLaterVotersAnswer() {
+        List.of(second, third).forEach(TestNode::kill);
+
+        cluster.nodes.forEach(TestNode::start);
+
+        for (TestNode node : cluster.nodes) {
+            cluster.await("it to say so", () -> node.waitingFor().contains("n1 runs on a disk from before"));
+            assertThat(node.waitingFor()).doesNotContain("member adopt");
+        }
+        founder.kill();
+        cluster.await("the way on", () -> second.waitingFor().contains("kestrel member vouch --all"));
+    }
+
     @Test
     void noLossIsAcceptedBesideALeaderWhoseAddressItsLogLacks() {
         markAsRefilling();
