@@ -47,7 +47,7 @@ record RejoinEpisodes(
         laggards.forEach(emptied ? Machine::wipe : Machine::rollBack);
         episode.add(Fault.COLD_START_WITH_LAGGARDS, machines.slowDisk(laggards, dice.between(50, 200)));
         episode.heal(cut);
-        vouchIfEmptyDisksLeaveTooFew(rig.allBut(laggards), episode);
+        if (emptied) vouchIfEmptyDisksLeaveTooFew(rig.allBut(laggards), episode);
         expect.majorityCarriesOn(rig.allBut(laggards), episode.toString());
         episode.healAll(dice);
     }

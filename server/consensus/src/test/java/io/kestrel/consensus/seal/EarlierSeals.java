@@ -13,14 +13,21 @@ import java.util.Objects;
 
 /** Seals as {@code 2f8ca06c} writes them. */
 public final class EarlierSeals {
+    enum Annex {
+        OWN,
+        /** A process died between its two renames. */
+        OF_ITS_SUCCESSOR,
+        OF_ANOTHER_FILE
+    }
+
     private EarlierSeals() {}
 
     /** With an annex that is another file's, so that the seal names no commit. */
     public static void rewrite(Path dataFolder) throws IOException {
-        rewrite(dataFolder, false);
+        rewrite(dataFolder, Annex.OF_ANOTHER_FILE);
     }
 
-    static void rewrite(Path dataFolder, boolean ownAnnex) throws IOException {
+    static void rewrite(Path dataFolder, Annex whose) throws IOException {
         for (Path file : SealDirectory.usual().sealsOf(dataFolder)) {
             Seal seal = Objects.requireNonNull(SealDirectory.read(file));
             Encoder out = new Encoder()
@@ -33,8 +40,8 @@ public final class EarlierSeals {
             Object key = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
             Encoder annex = new Encoder()
                     .number(1)
-                    .text(ownAnnex ? String.valueOf(key) : "another")
-                    .text("");
+                    .text(whose == Annex.OWN ? String.valueOf(key) : "another")
+                    .text(whose == Annex.OF_ITS_SUCCESSOR ? String.valueOf(key) : "");
             seal.witness().writeTo(seal.committed().writeTo(annex)).flag(seal.outweighsMark());
             Files.write(PreviousSeal.annexOf(file), Checksummed.close(annex));
         }

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
@@ -129,11 +130,12 @@ class SealerTest {
         assertThat(recalled).containsExactly(new Vote(1, "n1", LogPoint.START).havingForgotten(new LogPoint(2, 1)));
     }
 
-    @Test
-    void aSealOfThePreviousReleaseCountsWithItsLastCommit() throws IOException {
+    @ParameterizedTest
+    @EnumSource(names = {"OWN", "OF_ITS_SUCCESSOR"})
+    void aSealOfThePreviousReleaseCountsWithItsLastCommit(EarlierSeals.Annex annex) throws IOException {
         sealer.onCommitted(new LogPoint(2, 1), null);
         sealer.close();
-        EarlierSeals.rewrite(folder, true);
+        EarlierSeals.rewrite(folder, annex);
 
         assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
 

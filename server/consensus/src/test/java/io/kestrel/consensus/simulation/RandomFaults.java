@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 final class RandomFaults {
     private static final int FAULTS = 60;
     private static final int LEAST_VOTERS = 3;
+    private static final int OPERATORS_PATIENCE_MILLIS = 3000;
 
     /** A longer list would give each seed other faults, and some seeds have shown bugs. */
     private static final List<Ailment> FIRST_AILMENTS =
@@ -36,6 +37,7 @@ final class RandomFaults {
     private final Set<Machine> badDisks = new HashSet<>();
     private final Set<NodeProcess> woken = new HashSet<>();
     private boolean replacesMachines;
+    private boolean swapsVoters;
     private List<Ailment> ailments = FIRST_AILMENTS;
 
     RandomFaults(long seed, int voters, int tolerance, int spareMachines, Bug bug) {
@@ -57,6 +59,13 @@ final class RandomFaults {
         return this;
     }
 
+    /** Also replaces voters in one change, and puts back disks from every earlier membership. */
+    RandomFaults swappingVoters() {
+        swapsVoters = true;
+        cluster.whenVotersChange = () -> {};
+        return this;
+    }
+
     RandomFaults withEveryAilment() {
         ailments = List.of(Ailment.values());
         return this;
@@ -74,12 +83,12 @@ final class RandomFaults {
         cluster.network.unreliability = 0;
         cureAll();
         vouchIfAnEmptyDiskLeavesTooFew();
-        cluster.awaitHealth();
+        cluster.awaitHealth(OPERATORS_PATIENCE_MILLIS);
     }
 
     /** An empty disk adds nothing to a quorum. That is the one wait which needs an operator although every voter runs. */
     private void vouchIfAnEmptyDiskLeavesTooFew() {
-        cluster.runFor(3000);
+        cluster.runFor(OPERATORS_PATIENCE_MILLIS);
         badDisks.removeIf(this::isWhole);
         if (cluster.isHeldUpByAnEmptyDisk()) cluster.machines.forEach(this::vouchFor);
     }
@@ -112,7 +121,7 @@ final class RandomFaults {
     }
 
     private void copyDisk(Machine machine) {
-        if (isMembershipSettled())
+        if (swapsVoters || isMembershipSettled())
             copies.computeIfAbsent(machine.id, _ -> new ArrayList<>()).add(machine.disk);
     }
 
@@ -232,8 +241,22 @@ final class RandomFaults {
     private void changeVoters(Machine machine) {
         if (!changesVoters || !(leaderOrAny().process instanceof NodeProcess leader)) return;
         List<String> voters = leader.raft.voters().current();
-        if (!voters.contains(machine.id)) ask(leader.machine, Kind.ADD, machine);
+        // Five that tolerate two bad disks must stay five.
+        if (swapsVoters && (mostBadDisks > 1 || random.nextBoolean())) swap(leader, voters);
+        else if (!voters.contains(machine.id)) ask(leader.machine, Kind.ADD, machine);
         else if (voters.size() > LEAST_VOTERS) ask(leader.machine, Kind.REMOVE, machine);
+    }
+
+    private void swap(NodeProcess leader, List<String> voters) {
+        Machine newcomer = cluster.machines.stream()
+                .filter(machine -> !leader.hasVoted(machine.id))
+                .findFirst()
+                .orElse(null);
+        if (newcomer == null || voters.isEmpty()) return;
+        String leaving = pick(voters);
+        leader.resume();
+        cluster.note(leader.machine.id + " is asked to replace " + leaving + " by " + newcomer.id);
+        cluster.askToReplace(leader.machine, leaving, newcomer.id);
     }
 
     private void askLeader(Kind kind, Machine about) {

@@ -63,6 +63,12 @@ class RandomFaultsTest {
                 .withEveryAilment());
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 1", "5, 2"})
+    void norWhileVotersAreReplacedAndDisksOfEarlierMembershipsReturn(int voters, int tolerance) {
+        assertRunsAreSafeAndBusy(3, seed -> new RandomFaults(seed, voters, tolerance, 3, Bug.NONE).swappingVoters());
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(run(7, 3, 1, 2, Bug.NONE).describe())

@@ -170,9 +170,13 @@ final class SimulatedCluster {
 
     /** Until every voter is confirmed, and a sale has committed since. */
     void awaitHealth() {
+        awaitHealth(0);
+    }
+
+    void awaitHealth(long waitedMillis) {
         await(
                 "every voter to be confirmed",
-                30_000,
+                30_000 - waitedMillis,
                 () -> checker.committedCount() > 0
                         && checker.voters().all().stream()
                                 .allMatch(id -> machine(id).isConfirmed()));
