@@ -4,8 +4,8 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.lab.tools.Programs;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +29,7 @@ record PreviousRelease(Path lib) {
         Path cache = Path.of(Objects.requireNonNullElse(
                 System.getenv("XDG_CACHE_HOME"), System.getProperty("user.home") + "/.cache"));
         Path lib = cache.resolve("kestrel-release-" + COMMIT);
-        Toolchain.holding(Files.createDirectories(cache).resolve(lib.getFileName() + ".lock"), () -> {
+        Programs.holding(Files.createDirectories(cache).resolve(lib.getFileName() + ".lock"), () -> {
             if (!Files.isDirectory(lib)) build(cache, lib);
         });
         return new PreviousRelease(lib);
@@ -43,7 +43,7 @@ record PreviousRelease(Path lib) {
     void kestrel(String... arguments) {
         List<String> command = new ArrayList<>(List.of(NodeSpec.java(), "-cp", classPath(), NodeSpec.MAIN_CLASS));
         command.addAll(List.of(arguments));
-        Toolchain.run(ROOT, command.toArray(String[]::new));
+        Programs.run(ROOT, command.toArray(String[]::new));
     }
 
     private String classPath() {
@@ -53,8 +53,8 @@ record PreviousRelease(Path lib) {
     /** A shallow or partial clone, or a copy of the sources, lacks the commit's files. That skips the test, even in CI. */
     private static void exportOrSkip(Path tar) {
         try {
-            Toolchain.run(ROOT, "git", "archive", "--output", tar.toString(), COMMIT);
-        } catch (AssertionError | UncheckedIOException lacking) {
+            Programs.run(ROOT, "git", "archive", "--output", tar.toString(), COMMIT);
+        } catch (Programs.Failure lacking) {
             new Skips(false).because("The upgrade from " + COMMIT + " was not tested: git does not have that commit.");
         }
     }
@@ -64,11 +64,11 @@ record PreviousRelease(Path lib) {
         Path sources = Files.createTempDirectory(cache, "kestrel-sources-").toAbsolutePath();
         try {
             exportOrSkip(sources.resolve("sources.tar"));
-            Toolchain.run(sources, "tar", "-xf", "sources.tar");
+            Programs.run(sources, "tar", "-xf", "sources.tar");
             String maven = "mvn -B -q -Pdist -Dmaven.test.skip -pl server/cli -am package";
             List<String> command = new ArrayList<>(List.of("env", "JAVA_HOME=" + System.getProperty("java.home")));
             command.addAll(List.of(maven.split(" ")));
-            Toolchain.run(FOR_A_BUILD, sources, command.toArray(String[]::new));
+            Programs.run(FOR_A_BUILD, sources, command.toArray(String[]::new));
             Files.move(sources.resolve("server/cli/target/lib"), lib, ATOMIC_MOVE);
         } finally {
             Folders.delete(sources);

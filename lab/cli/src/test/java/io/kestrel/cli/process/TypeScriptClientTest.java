@@ -2,6 +2,7 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.lab.tools.ClientBuilds;
 import io.kestrel.model.Query;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,12 +11,12 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 
 final class TypeScriptClientTest extends ClientScenarios {
-    private static final Path FOLDER = Path.of("../../clients/typescript");
+    private static final Path FOLDER = ClientBuilds.typeScriptFolder();
 
     @BeforeAll
     static void build() {
-        Toolchain.prepare(FOLDER, "npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund");
-        Toolchain.run(FOLDER, "npm", "run", "build");
+        Toolchain.prepare("typescript", ClientBuilds::installTypeScript);
+        ClientBuilds.buildTypeScript();
     }
 
     @Override

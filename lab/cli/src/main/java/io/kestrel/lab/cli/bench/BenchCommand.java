@@ -5,6 +5,7 @@ import io.kestrel.lab.bench.aged.AgedScenario;
 import io.kestrel.lab.bench.fleet.FleetScenario;
 import io.kestrel.lab.bench.fleet.Host;
 import io.kestrel.lab.bench.floor.FloorScenario;
+import io.kestrel.lab.bench.interfaces.InterfacesScenario;
 import io.kestrel.lab.bench.onsale.FailoverScenario;
 import io.kestrel.lab.bench.onsale.Fault;
 import io.kestrel.lab.bench.onsale.OnSaleScenario;
@@ -191,6 +192,11 @@ public final class BenchCommand {
     @Command(description = "The on-sale feeds a read view in PostgreSQL on two instances, and one is killed.")
     int views(@Mixin BenchRunner runner) {
         return runner.run(new ViewsScenario());
+    }
+
+    @Command(description = "Each operation through each client and protocol, and import, export, backup and restore.")
+    int interfaces(@Mixin BenchRunner runner) {
+        return runner.run(new InterfacesScenario());
     }
 
     @Command(description = "The on-sale on logs of 1, 10 and 100 million events, with cold caches.")

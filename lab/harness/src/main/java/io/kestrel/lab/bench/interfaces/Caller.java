@@ -1,0 +1,24 @@
+package io.kestrel.lab.bench.interfaces;
+
+import io.kestrel.model.Event;
+import io.kestrel.model.StoredEvent;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** One interface, as a Java program would use it. Any thread may call; a call that gets no answer throws. */
+interface Caller extends AutoCloseable {
+    /** Returns the position of the last event, as does {@link #decide}. */
+    long append(List<Event> events);
+
+    /** Reads the call's facts, appends on the condition that they still hold, and starts again after a conflict. */
+    long decide(Deciding.Count call);
+
+    List<StoredEvent> read(String tag);
+
+    /** Gives {@code wantsMore} each event with the tag until it says no. It throws once {@code limit} has passed. */
+    void subscribe(String tag, long after, Duration limit, Predicate<StoredEvent> wantsMore);
+
+    @Override
+    void close();
+}

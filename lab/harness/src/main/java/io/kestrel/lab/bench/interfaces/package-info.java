@@ -1,0 +1,2 @@
+/** The same operations through every interface, side by side. */
+package io.kestrel.lab.bench.interfaces;
