@@ -156,7 +156,7 @@ final class Feed<T> {
         return leg != null && leg.node.equals(node);
     }
 
-    /** A subscription that began on a voter, before any read replica was known or well, carries on from one. */
+    /** A subscription carries on from the node that a new one would get, such as a read replica that was not known before. */
     void leaveVoter() {
         if (leg == null || !leg.node.voter || source.isFinite()) return;
         dropLeg();

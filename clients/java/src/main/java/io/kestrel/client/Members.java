@@ -21,6 +21,7 @@ final class Members {
     private static final int INCOMPLETE_REFRESH_TICKS = Loop.ticksIn(500);
     private static final int REPLICAS_KEPT = 2;
     private static final int ONE_IN_THIS_MANY_HELP = 3;
+    private static final int FOLLOWERS_THAT_NEED_NO_HELP = 2;
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
 
     private final Route route;
@@ -235,12 +236,29 @@ final class Members {
             forget(node, "it has left the cluster");
         }
         renewReplicas(status);
+        relieveLeader();
         refreshIn(REFRESH_TICKS);
         // Choosing again gives a node that has returned, or joined, its share of the reads.
         reader = choose();
         // Any voter may be the next leader, and a failover is no time to be making connections.
         for (Node node : nodes.values()) {
             if (node.member && node.voter) ping(node);
+        }
+    }
+
+    /**
+     * A subscription is on the leader if it began before that was known, or was elected. One to the whole log costs it as many
+     * bytes as a follower does. Clients refresh at different times, so a new leader does not shed them all at once.
+     */
+    private void relieveLeader() {
+        Node busiest = leader;
+        if (busiest == null) return;
+        long followers = snapshot.stream()
+                .filter(node -> node.voter && !node.equals(busiest) && servesWell(node))
+                .count();
+        if (followers < FOLLOWERS_THAT_NEED_NO_HELP) return;
+        for (Feed<?> feed : List.copyOf(route.feeds)) {
+            if (feed.isOn(busiest)) feed.leaveVoter();
         }
     }
 
