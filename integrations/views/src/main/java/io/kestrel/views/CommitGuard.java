@@ -33,13 +33,15 @@ final class CommitGuard {
     }
 
     private final Connection real;
+    private final SqlScript syntax;
     private final Step beforeUse;
     private final Step beforeStatement;
     private final Connection guarded;
 
     /** @param beforeUse comes before each call of the guarded connection */
-    CommitGuard(Connection real, Step beforeUse, Step beforeStatement) {
+    CommitGuard(Connection real, SqlScript syntax, Step beforeUse, Step beforeStatement) {
         this.real = real;
+        this.syntax = syntax;
         this.beforeUse = beforeUse;
         this.beforeStatement = beforeStatement;
         this.guarded = (Connection) proxy(Connection.class, real, null);
@@ -54,8 +56,8 @@ final class CommitGuard {
     }
 
     /** Returns how many statements the text has. */
-    static int requireNoEnd(String text) throws SQLException {
-        List<String> statements = SqlScript.statements(text);
+    static int requireNoEnd(SqlScript syntax, String text) throws SQLException {
+        List<String> statements = syntax.statements(text);
         for (String statement : statements) {
             if (ENDS.matcher(statement).lookingAt()) throw refusal("run " + statement);
         }
@@ -98,14 +100,14 @@ final class CommitGuard {
                 || (name.equals("rollback") && arguments.length == 0)
                 || (name.equals("setAutoCommit") && arguments[0].equals(true));
         if (ends) throw refusal("call " + name);
-        if (name.startsWith("prepare") && arguments[0] instanceof String text) requireNoEnd(text);
+        if (name.startsWith("prepare") && arguments[0] instanceof String text) requireNoEnd(syntax, text);
         beforeUse.run();
     }
 
     private void beforeCallOfStatement(String name, Object[] arguments) throws SQLException {
         boolean executes = name.startsWith("execute");
         if ((executes || name.equals("addBatch")) && arguments.length > 0 && arguments[0] instanceof String text)
-            requireNoEnd(text);
+            requireNoEnd(syntax, text);
         if (executes) beforeStatement.run();
     }
 

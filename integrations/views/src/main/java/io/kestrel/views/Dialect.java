@@ -24,6 +24,8 @@ sealed interface Dialect permits PostgresDialect, SqliteDialect {
         };
     }
 
+    SqlScript syntax();
+
     /** Whether a transaction that writes keeps all others from writing, and not only from its own rows. */
     boolean hasOneWriter();
 

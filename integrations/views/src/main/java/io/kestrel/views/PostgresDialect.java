@@ -42,6 +42,11 @@ final class PostgresDialect implements Dialect {
     private final PostgresSessions sessions = new PostgresSessions();
 
     @Override
+    public SqlScript syntax() {
+        return SqlScript.POSTGRESQL;
+    }
+
+    @Override
     public boolean hasOneWriter() {
         return false;
     }

@@ -5,35 +5,33 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Finds the statements in a text, as PostgreSQL and SQLite do. */
-final class SqlScript {
-    private static final Pattern TOKEN = Pattern.compile(
-            String.join(
-                    "|",
-                    ";",
-                    "/\\*",
-                    "--[^\\r\\n]*+",
-                    "'[^']*+'",
-                    "\"[^\"]*+\"",
-                    "`[^`]*+`",
-                    "(?<![\\w$])[eE]'(?:[^'\\\\]++|\\\\.|'')*+'",
-                    "(?<![\\w$])(\\$\\w*+\\$).*?\\1"),
-            Pattern.DOTALL);
+/** Finds the statements in a text, as each database does. They differ in what is a quote or a comment. */
+enum SqlScript {
+    POSTGRESQL(
+            "/\\*|--[^\\r\\n]*+|(?<![\\w$])[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|(?<![\\w$])(\\$\\w*+\\$).*?\\1",
+            "CREATE\\s++(OR\\s++REPLACE\\s++)?(FUNCTION|PROCEDURE)\\b.*\\bBEGIN\\s++ATOMIC\\b"),
+    SQLITE(
+            "/\\*.*?(?:\\*/|\\z)|--[^\\n]*+|`[^`]*+`|\\[[^\\]]*+]",
+            "CREATE\\s++(TEMP(ORARY)?\\s++)?TRIGGER\\b.*\\bBEGIN\\b");
+
+    private final Pattern tokens;
 
     /** The statements in the body of a trigger or function belong to the one that creates it, up to their {@code END}. */
-    private static final Pattern OPENS_A_BODY =
-            Pattern.compile("(?is)CREATE\\b.*?(\\bTRIGGER\\b.*\\bBEGIN\\b|\\bBEGIN\\s++ATOMIC\\b)");
+    private final Pattern opensABody;
 
-    private SqlScript() {}
+    SqlScript(String ownTokens, String opensABody) {
+        this.tokens = Pattern.compile(";|'[^']*+'|\"[^\"]*+\"|" + ownTokens, Pattern.DOTALL);
+        this.opensABody = Pattern.compile(opensABody, Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+    }
 
     /** Each is without its comments and whatever it has in quotes. None is blank. */
-    static List<String> statements(String text) {
+    List<String> statements(String text) {
         StringBuilder bare = new StringBuilder();
-        Matcher token = TOKEN.matcher(text);
+        Matcher token = tokens.matcher(text);
         int at = 0;
         while (token.find(at)) {
             bare.append(text, at, token.start()).append(token.group().equals(";") ? ';' : ' ');
-            at = token.group().equals("/*") ? endOfComment(text, token.end()) : token.end();
+            at = this == POSTGRESQL && token.group().equals("/*") ? endOfComment(text, token.end()) : token.end();
         }
         List<String> statements = new ArrayList<>();
         boolean inABody = false;
@@ -42,13 +40,13 @@ final class SqlScript {
             if (inABody) inABody = !statement.equalsIgnoreCase("END");
             else if (!statement.isEmpty()) {
                 statements.add(statement);
-                inABody = OPENS_A_BODY.matcher(statement).lookingAt();
+                inABody = opensABody.matcher(statement).lookingAt();
             }
         }
         return statements;
     }
 
-    /** Comments nest. */
+    /** PostgreSQL's comments nest. */
     private static int endOfComment(String text, int from) {
         int at = from;
         for (int depth = 1; depth > 0 && at < text.length(); ) {

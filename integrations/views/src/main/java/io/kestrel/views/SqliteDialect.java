@@ -55,6 +55,11 @@ final class SqliteDialect implements Dialect {
     }
 
     @Override
+    public SqlScript syntax() {
+        return SqlScript.SQLITE;
+    }
+
+    @Override
     public boolean hasOneWriter() {
         return true;
     }

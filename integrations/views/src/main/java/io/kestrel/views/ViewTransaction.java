@@ -40,7 +40,7 @@ public final class ViewTransaction {
         this.connection = connection;
         this.dialect = dialect;
         this.stillOpen = stillOpen;
-        this.guard = new CommitGuard(connection, this::beforeUseOfConnection, this::beforeStatement);
+        this.guard = new CommitGuard(connection, dialect.syntax(), this::beforeUseOfConnection, this::beforeStatement);
     }
 
     /**
@@ -110,7 +110,7 @@ public final class ViewTransaction {
     }
 
     private Prepared prepare(String statement) throws SQLException {
-        int statements = CommitGuard.requireNoEnd(statement);
+        int statements = CommitGuard.requireNoEnd(dialect.syntax(), statement);
         return new Prepared(connection.prepareStatement(Tables.resolve(view, statement)), statements);
     }
 
