@@ -28,7 +28,9 @@ public record Misreading(Pattern sign, String problem) {
                                     "has quotes, which would be part of the value. Remove them"),
                             of("[,;]\\z", "ends in a separator. Remove that"),
                             of("\\$[\\w{(]", "names a variable, which only a shell expands. Write its value"),
-                            of("\\A=|\\s=\\s", "holds a second '='. Give each setting a line of its own")))
+                            of(
+                                    "\\A=|\\s=\\s|[^,\\s]\\s+[\\w-]+=",
+                                    "holds a second '='. Give each setting a line of its own")))
             .toList();
 
     /** What is wrong with it and how to mend that, or null. It does not repeat the text, which may be a secret. */

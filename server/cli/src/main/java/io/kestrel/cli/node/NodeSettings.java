@@ -22,8 +22,8 @@ import picocli.CommandLine.ParameterException;
 final class NodeSettings implements IDefaultValueProvider {
     static final String CONFIG = "--config";
 
-    /** At the end of a line, a backslash only continues it. */
-    private static final Pattern ESCAPE = Pattern.compile("(?m)^(?!\\h*[#!]).*\\\\(?!$)");
+    /** A backslash may only continue a list. Elsewhere it would be dropped, or would join the next setting to a value. */
+    private static final Pattern ESCAPE = Pattern.compile("(?m)^(?!\\h*[#!]).*(\\\\(?!$)|[^,=\\h]\\h*\\\\$)");
 
     private final Map<String, String> environment;
 
@@ -79,7 +79,8 @@ final class NodeSettings implements IDefaultValueProvider {
             if (ESCAPE.matcher(text).find())
                 throw refusal(
                         command,
-                        file + " has a backslash within a setting, which would be dropped. Write paths with /.");
+                        file + " has a backslash within a setting, which would be dropped. Write paths with /,"
+                                + " and continue a line only after a comma.");
             settings.load(new StringReader(text));
         } catch (CharacterCodingException _) {
             throw refusal(command, file + " is not UTF-8. Save it in that encoding.");

@@ -64,7 +64,10 @@ class NodeOptionsTest {
                         entry("data == /big", "second '='"),
                         entry("data = /big\u00a0", "invisible"),
                         entry("data = /big\\disk", "backslash"),
-                        entry("data = /big\\\nid = n1", "second '='"),
+                        entry("data = /big\\\nid = n1", "backslash"),
+                        entry("data=/big\\\r\narchive=/backups", "backslash"),
+                        entry("data = /big id = n1", "second '='"),
+                        entry("data=/big archive=/backups", "second '='"),
                         entry("data = /big\ndata = /small", "twice"))
                 .forEach((lines, cause) -> assertThatThrownBy(() -> parseFile(dir, Map.of(), lines), lines)
                         .hasMessageContaining(cause)
