@@ -1,6 +1,7 @@
 package io.kestrel.client.records;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
@@ -9,23 +10,29 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
-import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
+import com.fasterxml.jackson.databind.ser.BeanSerializer;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
+import com.fasterxml.jackson.databind.ser.PropertyWriter;
+import com.fasterxml.jackson.databind.ser.ResolvableSerializer;
 import com.fasterxml.jackson.databind.type.MapType;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.file.Path;
 import java.sql.Date;
 import java.sql.Time;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Refuses the values of which Jackson would silently write only a part. */
 final class LossGuard extends BeanSerializerModifier {
@@ -33,25 +40,34 @@ final class LossGuard extends BeanSerializerModifier {
     private static final int MILLIS_PER_SECOND = 1_000;
 
     /** Jackson writes what an ordinary class shows through getters and public fields, and skips the rest. */
-    @Override
-    public List<BeanPropertyWriter> changeProperties(
-            SerializationConfig config, BeanDescription bean, List<BeanPropertyWriter> written) {
-        if (written.isEmpty()) return written; // Jackson refuses it, or writes it in some other way.
-        for (Class<?> type = bean.getBeanClass(); type != null; type = type.getSuperclass()) {
+    private static JsonSerializer<?> withEveryField(Class<?> beanClass, BeanSerializer usual) {
+        List<PropertyWriter> written = new ArrayList<>();
+        usual.properties().forEachRemaining(written::add);
+        List<Field> unnamed = new ArrayList<>();
+        int spareProperties = written.size();
+        for (Class<?> type = beanClass; type != null; type = type.getSuperclass()) {
             for (Field field : type.getDeclaredFields()) {
-                if (isState(field) && written.stream().noneMatch(property -> shows(property, field)))
-                    throw new IllegalArgumentException(type.getName() + "." + field.getName()
-                            + " would be left out. Give it a getter, mark it transient, or use a record.");
+                if (!isState(field)) continue;
+                if (written.stream().anyMatch(property -> shows(property, field))) spareProperties--;
+                else unnamed.add(field);
             }
         }
-        return written;
+        // Such a field would come back for as long as it had its first value, and so pass the application's tests.
+        if (!unnamed.isEmpty() && unnamed.size() > spareProperties)
+            throw new IllegalArgumentException(leftOut(unnamed.get(0)));
+        return unnamed.isEmpty() ? usual : new FieldsThatComeBack(usual, unnamed);
+    }
+
+    private static String leftOut(Field field) {
+        return field.getDeclaringClass().getName() + "." + field.getName()
+                + " would be left out. Give it a getter of its name, mark it transient, or use a record.";
     }
 
     private static boolean isState(Field field) {
         return !field.isSynthetic() && (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0;
     }
 
-    private static boolean shows(BeanPropertyWriter property, Field field) {
+    private static boolean shows(PropertyWriter property, Field field) {
         return property.getName().equalsIgnoreCase(field.getName())
                 || property.getMember().getName().equals(field.getName());
     }
@@ -60,6 +76,15 @@ final class LossGuard extends BeanSerializerModifier {
     public JsonSerializer<?> modifySerializer(
             SerializationConfig config, BeanDescription bean, JsonSerializer<?> usual) {
         Class<?> type = bean.getBeanClass();
+        if (usual instanceof BeanSerializer ofBean) return withEveryField(type, ofBean);
+        if (Path.class.isAssignableFrom(type))
+            return new Only<Path>(
+                    usual, Path::isAbsolute, "a relative Path would be stored as an absolute one. Use a String.");
+        if (type == Pattern.class)
+            return new Only<Pattern>(
+                    usual,
+                    pattern -> Pattern.compile(pattern.pattern()).flags() == pattern.flags(),
+                    "a Pattern would lose its flags. Write them into it, as in (?i).");
         if (Time.class.isAssignableFrom(type))
             return new Only<Time>(
                     usual,
@@ -122,6 +147,43 @@ final class LossGuard extends BeanSerializerModifier {
         public void serialize(T value, JsonGenerator json, SerializerProvider provider) throws IOException {
             if (!isWrittenWhole.test(value)) throw JsonMappingException.from(json, otherwise);
             usual.serialize(value, json, provider);
+        }
+    }
+
+    /** A getter may show a field under another name. Reading the object back tells that from a field that is lost. */
+    private static final class FieldsThatComeBack extends JsonSerializer<Object> implements ResolvableSerializer {
+        private final BeanSerializer usual;
+        private final List<Field> fields;
+
+        FieldsThatComeBack(BeanSerializer usual, List<Field> fields) {
+            this.usual = usual;
+            this.fields = fields;
+        }
+
+        @Override
+        public void resolve(SerializerProvider provider) throws JsonMappingException {
+            usual.resolve(provider);
+        }
+
+        @Override
+        public void serialize(Object bean, JsonGenerator json, SerializerProvider provider) throws IOException {
+            try (TokenBuffer alone = new TokenBuffer(json.getCodec(), false)) {
+                usual.serialize(bean, alone, provider);
+                for (Field field : fields) {
+                    if (!comesBack(field, bean, alone.asParser()))
+                        throw JsonMappingException.from(json, leftOut(field));
+                }
+                alone.serialize(json);
+            }
+        }
+
+        private static boolean comesBack(Field field, Object bean, JsonParser written) throws IOException {
+            try (written) {
+                return field.trySetAccessible()
+                        && Objects.deepEquals(field.get(bean), field.get(written.readValueAs(bean.getClass())));
+            } catch (JsonProcessingException | IllegalAccessException unreadable) {
+                return false;
+            }
         }
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.sql.Date;
 import java.sql.Time;
 import java.sql.Timestamp;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** An event holds all that it was made from, or is not made. */
@@ -35,6 +37,18 @@ class WholeOrRefusedTest {
 
     public static final class Price extends Money {
         final String currency = "EUR";
+    }
+
+    public static final class Seat {
+        private String mLabel = "";
+
+        public String getName() {
+            return mLabel.strip();
+        }
+
+        public void setName(String name) {
+            mLabel = name;
+        }
     }
 
     sealed interface Payment {}
@@ -92,6 +106,25 @@ class WholeOrRefusedTest {
     void aFieldThatWouldBeLeftOutIsRefused() {
         isRefused(new Noted(List.of(new Price())), "Price.currency");
         assertThat(json(new Noted(new Money()))).isEqualTo("{\"value\":{\"cents\":8000}}");
+    }
+
+    @Test
+    void aFieldThatIsShownUnderAnotherNameIsStored() {
+        record Held(Seat seat) {}
+        var seat = new Seat();
+        seat.setName("A1");
+        assertThat(json(new Held(seat))).isEqualTo("{\"seat\":{\"name\":\"A1\"}}");
+        seat.setName(" A1");
+        isRefused(new Held(seat), "Seat.mLabel");
+    }
+
+    @Test
+    void aPathOrAPatternThatWouldMeanSomethingElseIsRefused() {
+        record Filed(Path at) {}
+        isRefused(new Filed(Path.of("tickets/A1.pdf")), "relative");
+        comesBack(new Filed(Path.of("/tickets/A1.pdf")));
+        isRefused(new Noted(Pattern.compile("a.*", Pattern.CASE_INSENSITIVE)), "flags");
+        assertThat(json(new Noted(Pattern.compile("(?i)a.*")))).isEqualTo("{\"value\":\"(?i)a.*\"}");
     }
 
     @Test
