@@ -140,9 +140,14 @@ public final class Admin {
      * argument until it returns: only then can no delayed copy undo a later change.
      */
     public Position change(RuleChange change) {
+        return change(change, () -> {});
+    }
+
+    /** @param beforeSending runs before each attempt, and must not block. If it never ran, this call has changed nothing. */
+    public Position change(RuleChange change, Runnable beforeSending) {
         Limits.validate(change);
         try {
-            return Position.of(askUntilTimeout(AdminGrpc.getChangeRuleMethod(), RuleWire.toWire(change))
+            return Position.of(askUntilTimeout(AdminGrpc.getChangeRuleMethod(), RuleWire.toWire(change), beforeSending)
                     .getPosition());
         } catch (UnavailableException e) {
             throw new UnavailableException(
@@ -220,8 +225,13 @@ public final class Admin {
                 firstToAnswer(nodes).thenCompose(first -> Unary.call(route, first.node(), method, request, timeout))));
     }
 
-    /** For calls that are safe to repeat. A {@link NodeHandle} still makes only one attempt. */
     private <Q extends MessageLite, A> A askUntilTimeout(MethodDescriptor<Q, A> method, Q request) {
+        return askUntilTimeout(method, request, () -> {});
+    }
+
+    /** For calls that are safe to repeat. A {@link NodeHandle} still makes only one attempt. */
+    private <Q extends MessageLite, A> A askUntilTimeout(
+            MethodDescriptor<Q, A> method, Q request, Runnable beforeSending) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         boolean inDoubt = false;
         while (true) {
@@ -237,6 +247,7 @@ public final class Admin {
                     return clusterFound(node, within)
                             .thenCompose(found -> {
                                 sent.set(true);
+                                beforeSending.run();
                                 return Unary.call(
                                         route, node, method, request, Duration.ofNanos(endNanos - System.nanoTime()));
                             })

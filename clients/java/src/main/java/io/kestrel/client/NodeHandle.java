@@ -14,10 +14,12 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One node, one attempt: no retries, no last-seen position and no pinned history. It shows exactly what that node says,
+ * One node, one attempt: no retries, no last-seen position, and no history unless it is given one. It shows exactly what that node says,
  * for tests and tools. An append that never left this process is Refused; one that did and got no answer is Unknown.
  */
 public final class NodeHandle implements AutoCloseable {
@@ -35,7 +37,13 @@ public final class NodeHandle implements AutoCloseable {
 
     /** Connects when first used, and again after any failure. */
     public static NodeHandle open(ClientRuntime runtime, String address, Credentials credentials) {
-        Route route = new SingleRoute(runtime.nextLoop(), AddressList.requireAddress(address), credentials);
+        return open(runtime, address, credentials, null);
+    }
+
+    /** @param history if given, a node of any other turns each call away */
+    public static NodeHandle open(
+            ClientRuntime runtime, String address, Credentials credentials, @Nullable UUID history) {
+        Route route = new SingleRoute(runtime.nextLoop(), AddressList.requireAddress(address), credentials, history);
         route.start();
         return new NodeHandle(address, route);
     }

@@ -2,6 +2,8 @@ package io.kestrel.client;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** One node and one attempt. */
 final class SingleRoute extends Route {
@@ -10,7 +12,11 @@ final class SingleRoute extends Route {
     private final Node node;
 
     SingleRoute(Loop loop, String address, Credentials credentials) {
-        super(loop, credentials, new Pin(null), Integer.MAX_VALUE);
+        this(loop, address, credentials, null);
+    }
+
+    SingleRoute(Loop loop, String address, Credentials credentials, @Nullable UUID history) {
+        super(loop, credentials, new Pin(history), Integer.MAX_VALUE);
         this.node = new Node(address, this);
     }
 

@@ -192,7 +192,12 @@ class TwoLocalClustersTest extends RealProcessTest {
                 "bench onsale --scale 0.01 --seconds 1 --reports " + dir.resolve("reports"))) {
             for (String list : List.of(all, all.substring(0, all.indexOf('@') + 1) + stray)) {
                 CommandRun run = CommandRun.of((command + " --connect " + list).split(" "));
-                assertThat(run.exitCode()).as(command + ": " + run.err()).isNotEqualTo(ExitCode.OK);
+                var exitCode = assertThat(run.exitCode()).as(command + ": " + run.err());
+                boolean reachesTheEmptyVoter = anEmptyVoterRuns && list.equals(all);
+                if (reachesTheEmptyVoter && command.equals("verify")) exitCode.isEqualTo(ExitCode.FAILED);
+                else exitCode.isIn(ExitCode.INVALID, ExitCode.UNAVAILABLE);
+                if (!reachesTheEmptyVoter)
+                    assertThat(run.out() + run.err()).as(command).containsIgnoringCase("no node of the cluster");
             }
         }
         assertThat(stranger.awaitReady().head().value()).isZero();

@@ -10,6 +10,7 @@ import io.kestrel.model.RuleChange;
 import io.kestrel.model.UnavailableException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,9 +27,14 @@ final class ChangeKey {
     Position settle(Admin admin, String name, @Nullable Rule rule) {
         var change = new RuleChange(name, rule, Objects.requireNonNullElseGet(given, Keys::next));
         Position position;
+        // A key that is given may have been sent by an earlier command.
+        var mayHaveBeenSent = new AtomicBoolean(given != null);
         try {
-            position = admin.change(change);
+            position = admin.change(change, () -> mayHaveBeenSent.set(true));
         } catch (UnavailableException e) {
+            if (!mayHaveBeenSent.get())
+                throw new CommandFailure(
+                        ExitCode.UNAVAILABLE, "No node of the cluster is ready, so nothing was changed.");
             throw new CommandFailure(
                     ExitCode.UNKNOWN,
                     "%s\nTo settle it, repeat this command with --key %s\nUntil then it could undo a later change."

@@ -29,11 +29,13 @@ import org.jspecify.annotations.Nullable;
  * What each node of one cluster says about itself: those at the given addresses, and the members that they know. A node of
  * another cluster may have the address of a member that is down, and its id too. It counts as no answer.
  *
+ * @param cluster the one that was named or found, if any
  * @param answers by gRPC address; empty for a node that did not answer
  * @param strangers the nodes of other clusters, by gRPC address
  * @param refusal why it is not known which cluster is meant, or why that one is not there
  */
 record ClusterProbe(
+        @Nullable ClusterId cluster,
         Map<String, Optional<NodeStatus>> answers,
         Map<String, NodeStatus> strangers,
         @Nullable String refusal) {
@@ -45,10 +47,16 @@ record ClusterProbe(
         return of(connection).unlessRefused();
     }
 
-    /** For a command whose timeout is meant for its work, which must not be spent on one silent node. */
-    static ClusterProbe beforeAChange(ConnectOptions connection) {
+    /**
+     * For a command whose timeout is meant for its work, which must not be spent on one silent node.
+     *
+     * @param found the cluster that the command has found so far, to which it keeps
+     */
+    static ClusterProbe beforeAChange(ConnectOptions connection, @Nullable ClusterId found) {
         Duration timeout = Collections.min(List.of(TIMEOUT, connection.timeoutOr(TIMEOUT)));
-        return of(connection, connection.running(), timeout).unlessRefused();
+        AddressList given = connection.running();
+        return of(connection, found == null ? given : new AddressList(found, given.addresses()), timeout)
+                .unlessRefused();
     }
 
     static ClusterProbe of(ConnectOptions connection) {
@@ -88,6 +96,7 @@ record ClusterProbe(
                         cluster = ClusterId.ofAll(heard(answers)).orElse(null);
                 } catch (InvalidRequestException several) {
                     return new ClusterProbe(
+                            null,
                             answers,
                             Map.of(),
                             "The addresses " + several.answer().message() + ".");
@@ -116,7 +125,7 @@ record ClusterProbe(
         strangers.keySet().forEach(address -> own.put(address, Optional.empty()));
         boolean onlyStrangers = !strangers.isEmpty() && strangers.size() == all.size();
         return new ClusterProbe(
-                own, strangers, onlyStrangers ? "No node of the cluster " + cluster + " answers." : null);
+                cluster, own, strangers, onlyStrangers ? "No node of the cluster " + cluster + " answers." : null);
     }
 
     private static Map<String, NodeStatus> heard(Map<String, Optional<NodeStatus>> answers) {

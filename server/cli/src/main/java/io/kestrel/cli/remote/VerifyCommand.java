@@ -130,7 +130,7 @@ public final class VerifyCommand implements Callable<Integer> {
         var result = new CompletableFuture<Verification>();
         try {
             new AdminCall(connection, output)
-                    .ask(probe, id, id + " is reading its data", admin -> result.complete(admin.verify()));
+                    .askInAnyHistory(probe, id, id + " is reading its data", admin -> result.complete(admin.verify()));
             return result.join();
         } catch (CommandFailure | UnavailableException failure) {
             return new Verification(
