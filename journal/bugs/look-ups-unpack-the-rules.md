@@ -22,4 +22,5 @@ fix.
 
 ## Cost
 
-Blocks are a little emptier. The format is the same.
+We thought: blocks that are a little emptier. But the setting, `block_size_deviation=99`, also cut the partitions of filters
+to 164 bytes. It has been [replaced](../cold-index.md): the rules now begin with a part that is just large enough to close the block.

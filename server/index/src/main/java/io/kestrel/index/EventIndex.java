@@ -11,6 +11,7 @@ import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.flush.FileRewriter;
 import io.kestrel.index.flush.Flusher;
 import io.kestrel.index.flush.MemtableWriter;
 import io.kestrel.index.memtable.BatchDigest;
@@ -23,6 +24,7 @@ import io.kestrel.index.rocks.CheckedMark;
 import io.kestrel.index.rocks.IndexFolder;
 import io.kestrel.index.rocks.IndexScrubber;
 import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.rocks.OutdatedFiles;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -61,6 +63,7 @@ public final class EventIndex implements AutoCloseable {
     private final CompletableFuture<UncheckedIOException> failure = new CompletableFuture<>();
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile boolean checked;
+    private volatile @Nullable FileRewriter rewriter;
 
     private EventIndex(IndexStore database, IndexOptions options, SyncedLog log, ChainHead origin) {
         this.database = database;
@@ -77,6 +80,7 @@ public final class EventIndex implements AutoCloseable {
                 : database.get(ContentDigest.key(), value -> ContentDigest.decode(value, stored.head()));
         var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules(), digest);
         this.memory = new MemtableList(options, checkpoint, flushed, typeCodes, horizon, this::requireWritable);
+        if (files.rulesNeedStoringAgain()) memory.storeRulesAgain();
         this.flusher = new Flusher(
                 database,
                 files,
@@ -100,7 +104,9 @@ public final class EventIndex implements AutoCloseable {
 
     /** For a log that does not begin at position 1: {@code origin} is the head that its first batch follows. */
     public static EventIndex open(Path folder, IndexOptions options, SyncedLog log, ChainHead origin) {
-        EventIndex index = openWithoutFlushing(folder, options, log, origin);
+        IndexFolder.prepare(folder);
+        var store = new RocksStore(folder, options);
+        EventIndex index = openWithoutFlushing(store, options, log, origin);
         try {
             index.checked = CheckedMark.isIn(folder);
             if (index.files.checkpoint() == null) index.markChecked();
@@ -111,6 +117,10 @@ public final class EventIndex implements AutoCloseable {
         // A sweep moves postings, so an audit could not be resumed after it.
         index.flusher.haveSweepsWait(!index.checked);
         index.flusher.start();
+        var rewriter = new FileRewriter(new OutdatedFiles(store), index.flusher::stopIfTheDiskHasFailed);
+        index.rewriter = rewriter;
+        var _ = index.failure.thenRun(rewriter::stop);
+        rewriter.start();
         return index;
     }
 
@@ -346,6 +356,7 @@ public final class EventIndex implements AutoCloseable {
     void close(boolean flush) {
         if (!closed.compareAndSet(false, true)) return;
         try {
+            if (rewriter instanceof FileRewriter running) running.stop();
             memory.close();
             flusher.stop(flush);
         } finally {

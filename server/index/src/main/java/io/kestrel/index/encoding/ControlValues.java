@@ -6,6 +6,7 @@ import io.kestrel.log.batch.ControlCodec;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.Limits;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
 import java.lang.foreign.Arena;
@@ -26,6 +27,15 @@ public final class ControlValues {
     /** No value can have over 2 GiB, and RocksDB holds each whole. */
     private static final long PART_BYTES = 64 << 20;
 
+    /**
+     * The size of the files' blocks. RocksDB adds an entry of any size to a block that is not yet full, and a look-up unpacks
+     * the whole block. So the first part is only just this large: it closes the block of the tags before it.
+     */
+    public static final int BLOCK_BYTES = 4096;
+
+    /** More than a block and the largest rule. */
+    private static final long MOST_LEADING_BYTES = 2L * Limits.RULE_TYPES * Limits.NAME_BYTES;
+
     /** What that key holds once the rules are in parts. It is no record, so an earlier release rebuilds the index and misses no rule. */
     private static final byte[] IN_PARTS = {0, 127};
 
@@ -35,7 +45,7 @@ public final class ControlValues {
         return RULES_KEY.clone();
     }
 
-    /** Of the one value that usually holds all rules, or of one of their parts, which follow it. */
+    /** Of the one value that holds a few rules, or of one of their parts, which follow it. */
     public static boolean isRulesKey(byte[] key) {
         return (key.length == RULES_KEY.length || key.length == RULES_KEY.length + Short.BYTES)
                 && Arrays.equals(key, 0, RULES_KEY.length, RULES_KEY, 0, RULES_KEY.length);
@@ -46,6 +56,16 @@ public final class ControlValues {
                 .put(RULES_KEY)
                 .putShort((short) number)
                 .array();
+    }
+
+    /** Whether its value may share a block with what comes before the rules. */
+    public static boolean leadsTheRules(byte[] key) {
+        return Arrays.equals(key, RULES_KEY) || Arrays.equals(key, keyOfRulesPart(0));
+    }
+
+    /** Earlier releases wrote such values. */
+    public static boolean isTooLargeToLead(MemorySegment value) {
+        return value.byteSize() > MOST_LEADING_BYTES;
     }
 
     /** A value lasts only for the call. */
@@ -61,7 +81,7 @@ public final class ControlValues {
     public static <E extends Exception> void encode(RuleSet rules, int storedParts, Sink<E> sink) throws E {
         String after = "";
         for (int number = 0, left = rules.size(); number == 0 || left > 0 || number < storedParts; number++) {
-            Part part = Part.after(after, rules);
+            Part part = Part.after(after, rules, number == 0 ? BLOCK_BYTES : PART_BYTES);
             left -= part.rules;
             boolean isOnlyValue = number == 0 && left == 0 && storedParts == 0;
             try (Arena arena = Arena.ofConfined()) {
@@ -87,13 +107,13 @@ public final class ControlValues {
             lastName = previousName;
         }
 
-        static Part after(String name, RuleSet all) {
+        static Part after(String name, RuleSet all, long fullBytes) {
             var part = new Part(name);
             all.visitAfter(name, rule -> {
                 part.rules++;
                 part.bytes += ControlCodec.encodeRule(rule).length;
                 part.lastName = rule.name();
-                return part.bytes < PART_BYTES;
+                return part.bytes < fullBytes;
             });
             return part;
         }

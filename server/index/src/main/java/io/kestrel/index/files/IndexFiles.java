@@ -17,6 +17,7 @@ import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.IndexStore.Cache;
+import io.kestrel.index.rocks.OutdatedFiles;
 import io.kestrel.model.RuleSet;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -200,6 +201,11 @@ public final class IndexFiles {
             }
             return rules;
         });
+    }
+
+    /** Whether an earlier release has stored them so that a merge would put them into a block of tags. */
+    public boolean rulesNeedStoringAgain() {
+        return database.scan(ControlValues.rulesKey(), Cache.SPARE, OutdatedFiles::beginWithLargeRules);
     }
 
     /** 0 if the rules have always been one value. */

@@ -77,6 +77,11 @@ public final class MemtableList {
         this.layers = new Layers(List.of(active), checkpoint.through(), horizon);
     }
 
+    /** Has the next flush write the rules, changed or not. Call it before the first batch. */
+    public void storeRulesAgain() {
+        activeChangesRules = true;
+    }
+
     public ChainHead head() {
         return end.chain();
     }

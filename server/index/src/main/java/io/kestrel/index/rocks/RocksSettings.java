@@ -2,6 +2,7 @@ package io.kestrel.index.rocks;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.ControlValues;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,6 +30,9 @@ final class RocksSettings implements AutoCloseable {
     private static final long WRITE_BACK_BYTES = MIB / 2;
 
     private static final long RATE_REFILL_MICROS = 10_000;
+
+    /** A partition of a filter or of a block index. One that is not cached then costs one page of the disk. */
+    static final int METADATA_BLOCK_BYTES = 4096;
 
     /** Each file of a flush counts as a run, though a look-up asks only one of them. */
     private static final int MAX_SORTED_RUNS = 20;
@@ -89,6 +93,8 @@ final class RocksSettings implements AutoCloseable {
                 .setCompactionReadaheadSize(Math.clamp(options.cacheBytes() / 64, 64 << 10, 2 * MIB))
                 // Nothing goes through the memtable.
                 .setWriteBufferSize(MIB)
+                // A flush of it would wait for merges, and on a full disk for ever.
+                .setAvoidFlushDuringShutdown(true)
                 .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL)
                 .setStatsDumpPeriodSec(0)
                 .setMaxLogFileSize(MIB)
@@ -136,11 +142,10 @@ final class RocksSettings implements AutoCloseable {
                                 ";",
                                 "block_cache={capacity=" + options.cacheBytes() + ";num_shard_bits="
                                         + shardBits(options.cacheBytes()) + ";high_pri_pool_ratio=0.5}",
-                                "block_size=4096",
-                                // An entry that does not fit begins a new block, so no look-up unpacks the rules.
-                                "block_size_deviation=99",
+                                // Leave block_size_deviation alone: it also shrinks the partitions of filters.
+                                "block_size=" + ControlValues.BLOCK_BYTES,
                                 "block_restart_interval=8",
-                                "metadata_block_size=16384",
+                                "metadata_block_size=" + METADATA_BLOCK_BYTES,
                                 "filter_policy=bloomfilter:10",
                                 // A filter is asked for each of its keys before it is written.
                                 "detect_filter_construct_corruption=true",

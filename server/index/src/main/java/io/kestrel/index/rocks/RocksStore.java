@@ -39,6 +39,7 @@ public final class RocksStore implements IndexStore {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+    private static final long UNCAPPED_BYTES_PER_SECOND = 1L << 30;
 
     final Path folder;
     final RocksSettings settings;
@@ -397,7 +398,7 @@ public final class RocksStore implements IndexStore {
 
     @Override
     public <T> T reopen(byte[] key, Decoder<T> check) {
-        long stamp = gate.writeLock();
+        long stamp = lockToDisconnect();
         try {
             if (closed) throw new IndexClosedException();
             disconnect();
@@ -432,6 +433,21 @@ public final class RocksStore implements IndexStore {
         return damage;
     }
 
+    /** A call that rewrites a file would hold the gate for many seconds, so it is ended first. Look-ups go on meanwhile. */
+    private long lockToDisconnect() {
+        long stamp = gate.readLock();
+        try {
+            if (rocks != null) {
+                rocks.cancelAllBackgroundWork(false);
+                // It notices that only once its buffer is written. The flusher sets the cap again after a reopening.
+                settings.limitCompaction(UNCAPPED_BYTES_PER_SECOND);
+            }
+        } finally {
+            gate.unlockRead(stamp);
+        }
+        return gate.writeLock();
+    }
+
     private void disconnect() {
         keptIterators.forEach(RocksIterator::close);
         keptIterators.clear();
@@ -441,7 +457,7 @@ public final class RocksStore implements IndexStore {
 
     @Override
     public void close() {
-        long stamp = gate.writeLock();
+        long stamp = lockToDisconnect();
         try {
             closed = true;
             disconnect();

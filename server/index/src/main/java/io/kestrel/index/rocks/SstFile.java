@@ -25,10 +25,15 @@ final class SstFile implements SortedFile {
     }
 
     static <T> T read(String file, RocksSettings settings, IndexStore.Scan<T> scan) throws RocksDBException {
+        return read(file, settings, new byte[0], scan);
+    }
+
+    static <T> T read(String file, RocksSettings settings, byte[] firstKey, IndexStore.Scan<T> scan)
+            throws RocksDBException {
         try (var reader = new SstFileReader(settings.readingBack)) {
             reader.open(file);
             try (SstFileReaderIterator iterator = reader.newIterator(settings.scans)) {
-                iterator.seekToFirst();
+                iterator.seek(firstKey);
                 return scan.over(new Iterated(iterator));
             }
         }

@@ -1,0 +1,96 @@
+# Cheaper cold look-ups in the index
+
+On [a model of 30 billion events](aged-model.md) a cluster commits a third of its rate at best, and most of its time goes
+to look-ups. Each change here is measured by itself, alternately with its parent.
+
+## Filter partitions of 4 KiB, not 164 bytes
+
+We had set `block_size_deviation=99` to [keep the rules out of look-ups' blocks](bugs/look-ups-unpack-the-rules.md), and
+believed that it cost only emptier blocks. RocksDB also sizes the partitions of filters by it: 1% of 16 KiB. Such filters are
+26% larger on the disk, and far larger in the cache, where each partition is an entry. So a cache that should have held
+them all did not. The setting is back at its default, and metadata blocks have 4 KiB, so that a miss reads one page.
+
+### What it gains
+
+[`LookUps`](paths/cold-index/LookUps.java) writes a thousandth of the real index: 18 million random keys and 6 million tags in
+seven runs, 680 MB, with a thousandth of the advised cache, 48 MiB. One thread makes 30,000 look-ups of each kind, after as
+many to warm up, and checks whether each is found. Reads are calls to the kernel, which the page cache answered, so the times
+leave out the disk's share. The machine has far fewer cores than its load: trust the reads, and the times only roughly.
+
+| Run | Files | New key: reads, µs of CPU | Known key | Cold tag | Load |
+|--:|---|--:|--:|--:|--:|
+| 1 | Parent | 3.84, 43.8 | 2.70, 49.7 | 2.42, 43.8 | 114 |
+| 1 | New | 0.24, 23.0 | 1.03, 63.7 | 1.02, 42.8 | 111 |
+| 1 | The parent's, rewritten | 0.25, 17.6 | 1.03, 28.3 | 1.02, 26.9 | 109 |
+| 2 | Parent | 3.84, 43.7 | 2.70, 43.1 | 2.42, 35.1 | 107 |
+| 2 | New | 0.24, 20.1 | 1.03, 33.5 | 1.02, 29.1 | 106 |
+| 2 | Rewritten | 0.25, 17.6 | 1.03, 17.2 | 1.02, 15.2 | 104 |
+| 3 | Parent | 3.84, 29.1 | 2.70, 37.1 | 2.42, 29.5 | 106 |
+| 3 | New | 0.24, 11.6 | 1.03, 31.6 | 1.02, 31.0 | 105 |
+| 3 | Rewritten | 0.25, 13.8 | 1.03, 22.1 | 1.02, 20.2 | 101 |
+
+A new key takes a sixteenth of the reads and half the time. A known key and a cold tag take 40% of the reads, and in these
+runs their gain in time is within the noise. No cluster was measured.
+
+### Keeping the rules out
+
+RocksDB adds an entry of any size to a block that is under 90% full. So something must fill the block before the rules.
+
+| Option | |
+|---|---|
+| Keep the setting, with metadata blocks 100 times as large | The partitions of the block index would have 400 KB. |
+| An entry of padding | A new kind of key, in indexes that are copied to nodes of the previous release |
+| Cut files at each kind of key | Several times the files on a small node, and RocksDB does not cut those of level 0. |
+| **A first part of the rules that is only just a block long** | Rules could already be in parts, so the format stays. A look-up of the last tags unpacks at most 4 KiB of rules and one more rule, of up to 66 KB. |
+
+Rules that the previous release stored as a large value are stored again at the first flush.
+
+### Rewriting old files
+
+The oldest runs are not merged for months. `FileRewriter` has RocksDB compact each old file by itself into its own level, which is
+as safe in a crash as any merge, and needs room for one file. It shares compaction's cap on writes, begins a file only while no merge runs, and rests three times as long
+as it works. Closing the index cancels it.
+
+A marker in the folder would be wrong after a copy or a step back to the previous release, so each file's properties decide. They do not
+give the size of a filter's partitions, but the old files also had index partitions of 16 KiB. A file with under 6 KiB of block
+index, which is 1 to 2 MB, cannot be told apart, and stays.
+
+### What it costs
+
+- Writing the model took 20.2 s of CPU, against 20.9. It has 674 MiB, against 682. One run each.
+- Rewriting it took 17.5 s of CPU, without rests. Extrapolated to 900 GB: 6.5 core-hours, over five days at the busy cap of
+  8 MiB/s, and about a day on a quiet node. A checkpoint that is taken afterwards shares no files with an earlier one.
+- A start reads the properties of every file once, in the background.
+- A file that holds over 128 KiB of rules from the previous release is not rewritten. If a merge takes it without the newer copy
+  of the rules, look-ups of the 4 KiB of entries before them unpack them again, until a later merge drops that value.
+
+`FilterPartitionsTest` covers the reads, the rewriting beside look-ups, a close in the middle of it, and both layouts of the rules.
+
+### What went wrong on the way
+
+- A close waited for a cancelled rewrite to write its buffer at the capped rate. It now lifts the cap.
+- Cancelling first has RocksDB flush its own memtable, which we never use. On a full disk that waited for ever: `FullDiskTest`
+  hung in a close, after it had passed once. `avoid_flush_during_shutdown` removes that flush.
+
+## Not built yet
+
+What we learnt from reading the code. None of it has been tried.
+
+**A cap on cold reads.** Look-ups and seeks all pass through `RocksStore.lookUp` and `seek`.
+
+- A slot should last for one look-up and go to the longest waiter, so that a costly query takes turns. A read that is overdue must lose its slot.
+- A thread that waits for a slot is not in the kernel's state D. `DiskWait` must count it, or the pools get no spare threads and warm work waits too.
+  `PendingReads` must not, or a queue would look like a hung disk.
+- A new key should not queue. A `get` with the cache-only read tier can show that it is absent. `keyMayExist` is not safe for that, as far as we know:
+  it reports any error as absence.
+- Steps of an iterator should take no slot. Each flush makes up to 65,536 of them in `keysSince`.
+
+**A filter of all keys, and a directory of tags.**
+
+| Where | Hook |
+|---|---|
+| Flush | `Flusher.flushOne`, after the ingestion and before `memory.flushed`, where `TailCache` and `TermBloomFilter` are updated. What comes before is retried, so a summary added there would count twice. |
+| Look-up | `LayeredView.lookUp` asks `RecentKeyFilter` before the files, and `IndexFiles.endOfTail` asks `TailCache`. |
+| Crash | Only the ingestion is atomic with `IndexCheckpoint`. A file beside it needs its own position, and a way to catch up: the node replays the log only from the index's head. |
+| Audit | `ContentCheck` visits every key and tail, and `NewFilesCheck` every new one. A new kind of file also needs a `FileKind`. |
+| Copy | `checkpointTo` takes only RocksDB's own files. A node of the previous release can also write to the folder between two of our runs, as `CheckedMark` allows for. |
