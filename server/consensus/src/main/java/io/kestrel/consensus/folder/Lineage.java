@@ -57,6 +57,11 @@ public record Lineage(UUID history, List<Fork> forks, Set<Long> willingBoots) {
         return fork().base();
     }
 
+    /** Whether it says no more than an earlier release keeps of any lineage, so that another node may know better. */
+    public boolean mayBeAbridged() {
+        return forks.equals(List.of(Fork.ofAnEarlierRelease(parent(), base(), fork().head())));
+    }
+
     public Lineage withFork(Fork fork) {
         List<Fork> changed = new ArrayList<>(forks);
         changed.set(0, fork);

@@ -11,6 +11,7 @@ import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.StartupException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ public final class HistoryMonitor {
         @Nullable
         Seen seen();
 
-        /** Blocks. For a node that has none: it joined its history empty, or has lost the file. */
+        /** Blocks. For a node that lacks it: it joined its history empty or on an earlier release, or has lost the file. */
         void adopt(Lineage lineage);
     }
 
@@ -181,7 +182,7 @@ public final class HistoryMonitor {
             shutOut = null;
         }
         HistoryStatus before = ownStatus();
-        if (before != null && before.lineage() == null && hasLeader) inquire(before);
+        if (before != null && !knowsItsAncestors(before) && hasLeader) inquire(before);
         if (before == null || (led && fence.unknownVoters().isEmpty())) {
             lastAtHomeNanos = System.nanoTime();
             return Optional.empty();
@@ -193,7 +194,7 @@ public final class HistoryMonitor {
         Seen seen = subject.seen();
         if (!(ownStatus() instanceof HistoryStatus own)) return Optional.empty();
 
-        if (own.lineage() == null) adoptFrom(own, answers);
+        if (!knowsItsAncestors(own)) adoptFrom(own, answers);
         lacksBase = own.lacksBase()
                 && answers.stream().noneMatch(peer -> peer.history().equals(own.history()) && !peer.lacksBase());
         boolean hasGoneOn =
@@ -228,14 +229,19 @@ public final class HistoryMonitor {
     private void inquire(HistoryStatus own) {
         if (System.nanoTime() - inquireAtNanos < 0) return;
         inquireAtNanos = System.nanoTime() + BETWEEN_INQUIRIES.toNanos();
-        adoptFrom(own, fence.ask(own, subject.voters().all(), ASK_LIMIT, peer -> peer.lineage() != null));
+        adoptFrom(own, fence.ask(own, subject.voters().all(), ASK_LIMIT, HistoryMonitor::knowsItsAncestors));
     }
 
     private void adoptFrom(HistoryStatus own, List<HistoryStatus> answers) {
         answers.stream()
                 .filter(peer -> peer.history().equals(own.history()))
+                .filter(peer -> own.lineage() == null || knowsItsAncestors(peer))
                 .flatMap(peer -> Stream.ofNullable(peer.lineage()))
-                .findFirst()
+                .min(Comparator.comparing(Lineage::mayBeAbridged))
                 .ifPresent(subject::adopt);
+    }
+
+    private static boolean knowsItsAncestors(HistoryStatus node) {
+        return node.lineage() instanceof Lineage lineage && !lineage.mayBeAbridged();
     }
 }
