@@ -83,8 +83,8 @@ and is read for a third of the time: about two hours for a billion entries. A re
 ## Wrong guesses
 
 - **The digests had two other jobs.** They told real headers from a client's imitation beyond a wiped sector. A link cannot, since a
-  client can hash too. Now a header that was searched for is believed only if its records lead, hash by hash, to the log's end or
-  to one that the offsets know. So at a start, records between two wiped places of the last segment are fetched again.
+  client can hash too. Now a header that was searched for is believed only if its records lead, hash by hash, to the entry that
+  `log/synced` names or to one that the offsets know ([any last header would do at first](bugs/forged-header-becomes-the-end-of-the-log.md)). So at a start, records between two wiped places of the last segment are fetched again.
 - They also told another log's `synced` from a mark whose file was gone. Nothing does now, so a mark that names another entry of the
   same or a later term counts as a loss. That errs on the safe side: no entry is dropped.
 - The first version called it a break of the chain when a segment's first link did not fit, before it had seen that the next link

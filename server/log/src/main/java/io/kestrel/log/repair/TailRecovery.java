@@ -91,7 +91,9 @@ public final class TailRecovery {
             Segment last = segments.getLast();
             // A segment is begun only once the one before it has been synced.
             synced = Math.max(synced, last.firstIndex() - 1);
-            scan = SegmentScan.ofTail(directory, last, marked == null ? Long.MAX_VALUE : synced);
+            scan = marked == null
+                    ? SegmentScan.ofTail(directory, last, Long.MAX_VALUE)
+                    : SegmentScan.ofTail(directory, last, synced, marked.entry());
             claimed = Math.max(claimed, scan.claimedThrough());
             synced = Math.max(synced, scan.syncedThrough());
             keep = lastIndexToKeep(scan, synced);

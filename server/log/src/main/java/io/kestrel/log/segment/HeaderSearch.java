@@ -34,9 +34,8 @@ final class HeaderSearch {
         boolean leadsTo(Found next) {
             return offset + header.recordBytes() == next.offset
                     && header.index() + 1 == next.header.index()
-                    && (next.header.link() != null
-                            ? header.fingerprint().link().equals(next.header.previousLink())
-                            : header.chain().hash().equals(next.follows));
+                    && header.fingerprint().link().equals(next.header.previousLink())
+                    && (header.link() != null || header.chain().hash().equals(next.follows));
         }
     }
 

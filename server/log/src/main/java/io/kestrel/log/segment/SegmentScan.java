@@ -42,6 +42,9 @@ public final class SegmentScan {
     /** Whether something outside the file says that this header was written there. */
     private HeaderSearch.Test isKnown = (_, _) -> false;
 
+    /** An entry that the last segment is known to have reached. */
+    private @Nullable Fingerprint marked;
+
     /** The first entry with a link that was found here, or 0. */
     private long firstLinkedIndex;
 
@@ -79,10 +82,17 @@ public final class SegmentScan {
      * Scans the last segment, whose end only the file itself knows.
      *
      * @param writtenThrough the last entry that is known to have been written, or the highest number if nothing is known
-     *
      */
     public static SegmentScan ofTail(Path directory, Segment segment, long writtenThrough) throws IOException {
+        return ofTail(directory, segment, writtenThrough, null);
+    }
+
+    /** @param marked a header before that entry, if it has to be searched for, is believed only if its records lead there */
+    public static SegmentScan ofTail(Path directory, Segment segment, long writtenThrough, @Nullable Fingerprint marked)
+            throws IOException {
         var scan = new SegmentScan(segment, null);
+        scan.marked = marked;
+        scan.isKnown = (header, _) -> header.fingerprint().equals(marked);
         scan.writtenThrough = writtenThrough;
         scan.read(() -> SegmentReader.of(segment.file(directory), _ -> {}), Long.MAX_VALUE);
         return scan;
@@ -331,17 +341,24 @@ public final class SegmentScan {
             if (resumeAt(
                     end.offset(), in, following, end.endsTheRecord() ? this::mayLieBeyondTheDamage : this::isNoForgery))
                 return true;
+            long leastLast = lastIndex != Long.MAX_VALUE ? lastIndex : marked == null ? 0 : marked.index();
             believed = HeaderSearch.from(
                     end.offset(),
                     in,
-                    this::mayLieBeyondTheDamage,
+                    (header, at) -> mayLieBeyondTheDamage(header, at) && !contradictsTheMark(header),
                     isKnown,
-                    (header, _) -> lastIndex == Long.MAX_VALUE || header.index() >= lastIndex);
+                    (header, _) -> header.index() >= leastLast);
         }
         for (long at : believed.tailSet(offset + RecordHeader.BYTES, true)) {
             if (resumeAt(at, in, lastIndex, this::isNoForgery)) return true;
         }
         return false;
+    }
+
+    private boolean contradictsTheMark(RecordHeader header) {
+        return marked instanceof Fingerprint entry
+                && header.index() == entry.index()
+                && !header.fingerprint().equals(entry);
     }
 
     private boolean mayLieBeyondTheDamage(RecordHeader header, long at) throws IOException {
