@@ -62,7 +62,15 @@ public record Event(
 
     private boolean hasMetadataOf(Event other) {
         return other.metadata.entrySet().stream()
-                .allMatch(entry -> entry.getValue().equals(metadata.get(entry.getKey()))
-                        || TRACE_CONTEXT.contains(entry.getKey().toLowerCase(Locale.ROOT)));
+                .allMatch(entry ->
+                        entry.getValue().equals(metadata.get(entry.getKey())) || isTraceContext(entry.getKey()));
+    }
+
+    public boolean hasTraceContext() {
+        return metadata.keySet().stream().anyMatch(Event::isTraceContext);
+    }
+
+    private static boolean isTraceContext(String name) {
+        return TRACE_CONTEXT.contains(name.toLowerCase(Locale.ROOT));
     }
 }

@@ -74,6 +74,39 @@ class UmaDbTest extends GatewayTest {
     }
 
     @Test
+    void aRetryUnderAnotherTraceDoesNotConflictWithItself() {
+        store.add(1, Event.of("A"));
+        Uma.Event note = sold().clearTags().build();
+        Uma.Event sale = sold().build();
+        assertThat(append(unless(SEAT, 0).addEvents(note).addEvents(traced(sale, "1"))))
+                .isEqualTo(3);
+        append(Uma.AppendRequest.newBuilder().addEvents(sold()));
+
+        assertThat(append(unless(SEAT, 0).addEvents(note).addEvents(traced(sale, "2"))))
+                .isEqualTo(3);
+
+        for (Uma.Event other : List.of(
+                sold().build(),
+                sale.toBuilder().setData(ByteString.copyFromUtf8("x")).build()))
+            assertThat(failure(unless(SEAT, 0).addEvents(note).addEvents(traced(other, "2"))))
+                    .hasMessageStartingWith("FAILED_PRECONDITION");
+        assertThat(store.events()).hasSize(4);
+    }
+
+    @Test
+    void norDoesOneThroughTheRoutesOfTheDcbSuite() {
+        String sale = "{'events':[{'type':'Sold','tags':['s'],'id':'%s','metadata':{'traceparent':'%s'}}],"
+                + "'condition':{'failIfEventsMatch':{'items':[{'tags':['s']}]}}}";
+        UUID id = UUID.randomUUID();
+        post("/dcb/append", sale.formatted(id, 1));
+
+        assertThat(post("/dcb/append", sale.formatted(id, 2)).toString()).contains("\"appendConditionFailed\":false");
+        assertThat(post("/dcb/append", sale.formatted(UUID.randomUUID(), 2)).toString())
+                .contains("\"appendConditionFailed\":true");
+        assertThat(store.events()).hasSize(1);
+    }
+
+    @Test
     void aResendIsRecognisedByTheKeyThatAnEarlierBuildMadeFromUnsortedMetadata() throws NoSuchAlgorithmException {
         Uma.Event sale = with(sold().build(), "user", "by");
         appendAsAnEarlierBuild(sale);
@@ -308,6 +341,11 @@ class UmaDbTest extends GatewayTest {
                 .addTags("seat:A1")
                 .setUuid(UUID.randomUUID().toString())
                 .addMetadata(Uma.Event.Entry.newBuilder().setKey("by").setValue("ada"));
+    }
+
+    private static Uma.Event.Builder traced(Uma.Event event, String trace) {
+        return event.toBuilder()
+                .addMetadata(Uma.Event.Entry.newBuilder().setKey("traceparent").setValue(trace));
     }
 
     private static Uma.Event with(Uma.Event event, String... metadataNames) {

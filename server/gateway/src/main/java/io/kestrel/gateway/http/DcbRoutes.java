@@ -3,6 +3,7 @@ package io.kestrel.gateway.http;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.call.ResendKey;
+import io.kestrel.gateway.call.TracedResend;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
@@ -40,7 +41,7 @@ final class DcbRoutes {
         long startNanos = System.nanoTime();
         Append append = request.json(DcbRoutes::append);
         if (keyOf(request, append) instanceof String key) append = append.withKey(key);
-        AppendResult answer = call.settle(append);
+        AppendResult answer = settle(append, call);
         boolean failed = answer instanceof AppendResult.Conflict;
         if (!failed && !(answer instanceof AppendResult.Committed)) {
             HttpAnswers.send(response, answer, append.key());
@@ -51,6 +52,21 @@ final class DcbRoutes {
                     .field("durationInMicroseconds", (System.nanoTime() - startNanos) / 1000);
             if (answer instanceof AppendResult.Committed committed) out.field("position", committed.last());
         }));
+    }
+
+    private static AppendResult settle(Append append, Call call) {
+        AppendResult answer = call.settle(append);
+        if (answer instanceof AppendResult.Conflict conflict
+                && conflict.cause() instanceof AppendResult.BrokenClause broken
+                && TracedResend.find(
+                                call,
+                                append.events(),
+                                append.condition().clauses().getFirst(),
+                                broken.position())
+                        instanceof Position last)
+            return new AppendResult.Committed(
+                    Position.of(last.value() - append.events().size() + 1), last, true);
+        return answer;
     }
 
     private static @Nullable String keyOf(Request request, Append append) {

@@ -2,6 +2,7 @@ package io.kestrel.gateway.umadb;
 
 import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.call.ResendKey;
+import io.kestrel.gateway.call.TracedResend;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
@@ -89,7 +90,14 @@ final class UmaAppend {
                 case AppendResult.Committed committed -> {
                     return events.isEmpty() ? 0 : committed.last().value();
                 }
-                case AppendResult.Conflict conflict -> reconsider((AppendResult.BrokenClause) conflict.cause());
+                case AppendResult.Conflict conflict -> {
+                    var broken = (AppendResult.BrokenClause) conflict.cause();
+                    if (condition != null
+                            && broken.clause() == 0
+                            && TracedResend.find(call, events, condition, broken.position()) instanceof Position last)
+                        return last.value();
+                    reconsider(broken);
+                }
                 case AppendResult.Refused refused ->
                     throw new UnavailableException(refused.reason(), refused.retryAfter());
                 case AppendResult.Declined declined -> throw UmaWire.declined(declined);
