@@ -37,16 +37,21 @@ decides nothing, and is true only of the builds that it names.
 | Entry | Subject | Status |
 |---|---|---|
 | [log-format](log-format.md) | One set of files as both Raft log and event store | Holds. [compression](compression.md) adds a second form of segment. |
+| [format-4](format-4.md) | What entry format 4 holds, and what it is yet to | A plan, partly built |
+| [entry-chain](entry-chain.md) | Every entry is chained, and the earlier log is anchored | Holds |
 | [index-layout](index-layout.md) | A tag's history is one point look-up | Holds |
 | [index-stubs](index-stubs.md) | An active tag's counts stay in memory | Holds. Stubs are now called the tail cache. |
 | [index-compaction](index-compaction.md) | Why the index compacts in tiers | Holds |
 | [long-log](long-log.md) | 100 million events with cold caches, and reading it all | Holds |
 | [thirty-billion](thirty-billion.md) | Random keys, open files, filters and scrubbing on a log that long | Holds |
+| [cold-index](cold-index.md) | What a cold look-up reads | Holds |
 | [compression](compression.md) | Old segments are replaced by one rename, and made plain again for any write | Holds. It reverses its own first choice. |
 | [healing](healing.md) | Repair in place, entry by entry | Holds. [thirty-billion](thirty-billion.md) changed the order of scrubbing. |
 | [importing](importing.md) | An import writes the log and the index once, and resumes by comparing | Holds |
 | [backup](backup.md) | A backup is the committed batches, byte for byte | Its format was superseded by [archive](archive.md). How a restore becomes a cluster holds. |
 | [archive](archive.md) | A continuous backup that any voter may write, with no lock and no manifest | Holds |
+| [waiting-for-the-archive](waiting-for-the-archive.md) | No election after a reboot until the archive answers | Holds |
+| [cut-suffixes](cut-suffixes.md) | Keeping what is cut from a log | Holds |
 
 ## Replication
 
@@ -55,10 +60,12 @@ decides nothing, and is true only of the builds that it names.
 | [consensus-library](consensus-library.md) | Four libraries tried, and why SOFAJRaft | Holds |
 | [rejoin-rules](rejoin-rules.md) | Coming back safely with an old or empty disk | Holds, as relaxed by [seal-and-floor](seal-and-floor.md). |
 | [seal-and-floor](seal-and-floor.md) | Restarted and lagging voters that do not stop the cluster | Holds, as tightened by [who-may-vote](who-may-vote.md). |
-| [who-may-vote](who-may-vote.md) | Who may vote, stand and condemn a log, and which losses no rule can prevent | Holds |
+| [who-may-vote](who-may-vote.md) | Who may vote, stand and condemn a log, and which losses no rule can prevent | Its rules for earlier voters, and its claim that those losses have no fix, were superseded by [three-to-five-voters](three-to-five-voters.md). |
+| [three-to-five-voters](three-to-five-voters.md) | The leader refuses the changes that would make old disks a quorum | Holds |
 | [failover](failover.md) | Changing leader quickly, and only when needed | Holds, as extended by [consensus-core](consensus-core.md). |
 | [consensus-core](consensus-core.md) | Elections and fitness to lead as state machines, their simulation and mutation tests | Holds |
 | [histories](histories.md) | Accepting a loss, noticing forks, and ignoring other clusters | Holds |
+| [vouch-begins-a-history](vouch-begins-a-history.md) | Every vouch begins a history, with a fork point | Holds |
 | [versions](versions.md) | Agreeing on a protocol and a format | Holds |
 | [catching-up](catching-up.md) | Feeding a voter that is far behind, without slowing commits | Holds for entries. Its choice against copying was superseded by [copying-files](copying-files.md). |
 | [copying-files](copying-files.md) | Copying segments and an index from another voter, and verifying them | Holds |
@@ -77,6 +84,10 @@ decides nothing, and is true only of the builds that it names.
 | [typescript-client](typescript-client.md) | The same answers from a small client, and three things that a new user met | Holds |
 | [shading](shading.md) | A client and a test node that clash with nothing, records, and Spring Boot | Holds |
 | [views](views.md) | Read views in the user's database, and why one row makes them exactly-once | Holds |
+| [views-on-sqlite](views-on-sqlite.md) | SQLite in place of H2 | Holds |
+| [view-fence](view-fence.md) | Keeping a handler inside its transaction | Holds |
+| [views-follow-a-history](views-follow-a-history.md) | A view in a new history | Holds |
+| [naming-a-cluster](naming-a-cluster.md) | Address lists that name a cluster, and which clients follow a fork | Holds |
 | [umadb-layer](umadb-layer.md) | Serving UmaDB's clients, which send no key | Holds |
 | [security](security.md) | Where tokens live, revoking them on open streams, web pages, private files and the audit log | Holds |
 | [monitoring](monitoring.md) | Metrics and a console that fit a small node, and how it explains an append | Holds |
@@ -90,6 +101,12 @@ decides nothing, and is true only of the builds that it names.
 | [torture](torture.md) | Judging every answer against the final log | Holds |
 | [sequencer-mutants](sequencer-mutants.md) | What the simulations of the sequencer missed, and why the remaining mutants are harmless | Holds |
 | [benchmark-driver](benchmark-driver.md) | Holding a stated load on a stock that is selling out | Holds |
+| [aged-model](aged-model.md) | A model of 30 billion events that starts cold | Holds |
+| [profile](profile.md) | Where an append's time goes | Holds |
+| [moving-storm](moving-storm.md) | A storm whose hot tag moves | Holds |
+| [benchmarks-on-several-machines](benchmarks-on-several-machines.md) | Spreading the load over machines | Holds |
+| [interfaces](interfaces.md) | Timing every interface | Holds |
+| [test-time](test-time.md) | Where the tests' time goes, and how they share the cores | Holds |
 | [local-cluster](local-cluster.md) | Real processes on one machine, with no orphans | Holds |
 | [names](names.md) | Folders that show the architecture, and a table of old and new names | Holds |
 | [comparison](comparison.md) | The sources of the README's comparison with other stores | Holds as of January 2027 |
