@@ -5,7 +5,7 @@ from contextlib import suppress
 from histories import all_on_the_earlier_release, exchange, fenced, grow, lead, listening, until
 from load import now
 from rig import shell
-from schedules import SMALL, schedule
+from schedules import SMALL, schedule, vouch_if_asked
 
 
 @schedule()
@@ -35,7 +35,7 @@ async def G1(r):
 
 
 @schedule(voters=(3,), spares=2)
-async def G2(r):
+async def G2(r, empty=False):
     """All reboot, and a founder comes back on its first disk and a slow link. It knows only the founders, and a voter that was added has the longest log."""
     founders, laggard = list(r.voters), r.voters[0]
     await r.snapshot(laggard)
@@ -57,12 +57,20 @@ async def G2(r):
         await r.kill(*r.voters)
         shutil.copytree(laggard.data + ".small", laggard.data + ".copy")
         r.reset(r.all), r.mend(), r.unseal(*r.voters), r.roll_back(laggard)
+        empty and r.wipe(laggard)
         laggard.voters, r.rate[laggard] = founders, 2e4
         r.start(*r.voters)
+        empty and await vouch_if_asked(r, r.others(laggard))
         await r.expect_service("a founder far behind, under a leader that was added", nodes=r.others(laggard))
         r.note(f"{await r.leader(seconds=1)} leads; refilled {(await laggard.status()).get('head')} of {(await added.status()).get('head')}")
         r.mend()
         await r.healthy()
+
+
+@schedule(voters=(3,), spares=2)
+async def G4(r):
+    """The same with an empty founder. That takes a vouch, and commits must then not wait for it."""
+    await G2(r, empty=True)
 
 
 SIDE_FILES = ("log/outline", "log/synced", "synced")

@@ -1,10 +1,10 @@
 """Two releases side by side (U). Every cluster is founded by the earlier one, and the whole record is judged as ever."""
 import signal
 from asyncio import sleep
-from rig import shell
+from histories import until
 from schedules import COMPRESS, SMALL, schedule, strike
 
-HELD = ["--max-entry-format", "3"]  # the newest format of a69ddc4f
+HELD = ["--max-entry-format", "3"]  # the newest format of 2f8ca06c
 
 
 async def on_the_earlier_release(r):
@@ -28,6 +28,13 @@ async def move(r, node, kestrel, flags):
     await r.healthy(calm=0.5)
 
 
+async def anchored(r):
+    async def all_are():
+        details = [(await n.status()).get("details", {}) for n in r.voters]
+        return all(d.get("entryFormat") == 4 and d.get("healing", {}).get("anchored") for d in details)
+    await until(r, "the format moves, and the earlier log is anchored", all_are, 90)
+
+
 @schedule(flags=SMALL + COMPRESS, load=["--bulk", "1000"], archive=True, replicas=1, prepare=on_the_earlier_release)
 async def U1(r):
     """A trial upgrade, the way back, and the upgrade for good. The leader is killed while the releases are mixed."""
@@ -42,6 +49,7 @@ async def U1(r):
                 r.phase(f"mixed releases, and the leader {a} is killed")
                 await strike(r, a, "killed", 1.5)
                 await r.healthy(calm=0.5)
+    await anchored(r)
 
 
 @schedule(flags=SMALL + COMPRESS, load=["--bulk", "2000"], archive=True, replicas=1, disks=True, prepare=on_the_earlier_release)
@@ -62,7 +70,6 @@ async def U2(r):
             spoil(victim), r.start(victim)
             await r.healthy()
         r.phase("mixed releases lose power")
-        await shell("sync", "-f", *(n.volume for n in r.others(*new)))  # the earlier release does not sync a copied folder (L20)
         await r.power_cut(*r.all)
         r.start(*r.all)
         await r.healthy()
@@ -70,3 +77,4 @@ async def U2(r):
         await move(r, node, r.earlier, HELD)
     for node in r.replicas + r.voters:
         await move(r, node, r.kestrel, [])
+    await anchored(r)
