@@ -133,7 +133,8 @@ async def M3(r):
         await sleep(3)
         r.delay.update({(survivor, emptied): 0.05, (emptied, survivor): 0.05})  # so that they do not enter together
         await r.command("member", "vouch", via=survivor, or_else="P106 a voter with its disk cannot be vouched for")
-        word, end = create_task(r.command("member", "vouch", "--accept-loss", via=emptied)), now() + 60
+        # The command watches its node until its timeout, and must have ended before that node is started again.
+        word, end = create_task(r.command("member", "vouch", "--accept-loss", "--timeout", "8", via=emptied)), now() + 60
         while not (entered := {n: h for n in (survivor, emptied) if (h := (await n.status()).get("history")) not in (old, None)}):
             if now() > end:
                 await r.give_up("no new history")
