@@ -12,6 +12,7 @@ decides nothing, and is true only of the builds that it names.
 | Entry | Subject | Status |
 |---|---|---|
 | [commit-path](commit-path.md) | Conditions are checked in a small window, and the index only follows | Holds |
+| [fronts](fronts.md) | Rebuilding the request path, so that every voter resolves | Its first step holds. The rest is a plan. |
 | [limits-and-rules](limits-and-rules.md) | Balances checked at the commit, and why a Declined is written down | Holds |
 | [hot-show](hot-show.md) | 50,000 buyers on one tag | Turns and groups hold. The gate and the waves were superseded by [limits-and-rules](limits-and-rules.md) and [client-path](client-path.md). |
 | [turns](turns.md) | How the losers on a hot tag take turns | Holds |
@@ -113,6 +114,7 @@ decides nothing, and is true only of the builds that it names.
 | [native-crash](native-crash.md) | How two builds of Zstandard corrupted memory, and why zstd-jni is held back | Holds |
 | [bugs](bugs.md) | Each bug that a fault test found, and the test that keeps it away | Up to `a69ddc4f` |
 | [bugs/](bugs) | A file for each later bug: how it showed, its cause, the fix, its test and its review | Kept up to date |
+| [reviews-since-2f8ca06c](reviews-since-2f8ca06c.md) | What each review tried, and whether each changed test is as strict | Record of runs |
 | [changed-tests](changed-tests.md) | Whether each test that changed since `a69ddc4f` is as strict as before | Record of runs |
 | [fault-runs](fault-runs.md) | The seeds, counts and failures of every independent check | Record of runs |
 | [hung-disks-in-the-fault-run](hung-disks-in-the-fault-run.md) | Hung disks, hung reads and a leader that cannot be called, in edition `v5` | Record of runs |
@@ -141,6 +143,7 @@ Nothing here is part of the build.
 - [prepared-files](paths/prepared-files): a probe of what a sync costs
 - [larger-stubs](paths/larger-stubs/index.patch): a larger cache of active tags, superseded by
   [one that grows](index-stubs.md#a-cache-that-holds-them)
+- [cold-read-cap](paths/cold-read-cap): a draft of the cap on cold reads, which was never compiled
 - [segment-copy](paths/segment-copy/README.md): catching up by copying files, as a script; superseded by
   [copying-files](copying-files.md)
 - [import-source](paths/import-source/Source.java): the lines that imports were timed with

@@ -1,0 +1,27 @@
+# Every voter a front
+
+**The problem.** An append costs about 200 µs, and no one part of that is large. The leader resolves every append, so more machines add nothing. A prototype in
+which each voter resolves its own clients' appends, and sends them to the leader in bundles, took 40 µs.
+
+## Step 1: subscriptions leave the leader
+
+A new client opens its subscriptions before any node has said that it leads, so a third of them landed on the leader, and stayed. One to the whole log costs it as
+many bytes as a follower. The Java client now moves them at its next refresh of the members, within 15 s, if two followers serve well.
+
+Moving them at once when a leader is elected was not tried: 130 subscriptions would reconnect in the worst second. The Python and TypeScript clients are unchanged.
+
+## The next steps, from reading today's path
+
+None of these is built or measured.
+
+| Today | What follows for the rebuild |
+|---|---|
+| `Findings`, `Balance` and `Footprint` hold the decoded `Group`, and `Slice` compares `String`s. | The window must take flat records first, fed by the leader's own resolver. That step changes no message, and the sequencer's simulations can check it against today's. |
+| `Window.meets` and `Findings.cover` already check W, the closed keys and the rules. | A bundle needs only those three, and the chain head at W. A rule set needs a version, since today it is compared by value. |
+| `Footprint`'s hash is drawn in each process. | Fronts need the leader's seed. It can come with the epoch, and so never be stored. |
+| `Answers.giveIfEpochLasts` and `InFlight` settle whole rounds. | They stay, with a bundle in place of a `PendingAppend`. |
+| `TurnKeeper`, the missed events and the comparison of a duplicate's events all need the decoded group. | The last two can move to the front, which has the request and the log. Turns need only a contest's hash and the sender's. |
+| `FollowerPrecheck` resolves on a follower, and throws its findings away unless the append is doomed. | It becomes the front's resolver, and `Forwarder` goes to the package for the previous release. |
+| A client sends appends to the leader, and reads to a follower. | Spreading appends comes last, since until then each would cost a forwarded call. |
+
+[Format 4](format-4.md) stores events as the wire has them, so that a front only checks and copies. Its blocks should therefore come before the flat path.
