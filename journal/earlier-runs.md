@@ -224,3 +224,24 @@ One run of each, on `66fc8a7e`.
 | `./kestrel bench failover --faults kill,pause,partition,planned --times 2 --warm-up 30` (two of each fault, not five) | Longest gaps of 147, 660, 661 and 53 ms. **8, 6, 7 and 5 slow seconds. 12,377 calls refused as overloaded.** No election without a fault. | 300, 800, 800 and 100 ms; 1 slow second; every call answered |
 | `taskset -c 12-31 ./kestrel bench overload --pin 0-3/4-7/8-11` | **75%** of a peak of 118,364 a second, and normal after **2.25 s**. After a kill **61%** of the survivors' peak, and **no recovery** within the run. 6.3 million calls refused, and **432,272 never sent** because too many were waiting. | 80%; 2 s; every call answered or refused |
 | `./kestrel bench onsale --rules --no-floor --rate 240000 --seconds 30` | **174,436** committed a second. **1.3 million calls refused** as overloaded, so no group has a finite p99. | Every p99 within 50 ms |
+## What the fixes from `a69ddc4f` to `2f8ca06c` cost
+
+Each bug's file in [the journal](bugs) says what its fix cost. `./kestrel bench onsale --seconds 30` was compared
+with `a69ddc4f` four times as the fixes came in. Each time, the two builds ran alternately, three times each, on 32 cores.
+
+| Build | Appends a second | Worst p99 | CPU |
+|---|---|---|---|
+| `a69ddc4f` | 121,156; 121,162; 117,402 | 1,548 ms; 171 ms; unbounded | |
+| `4b1cda3f` | 121,224; 121,386; 121,305 | 194 ms; 713 ms; 775 ms | 4% more |
+| `a69ddc4f` | 121,219; 121,241; 121,350 | 1,015 ms; 211 ms; 1,180 ms | 2,557 s; 2,013 s; 2,017 s |
+| `b5fb00fe` | 121,441; 121,195; 121,320 | 143 ms; 251 ms; 449 ms | 2,497 s; 2,110 s; 2,065 s |
+| `a69ddc4f` | 120,952; 121,290; 121,317 | 83 ms; 221 ms; 288 ms | 2,535 s; 1,999 s; 2,036 s |
+| `ad292513` | 121,369; 121,161; 121,384 | 349 ms; 287 ms; 521 ms | 2,429 s; 2,072 s; 2,083 s |
+| `a69ddc4f` | 121,055; 121,295; 121,303 | 1,246 ms; 98 ms; 74 ms | 2,472 s; 1,964 s; 1,953 s |
+| `fa5256f1` | 121,211; 121,451; 121,264 | 565 ms; 641 ms; 522 ms | 2,428 s; 2,048 s; 2,067 s |
+
+The fixed store holds the rate. In the last comparison it used 5% more CPU at the median, and **its worst p99 was about six times
+as long:** 565 ms against 98 ms. The runs vary much with the load of the host, and the old build's 1,246 ms came when it waited longest for its cores.
+But the later build was the slower one in five of the last six pairs, so that is probably a real cost. Which fix causes it is not known.
+Nothing on the path of an append has changed since `fa5256f1`.
+
