@@ -12,6 +12,8 @@ out of those would make this release and the previous one choose different keys 
 an upgrade, which an earlier change of those keys did. A review showed that such a retry
 then got an integrity error from its own events. So after a conflict, `TracedResend` looks whether the first match is the request's own event, as UmaDB does
 (`UmaDbTest.aRetryUnderAnotherTraceDoesNotConflictWithItself`). With no condition it is still stored twice, which UmaDB also does, and the guide says so.
+At first that also applied to a request to `/dcb` with an `Idempotency-Key`, so two rivals with different keys and equal events were both told of
+success. A review found it, and such a request now goes by its key alone (`UmaDbTest.butARivalWithAKeyOfItsOwnLoses`).
 
 **Beside it,** the API guide called every 503 "not applied". That holds for a node's answer and not for a proxy's, and it now says so.
 

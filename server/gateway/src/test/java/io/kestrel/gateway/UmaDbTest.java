@@ -18,6 +18,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.node.api.Caller;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -32,6 +33,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
@@ -104,6 +106,23 @@ class UmaDbTest extends GatewayTest {
         assertThat(post("/dcb/append", sale.formatted(UUID.randomUUID(), 2)).toString())
                 .contains("\"appendConditionFailed\":true");
         assertThat(store.events()).hasSize(1);
+    }
+
+    @Test
+    void butARivalWithAKeyOfItsOwnLoses() {
+        String sale = ("{'events':[{'type':'Sold','tags':['s'],'id':'%s','metadata':{'traceparent':'%s'}}],"
+                        + "'condition':{'failIfEventsMatch':{'items':[{'tags':['s']}]}}}")
+                .replace('\'', '"');
+        UUID idOfTheSeat = UUID.randomUUID();
+
+        assertThat(Stream.of("ada", "bob")
+                        .map(buyer -> send(request("/dcb/append")
+                                        .header("Idempotency-Key", buyer)
+                                        .POST(BodyPublishers.ofString(sale.formatted(idOfTheSeat, buyer))))
+                                .toString()))
+                .satisfiesExactly(
+                        first -> assertThat(first).contains("\"appendConditionFailed\":false"),
+                        second -> assertThat(second).contains("\"appendConditionFailed\":true"));
     }
 
     @Test

@@ -41,7 +41,8 @@ final class DcbRoutes {
         long startNanos = System.nanoTime();
         Append append = request.json(DcbRoutes::append);
         if (keyOf(request, append) instanceof String key) append = append.withKey(key);
-        AppendResult answer = settle(append, call);
+        // A caller's own key says which request this is, whatever its events look like.
+        AppendResult answer = request.idempotencyKey() == null ? settleKeyless(append, call) : call.settle(append);
         boolean failed = answer instanceof AppendResult.Conflict;
         if (!failed && !(answer instanceof AppendResult.Committed)) {
             HttpAnswers.send(response, answer, append.key());
@@ -54,7 +55,7 @@ final class DcbRoutes {
         }));
     }
 
-    private static AppendResult settle(Append append, Call call) {
+    private static AppendResult settleKeyless(Append append, Call call) {
         AppendResult answer = call.settle(append);
         if (answer instanceof AppendResult.Conflict conflict
                 && conflict.cause() instanceof AppendResult.BrokenClause broken
