@@ -60,6 +60,8 @@ index, which is 1 to 2 MB, cannot be told apart, and stays.
 - Writing the model took 20.2 s of CPU, against 20.9. It has 674 MiB, against 682. One run each.
 - Rewriting it took 17.5 s of CPU, without rests. Extrapolated to 900 GB: 6.5 core-hours, over five days at the busy cap of
   8 MiB/s, and about a day on a quiet node. A checkpoint that is taken afterwards shares no files with an earlier one.
+- An audit or a checkpoint that is under way keeps the replaced files on the disk. Beside an audit, a review saw 58 MiB grow to 106, and fall
+  to 57 when it ended. That is within the room that an index is meant to have.
 - A start reads the properties of every file once, in the background.
 - A file that holds over 128 KiB of rules from the previous release is not rewritten. If a merge takes it without the newer copy
   of the rules, look-ups of the 4 KiB of entries before them unpack them again, until a later merge drops that value.
