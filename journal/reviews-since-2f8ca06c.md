@@ -248,3 +248,14 @@ Also in PeerFuzzTest: its sound feed request now has the link, and the pieces th
 - EventTypes: some fifty values (maps with odd keys, times, beans, surrogates). Finds are above.
 - Runner: the full run at 5b1755c3 found all 430 classes that match Surefire's patterns or hold a test. By reading, a class that dies, runs nothing or fails to load fails the run.
 - By reading only, nothing found: PgBouncer, two processes on one SQLite file, the triggers, Python's and TypeScript's discovery, the TypeScript and Python encoders.
+
+## The reviews' own fixes, and the rewriting of index files
+
+A last review read eleven of the fixes above. One gave a wrong answer: `/dcb/append` took two buyers with different `Idempotency-Key`s, equal events and any trace
+context for one. That is fixed. It drove the index through a full disk, a failed sync and a kill at each sync of a rewrite, closes, checkpoints, an audit, and a
+return to `2f8ca06c`; the index was whole each time. No power loss that drops unsynced bytes was tried there.
+
+Left open, by reading:
+
+- Behind a leftover entry, a right disk still gives way if the rolled-back majority reuses its term and no archive objects. It keeps a copy.
+- `kestrel up` goes by the last checkpoint, so an earlier release's cluster that was killed within a second of a removal does not resume.
