@@ -4,7 +4,7 @@ Who may vote, what a vouch does, the archive's say and the log's chain had all c
 changed schedule had run to its end. This check, by none of them, reviewed those changes, added rows P148 to P165 to
 [the promises](../lab/blackbox/PROMISES.md), and ran what half an hour held.
 
-**No run lost an acknowledged append or gave a wrong answer.** Three runs failed: one schedule was out of date, and two had mistakes of this check's own.
+**No run lost an acknowledged append or gave a wrong answer.** Of 20 runs, four failed: one schedule was out of date, two had mistakes of this check's own, and one was SLOW.
 
 ## The authors' changes
 
@@ -47,6 +47,9 @@ run ended, and "busy" is of the run's own cores. The runs marked "frozen" used t
 | M3x3 | `8107ef57` | 149 | 45% | 525,471 | **VIOLATION** `P58` twice (3), and nothing else |
 | G4x3 | `8107ef57` | 147 | 94% | 109,825 | ok |
 | F5x3, mended | `51a73025` | 145 | 68% | 62,575 | ok, with one vouch |
+| XVx3, mended | `8107ef57` | 133 | 97% | 184,781 | ok |
+| U1x3 | `51a73025` | 76 | 96% | 182,933 | ok; the longest pause was 0.29 s |
+| U2x5 | `8107ef57` | 74 | 97% | 312,254 | **SLOW** `P41` (4), and no violation |
 
 One more start of XV ended at once, since its folder existed.
 
@@ -55,6 +58,8 @@ One more start of XV ended at once, since its folder existed.
 2. The new step asked to add the removed node before its process listened, and got a true 503. It now waits for the node.
 3. The new rule dated a history by the load's first sight of it. M3 had killed the node before that, for 150 s. The schedule itself saw both
    histories within seconds of their commands. With that date the same record passes.
+4. One append, through n4 in the phase "mixed releases lose power", took 3.1 s with a deadline of 2 s. Six nodes and the load shared four cores, which were 100% busy.
+   That fits the known issue about full cores, but its cause was not traced. About 620 reads in that run, nearly all over HTTP, were late or unanswered too, which the check does not judge.
 
 ## Schedules from before that can no longer pass
 
