@@ -118,6 +118,7 @@ decides nothing, and is true only of the builds that it names.
 | [changed-tests](changed-tests.md) | Whether each test that changed since `a69ddc4f` is as strict as before | Record of runs |
 | [fault-runs](fault-runs.md) | The seeds, counts and failures of every independent check | Record of runs |
 | [hung-disks-in-the-fault-run](hung-disks-in-the-fault-run.md) | Hung disks, hung reads and a leader that cannot be called, in edition `v5` | Record of runs |
+| [check-after-the-redesign-of-voting](check-after-the-redesign-of-voting.md) | Every run of the independent check after voting, histories and the chain changed | Record of runs |
 | [check-after-the-last-fixes](check-after-the-last-fixes.md) | Every run of the independent check after the last fixes, and an hour of faults that broke off | Record of runs |
 | [check-after-the-fourth-fixes](check-after-the-fourth-fixes.md) | Every run of the independent check after the fourth fixes, and the case that first showed H1 | Record of runs |
 | [check-before-the-fourth-fixes](check-before-the-fourth-fixes.md) | Every run of the independent check before the fourth fixes | Record of runs |
