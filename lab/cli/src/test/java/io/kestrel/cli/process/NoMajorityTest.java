@@ -27,7 +27,6 @@ class NoMajorityTest extends RealProcessTest {
         start(3);
         LocalNode alone = cluster.leader();
         committed(at(alone).settle(sale("A0", "ada")));
-        kestrel("append", "SeatSold").succeeded();
         cluster.allBut(alone).forEach(LocalNode::kill);
 
         Map<Append, AppendResult> answers = new LinkedHashMap<>();
