@@ -7,7 +7,9 @@ with an *earlier* term. The right disk then took itself for the fork, and set it
 **How it was found.** `RightDiskTest.andOnceItHasSaidSoItKeepsThemThroughAReboot` failed once in the suite. Its snapshots are taken just after the
 founding, and the anchor of the entry chain is now committed at about that moment, so they can differ by one entry.
 
-**Fix.** In that case `LostCommits` compares the terms at the last committed entry. It does not do so when both sides begin in the same term, since
-a true fork would then never heal once the majority had had an election.
+**Fix.** `LostCommits` skips the leftovers of the last common leader, and compares the term of the first entry after them.
+
+**A wrong first fix** compared the terms at the last committed entry. A true fork with a high term forces an election when it returns, so the majority's
+later entries soon have a later term, and the fork never healed. `butAForkGivesWayOnceTheArchiveBacksTheMajority` showed that in the next run of the suite.
 
 **Test.** `RightDiskTest.alsoIfTheWrongDisksKeptAnEntryThatTheRightOnesHadReplaced` plants that entry. It fails without the fix.

@@ -37,10 +37,10 @@ public record Quorum(int rollbackTolerance) {
         int unconfirmed = 0;
         for (String voter : group) {
             Standing standing = replies.apply(voter);
-            // Any number of disks may have been emptied since these were the voters, as retired machines are.
-            if (standing == null || standing == Standing.LOST_DATA) continue;
+            if (standing == null) continue;
             if (standing.trusted()) trusted++;
-            else unconfirmed++;
+            // Any number of disks may have been emptied since these were the voters, as retired machines are.
+            else if (standing != Standing.LOST_DATA) unconfirmed++;
         }
         return trusted + Math.max(0, unconfirmed - toleranceAmong(group.size())) > group.size() / 2;
     }

@@ -36,18 +36,35 @@ record LostCommits(SegmentLog log, RepairPeers voters, Supplier<@Nullable Finger
         if (!(of(rival, committed) instanceof Fingerprint theirLast)
                 || !(of(rival, common + 1) instanceof Fingerprint theirFirst)) return Finding.UNKNOWN;
         if (theirLast.chain().equals(last.chain())) return Finding.NONE;
-        if (own(common + 1) instanceof Fingerprint first && hadALaterLeader(first, last, theirFirst, theirLast))
-            return Finding.PROVED;
+        if (own(common + 1) instanceof Fingerprint first) {
+            boolean isLeftover = theirFirst.term() < first.term()
+                    && own(common) instanceof Fingerprint shared
+                    && shared.term() == theirFirst.term();
+            Fingerprint ofTheirLeader = isLeftover ? firstOfALaterTerm(rival, theirFirst, theirLast) : theirFirst;
+            if (ofTheirLeader == null) return Finding.UNKNOWN;
+            if (first.term() < ofTheirLeader.term()) return Finding.PROVED;
+        }
         if (!(archivedEnd.get() instanceof Fingerprint archived)) return Finding.NONE;
         return archived.index() > common && archived.equals(of(rival, archived.index()))
                 ? Finding.NONE
                 : Finding.AWAITS_THE_ARCHIVE;
     }
 
-    /** The rival's side of the fork may begin with entries of an earlier term, which this side's leader had replaced. */
-    private static boolean hadALaterLeader(
-            Fingerprint first, Fingerprint last, Fingerprint theirFirst, Fingerprint theirLast) {
-        return theirFirst.term() > first.term() || (theirFirst.term() < first.term() && theirLast.term() > last.term());
+    /**
+     * The rival's side of the fork may begin with entries of the last common leader, which this side's leader had replaced. Only
+     * the first leader after those tells: any later one may have been elected because this node came back.
+     *
+     * @return {@code last} if there is none, and null if the rival has stopped answering
+     */
+    private @Nullable Fingerprint firstOfALaterTerm(String rival, Fingerprint leftover, Fingerprint last) {
+        long before = leftover.index();
+        Fingerprint found = last;
+        while (found.term() > leftover.term() && found.index() - before > 1) {
+            if (!(of(rival, (before + found.index()) / 2) instanceof Fingerprint middle)) return null;
+            if (middle.term() > leftover.term()) found = middle;
+            else before = middle.index();
+        }
+        return found;
     }
 
     private @Nullable Fingerprint own(long index) {
