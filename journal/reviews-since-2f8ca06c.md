@@ -259,3 +259,10 @@ Left open, by reading:
 
 - Behind a leftover entry, a right disk still gives way if the rolled-back majority reuses its term and no archive objects. It keeps a copy.
 - `kestrel up` goes by the last checkpoint, so an earlier release's cluster that was killed within a second of a removal does not resume.
+
+## Found by the whole suite
+
+| Test | What happened | Change |
+|---|---|---|
+| `CopiedSegmentsTest.aMembershipThatOnlyTheSourceHasIsNotCopied` | It deleted the source's offsets to hide its forgery. That now makes the source scan the segment, find the forgery by its outline, and repair it before the copy, in three runs of seven. | It keeps the offsets. If the source has repaired itself first, and only then, it sets the scene again. The assertions are the same. |
+| `PlantedBugTest`, `REJOIN_RULES_OFF`, seed 192558960 | `Quorum` skipped an empty disk before it asked `trusted()`, which is where the bug is planted. So with a wiped voter there was no bug to catch. | `Quorum` asks in the earlier order, with the same result. The test is unchanged. |

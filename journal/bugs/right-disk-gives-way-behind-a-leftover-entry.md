@@ -5,7 +5,7 @@ the first entry of each side of the fork. If the rolled-back disks ended in an u
 with an *earlier* term. The right disk then took itself for the fork, and set its events aside. It kept a copy, but the cluster went on without them.
 
 **How it was found.** `RightDiskTest.andOnceItHasSaidSoItKeepsThemThroughAReboot` failed once in the suite. Its snapshots are taken just after the
-founding, and the anchor of the entry chain is now committed at about that moment, so they can differ by one entry.
+founding, and the anchor of the entry chain is now committed at about that moment, so they can differ by one entry. That this caused the one failure is inferred: its own output was not kept.
 
 **Fix.** `LostCommits` skips the leftovers of the last common leader, and compares the term of the first entry after them.
 

@@ -43,6 +43,8 @@ import org.junit.jupiter.api.Test;
 
 /** Copying segments, while the source or the receiver dies, and from a source that is damaged. */
 class CopiedSegmentsTest extends CopiedFilesFixture {
+    private static final int MOST_SCENES = 4;
+
     private static final int FILLER_EVENTS = 160_000;
 
     private static final Pattern LOG_COPY =
@@ -211,18 +213,15 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
         fill();
         LocalNode receiver = cluster.followers().getFirst();
         LocalNode source = cluster.followers().getLast();
-        receiver.kill();
-        receiver.wipe();
-        // The checksums and the hash chain are right all the same.
-        forgeMemberships(source, Voters.of(List.of(source.id(), receiver.id(), "n9")));
-        FaultyNetwork.Trouble slow = slowDown(receiver, 40);
-        receiver.start();
-        assertThat(awaitLine(LOG_COPY, receiver, 1).group(1)).isEqualTo(source.id());
-        await(
-                "the copy to end",
-                () -> Stream.of("Stopped copying from", "The copied segments are in the log")
-                        .anyMatch(receiver.output()::contains));
-        slow.mend();
+        // The source's scrubber may put it right before it is copied. Only that sets the scene again.
+        for (int attempt = 1; !copiesAForgery(receiver, source); attempt++) {
+            assertThat(source.output()
+                            .lines()
+                            .filter(line -> line.contains("Repaired"))
+                            .count())
+                    .isGreaterThanOrEqualTo(attempt);
+            assertThat(attempt).isLessThan(MOST_SCENES);
+        }
 
         assertThat(healing(receiver, "reports")).contains("copied from " + source.id() + " differs");
         receiver.awaitReady();
@@ -254,6 +253,23 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
         assertThat(logOfEveryNode()).hasSize(FILLER_EVENTS);
     }
 
+    /** Returns whether the receiver stopped its copy, and not that it took one. */
+    private boolean copiesAForgery(LocalNode receiver, LocalNode source) throws IOException {
+        receiver.kill();
+        receiver.wipe();
+        // The checksums and the hash chain are right all the same.
+        forgeMemberships(source, Voters.of(List.of(source.id(), receiver.id(), "n9")));
+        FaultyNetwork.Trouble slow = slowDown(receiver, 40);
+        receiver.start();
+        assertThat(awaitLine(LOG_COPY, receiver, 1).group(1)).isEqualTo(source.id());
+        await(
+                "the copy to end",
+                () -> Stream.of("Stopped copying from", "The copied segments are in the log")
+                        .anyMatch(receiver.output()::contains));
+        slow.mend();
+        return receiver.output().contains("Stopped copying from");
+    }
+
     /** Rewrites each membership from before the entry chain began, which only the other voters can tell a copier of. */
     private static void forgeMemberships(LocalNode node, Voters voters) throws IOException {
         byte[] payload = voters.writeTo(new Encoder()).toBytes();
@@ -271,8 +287,6 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
             at += (int) header.recordBytes();
         }
         Files.write(file, bytes, StandardOpenOption.WRITE);
-        // Or the node might put it right before it is copied.
-        Files.delete(new Segment(1, 1).offsetIndex(node.dataDir().resolve("log")));
     }
 
     /** These tests edit plain segments, which a node on a nearly full disk would compress at once. */
