@@ -56,3 +56,19 @@ The model has seven old runs, and the node's own flushes make the sawtooth. They
 
 It is harder than the real thing in these ways: three voters share one disk's reads; every seat on sale has a past to fetch; a real machine's page cache would hold about 4% of the index;
 flushes have their real size but small files; and the sweeps take a share of a core, which counts as the driver's.
+
+## An independent reading
+
+A review read the model's code against the recipe that it was built from. It changed nothing, and ran only [the baseline](baseline.md#the-aged-log).
+
+**The model is fit to show today's miss, and to compare builds. It cannot yet prove "one read an append" or `coldP99Ms`.** It follows the recipe in the index's size, its real blocks,
+the shrunken caches, the on-sale's full size and the first second. It departs from it in three ways, all listed above: fans' blocks are cached (1), the page cache is swept and not excluded (2),
+and old events are not one to a block (3). All three grow as the store gets faster. Sweeps go by time, so at 30 times the rate 30 times as many reads fall between two of them.
+
+The list lacks these:
+
+- **The warm-up loads the on-sale's own blocks.** `Fans.ofWarmUp` puts each of its fans half way between two of the on-sale's, three entries from each, and a block holds about sixty. So the names are new but the blocks are not,
+  and whatever part of the fans fits a cache is warm at the "cold" start. That hardly shows while filters fill the cache. It will once they are smaller, or once fans are packed more tightly: 25 million at 21 bytes each fit whole.
+  Give the warm-up a range of ids of its own, and keep fans' blocks out of the cache, before a cold figure is claimed.
+- **Ids are more even than random ones.** Each key and fan is drawn from a slot of its own, so any range holds almost exactly its share. A structure that divides ids by range, without hashing them, would never meet a full bucket.
+- **A fan has a third of a recent addition,** where the recipe assumed half. Each is one more block to read.

@@ -245,3 +245,26 @@ as long:** 565 ms against 98 ms. The runs vary much with the load of the host, a
 But the later build was the slower one in five of the last six pairs, so that is probably a real cost. Which fix causes it is not known.
 Nothing on the path of an append has changed since `fa5256f1`.
 
+
+
+## The main job on `84173cb4`
+
+"Now" is that build.
+
+`./kestrel bench onsale --seconds 30`, alternately with each older build. The targets are 10 times the p99 of bare
+replication for the worst group, and 4 times for bystanders and subscribers. That floor was 3 to 5 ms where it was run.
+
+| Build | Host wait (s) | Committed a second | Worst group's p99 (ms) | Bystanders' | Subscribers' | Cores for 100,000/s (target 14) |
+|---|--:|--:|--:|--:|--:|--:|
+| Now | 42 | 121,287 | **102** | **34** | **27** | **19.8** |
+| Now | 13 | 121,197 | **130** | **39** | **33** | **20.4** |
+| Now | 2 | 121,346 | **82** | **26** | **20** | **19.6** |
+| The first version, `0ab8097` | 306, 4, 37 | 39,370; 59,867; 31,747 | 1.1 to 1.8 million calls unanswered | | | 46 to 83 |
+| Now | 53 | 121,272 | **212** | **63** | **43** | **20.2** |
+| Now | 659 | **110,153** | **146,056 calls refused** | | **461** | **18.0** |
+| Now | 519 | **119,543** | **1,928, and 9,134 calls refused** | **1,928** | **390** | **18.5** |
+| `4f49d9d`, with `--no-rehearsal` | 69, 10 | 121,338; 121,379 | 1,261; 891 | 294; 156 | 112; 61 | 20.9; 20.8 |
+| The same | 572 | 110,815 | 23,604 calls unanswered | 8,692 | 3,189 | 19.5 |
+
+Part of the gain is [the load generator's](benchmark-driver.md#the-drivers-own-cost) and not the store's. An
+append allocates 25 KB in all processes together, where the aim is 8. The leader takes 7,050 MiB of the 8,192 allowed.
