@@ -1,7 +1,7 @@
 # Every voter a front
 
 **The problem.** An append costs about 200 µs, and no one part of that is large. The leader resolves every append, so more machines add nothing. A prototype in
-which each voter resolves its own clients' appends, and sends them to the leader in bundles, took 40 µs.
+which each voter resolves its own clients' appends, and sends them to the leader in bundles, took 40 µs. [The baseline](baseline.md) has the figures to beat.
 
 ## Step 1: subscriptions leave the leader
 

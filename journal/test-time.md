@@ -79,3 +79,12 @@ These are the times of what no longer lies on the longest path. No change was ti
 - `PlantedPauseTest` fails on two cores more often than not: three of four runs with seed 399731140, two of them under Maven at
   `2f8ca06c`. Its pause was thought to last twelve seconds. In the run that passed it lasted 3.5, of which 1.2 were excused, as the run's own
   load kept the voters from the cores. An excuse of 1.5 hides it. The test was left as it is.
+
+## Whole runs
+
+| Commit | The machine | `.ci/run` | Result |
+|---|---|---|---|
+| `5b1755c3` | 32 cores, shared with other work; a load of 120 to 190 | 15 min 54 s | 10 of 3,501 failed |
+| `1488c2dd` | 32 cores, shared for the first minutes | 11 min 8 s | 4 of 3,552 failed |
+
+The runner before took 35 minutes. The two cores have not been timed.
