@@ -68,7 +68,7 @@ and old events are not one to a block (3). All three grow as the store gets fast
 The list lacks these:
 
 - **The warm-up loads the on-sale's own blocks.** `Fans.ofWarmUp` puts each of its fans half way between two of the on-sale's, three entries from each, and a block holds about sixty. So the names are new but the blocks are not,
-  and whatever part of the fans fits a cache is warm at the "cold" start. That hardly shows while filters fill the cache. It will once they are smaller, or once fans are packed more tightly: 25 million at 21 bytes each fit whole.
+  and whatever part of the fans fits a cache is warm at the "cold" start. Today filters take about half of the cache. The gift grows once they are smaller, or once fans are packed more tightly: 25 million at 21 bytes each fit whole.
   Give the warm-up a range of ids of its own, and keep fans' blocks out of the cache, before a cold figure is claimed.
 - **Ids are more even than random ones.** Each key and fan is drawn from a slot of its own, so any range holds almost exactly its share. A structure that divides ids by range, without hashing them, would never meet a full bucket.
 - **A fan has a third of a recent addition,** where the recipe assumed half. Each is one more block to read.

@@ -65,7 +65,7 @@ The figures for each append are those of an overloaded store: they include the w
 | `onsale --servers 4000 --no-floor` | 773234392 | 120,949 a second, all answered. The p99 was **214** ms for hot sales, **350** for hot refusals, **308** for bystanders in the rush, **161** for all bystanders (p50 **19**) and **241** for subscribers. **22.3** cores for 100,000, and **28,503** bytes allocated. The driver was 19 ms late at p99. | As for the on-sale, whose floors were 3 to 4 ms |
 | `onsale --profile --no-floor` | 2088258047 | **116,815** a second, and **189,697 calls with no answer,** which the client refused as overload. Every group's p99 was **infinite,** and bystanders' p50 **119** ms. **22.3** cores for 100,000, and **29,008** bytes allocated. | The same |
 
-The host waits were 0, 1 and 59 s. So the profiled run had both the profiler's cost and the day's busiest host, and one run cannot say which tipped it over.
+The host waits were 0, 1 and 59 s. So the profiled run had both the profiler's cost and the busiest host of these runs, and one run cannot say which tipped it over.
 
 ## Where an append's time goes
 
