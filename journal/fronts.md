@@ -8,6 +8,18 @@ which each voter resolves its own clients' appends, and sends them to the leader
 A new client opens its subscriptions before any node has said that it leads, so a third of them landed on the leader, and stayed. One to the whole log costs it as
 many bytes as a follower. The Java client now moves them at its next refresh of the members, within 15 s, if two followers serve well.
 
+`onsale --profile --no-floor --seconds 20`, alternately with the parent, on a quiet machine of 32 cores. Every run passed its audit.
+
+| For each append, in three runs | Parent | `eb46ef94` |
+|---|---|---|
+| Bytes from the leader to clients | 1,885; 1,322; 650 | 30; 30; 31 |
+| The leader's µs | 70.8; 70.0; 65.7 | 65.7; 64.0; 65.5 |
+| All µs | 215; 206; 209 | 213; 208; 212 |
+| The worst p99, in ms | 934; 575; 104 | 273; 554; 192 |
+
+Only the bytes are a clear gain, and the followers now send them. That matters where the leader's network is the limit, as it was on separate machines. The parent's
+two slow runs had the busiest host, so the tails show nothing.
+
 Moving them at once when a leader is elected was not tried: 130 subscriptions would reconnect in the worst second. The Python and TypeScript clients are unchanged.
 
 ## The next steps, from reading today's path
