@@ -32,11 +32,16 @@ public final class NameTable {
     }
 
     public int find(Name name) {
+        return lookUp(name.bytes, 0, name.bytes.length, name.hash);
+    }
+
+    /** For readers: the name's number, or {@link #ABSENT}. */
+    public int lookUp(byte[] name, int offset, int length, long hash) {
         long[] table = slots;
-        long slot = (long) SLOT.getAcquire(table, probe(table, name.bytes, 0, name.bytes.length, name.hash));
+        long slot = (long) SLOT.getAcquire(table, probe(table, name, offset, length, hash));
         int number = (int) slot - 1;
         // The probe may have ended on a free slot that the writer has since given to another name.
-        return number != ABSENT && spells(number, name.bytes, 0, name.bytes.length) ? number : ABSENT;
+        return number != ABSENT && spells(number, name, offset, length) ? number : ABSENT;
     }
 
     /** For the writer: the name's number, or {@link #ABSENT}. */

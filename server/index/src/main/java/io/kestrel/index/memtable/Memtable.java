@@ -8,6 +8,7 @@ import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.NameTable;
+import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.encoding.TypeFilter;
 import io.kestrel.model.AppendResult.Declined;
 import java.lang.invoke.MethodHandles;
@@ -32,6 +33,7 @@ public final class Memtable {
 
     private final PostingLists postings;
     private final RunningCounts runningCounts = new RunningCounts();
+    private final ListCounts listCounts = new ListCounts();
     /** For each key, the distances from {@link #after} to its first and last events. For a closed one, the complement of its place in {@link #closedKeys}. */
     private volatile long[] keyRanges;
 
@@ -139,6 +141,14 @@ public final class Memtable {
         int count = 0;
         for (int code : types.codes()) count += runningCounts.count(number, run, code, from, to);
         return count;
+    }
+
+    /** Adds the postings through a position of the term with this number, which may be absent. */
+    public void addCounts(int number, long through, TypeCounts into) {
+        if (number == NameTable.ABSENT) return;
+        long list = postings.list(number);
+        listCounts.addTo(
+                into, number, postings.pool(), PostingLists.start(list), PostingLists.size(list), after, through);
     }
 
     public @Nullable KeyState lookUp(Name key) {
