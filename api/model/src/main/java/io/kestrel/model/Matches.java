@@ -1,6 +1,7 @@
 package io.kestrel.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one {@link Selection} found.
@@ -8,10 +9,23 @@ import java.util.List;
  * @param count the number of matches if only that was asked for, and otherwise the number of {@code events}
  * @param truncated more events match than were returned. The read's head is then a safe {@code after} only for a decision
  *     that the rest cannot change, such as one on the latest event.
+ * @param newest the answer to {@link Selection#newest}, if anything matches
  */
-public record Matches(List<StoredEvent> events, long count, boolean truncated) {
+public record Matches(
+        List<StoredEvent> events,
+        long count,
+        boolean truncated,
+        @Nullable Newest newest) {
     public Matches {
         events = PackedEvents.orCopyOf(events);
+    }
+
+    public Matches(List<StoredEvent> events, long count, boolean truncated) {
+        this(events, count, truncated, null);
+    }
+
+    public static Matches ofNewest(@Nullable Newest newest) {
+        return new Matches(List.of(), 0, false, newest);
     }
 
     public static Matches of(List<StoredEvent> events, boolean truncated) {

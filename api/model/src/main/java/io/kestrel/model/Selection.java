@@ -1,9 +1,10 @@
 package io.kestrel.model;
 
 /**
- * One question in a read: the events that match {@code query} between two positions, both exclusive, or their count.
+ * One question in a read: the events that match {@code query} between two positions, both exclusive, their count, or
+ * the type and position of the newest.
  *
- * @param limit the most events to return; a count ignores it
+ * @param limit the most events to return; the other two ignore it
  */
 public record Selection(Query query, Position after, Position before, Mode mode, long limit) {
     public static final long NO_LIMIT = Long.MAX_VALUE;
@@ -11,7 +12,13 @@ public record Selection(Query query, Position after, Position before, Mode mode,
     public enum Mode {
         FORWARDS,
         BACKWARDS,
-        COUNT
+        COUNT,
+        NEWEST;
+
+        /** If not, the index alone answers, and the answer is short. */
+        public boolean returnsEvents() {
+            return this == FORWARDS || this == BACKWARDS;
+        }
     }
 
     public Selection {
@@ -29,6 +36,11 @@ public record Selection(Query query, Position after, Position before, Mode mode,
     /** The newest matching event, if there is one. */
     public static Selection latest(Query query) {
         return events(query).backwards().limit(1);
+    }
+
+    /** Only the type and position of the newest match, in {@link Matches#newest}. Cheaper than {@link #latest} on a long log. */
+    public static Selection newest(Query query) {
+        return new Selection(query, Position.START, Position.END, Mode.NEWEST, NO_LIMIT);
     }
 
     public Selection after(Position position) {

@@ -18,6 +18,7 @@ import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Newest;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -95,7 +96,8 @@ public final class FromWire {
                     case FORWARDS -> Selection.Mode.FORWARDS;
                     case BACKWARDS -> Selection.Mode.BACKWARDS;
                     case COUNT -> Selection.Mode.COUNT;
-                    case UNRECOGNIZED -> throw malformed("mode", "must be FORWARDS, BACKWARDS or COUNT");
+                    case NEWEST -> Selection.Mode.NEWEST;
+                    case UNRECOGNIZED -> throw malformed("mode", "must be FORWARDS, BACKWARDS, COUNT or NEWEST");
                 },
                 wire.hasLimit() ? unsigned("limit", wire.getLimit()) : Selection.NO_LIMIT);
     }
@@ -148,6 +150,10 @@ public final class FromWire {
     }
 
     public static Matches matches(Wire.Matches wire) {
+        if (wire.hasNewest())
+            return Matches.ofNewest(new Newest(
+                    Position.of(wire.getNewest().getPosition()),
+                    wire.getNewest().getType()));
         return new Matches(storedEvents(wire.getEventsList()), wire.getCount(), wire.getTruncated());
     }
 

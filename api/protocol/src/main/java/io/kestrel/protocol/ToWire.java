@@ -11,6 +11,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Newest;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -120,6 +121,7 @@ public final class ToWire {
                             case FORWARDS -> Wire.Selection.Mode.FORWARDS;
                             case BACKWARDS -> Wire.Selection.Mode.BACKWARDS;
                             case COUNT -> Wire.Selection.Mode.COUNT;
+                            case NEWEST -> Wire.Selection.Mode.NEWEST;
                         });
         if (!selection.before().equals(Position.END))
             wire.setBefore(selection.before().value());
@@ -144,6 +146,9 @@ public final class ToWire {
     public static Wire.Matches matches(Matches matches) {
         var wire = Wire.Matches.newBuilder().setCount(matches.count()).setTruncated(matches.truncated());
         for (StoredEvent event : matches.events()) wire.addEvents(storedEvent(event));
+        Newest newest = matches.newest();
+        if (newest != null)
+            wire.getNewestBuilder().setPosition(newest.position().value()).setType(newest.type());
         return wire.build();
     }
 

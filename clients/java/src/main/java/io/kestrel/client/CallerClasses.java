@@ -21,6 +21,7 @@ import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Newest;
 import io.kestrel.model.PackedEvents;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -74,6 +75,7 @@ final class CallerClasses {
                 Limit.class,
                 Limits.class,
                 Matches.class,
+                Newest.class,
                 PackedEvents.class,
                 Position.class,
                 Query.class,

@@ -38,8 +38,8 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
     Scan(Route route, Selection selection, Consistency consistency, Duration timeout) {
         Loop.requireMayBlock();
         Limits.validate(selection.query());
-        if (selection.mode() == Selection.Mode.COUNT)
-            throw new IllegalArgumentException("a count is read, not scanned");
+        if (!selection.mode().returnsEvents())
+            throw new IllegalArgumentException("a count or the newest match is read, not scanned");
         Source source = new Source(route, selection, route.notGoingBack(consistency));
         feed = new Feed<>(
                 route, source, route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS, timeout);

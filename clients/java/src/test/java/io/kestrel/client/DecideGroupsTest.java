@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,39 @@ class DecideGroupsTest extends DecideFixture {
         assertThat(stats)
                 .as("one lost attempt, and groups of 6, 1, 36 and 7")
                 .isEqualTo(new ClientStats(5, stats.reads(), 0, 1, 1));
+    }
+
+    @Test
+    void theLatestTypeFollowsARivalAndTheEarlierMembersOfAGroup() {
+        Fact<Optional<String>> state = Fact.latestType(Query.tagged("lamp"));
+        Decision<String> toggle = Decision.given(state)
+                .then(facts ->
+                        Verdict.append(Event.of(facts.get(state).orElse("Off").equals("On") ? "Off" : "On", "lamp")));
+        beforeNextAppend(() -> cluster.log.add(Event.of("On", "lamp")));
+
+        assertThat(together(client, Collections.nCopies(20, toggle))).allMatch(Accepted.class::isInstance);
+
+        assertThat(cluster.log.events())
+                .extracting(Event::type)
+                .isEqualTo(LongStream.range(0, 21)
+                        .mapToObj(i -> i % 2 == 0 ? "On" : "Off")
+                        .toList());
+        assertThat(cluster.received(Wire.Request::hasGroup)).isNotEmpty();
+    }
+
+    @Test
+    void decisionsOnTheNewestPositionEachSeeACommittedOne() {
+        Fact<Long> last = Fact.newest(Query.ofTypes("Invoice"))
+                .map(newest -> newest.map(it -> it.position().value()).orElse(0L));
+        Decision<String> next = Decision.given(last).then(facts -> Verdict.append(invoice(facts.get(last) + 1)));
+        beforeNextAppend(() -> cluster.log.add(invoice(1)));
+
+        together(client, Collections.nCopies(5, next));
+
+        assertThat(cluster.log.events())
+                .isEqualTo(LongStream.rangeClosed(1, 6)
+                        .mapToObj(DecideFixture::invoice)
+                        .toList());
     }
 
     @Test

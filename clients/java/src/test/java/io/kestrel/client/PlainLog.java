@@ -15,6 +15,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Newest;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
@@ -71,6 +72,8 @@ final class PlainLog {
                 selection.after(),
                 Math.min(head, selection.before().value() - 1)));
         if (selection.mode() == Selection.Mode.COUNT) return Matches.counted(found.size());
+        if (selection.mode() == Selection.Mode.NEWEST)
+            return Matches.ofNewest(found.isEmpty() ? null : Newest.of(found.get(found.size() - 1)));
         if (selection.mode() == Selection.Mode.BACKWARDS) Collections.reverse(found);
         int taken = (int) Math.min(found.size(), Math.min(selection.limit(), pageEvents));
         return Matches.of(found.subList(0, taken), taken < found.size());

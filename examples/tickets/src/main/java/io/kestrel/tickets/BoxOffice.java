@@ -114,9 +114,9 @@ public final class BoxOffice {
         return keys == null ? decision : decision.withKey(keys.get());
     }
 
-    /** It reads one event a seat, however long the history is. The store works out the fan's and the code's balances. */
+    /** It reads only the type of each seat's last event. The store works out the fan's and the code's balances. */
     private Decision<Refusal> withinLimits(Order order, List<Event> events) {
-        List<Fact<Optional<Event>>> seats = latestOnEachSeat(events);
+        List<Fact<Optional<String>>> seats = latestOnEachSeat(events);
         Decision<Refusal> decision = Decision.given(seats)
                 .<Refusal>then(
                         facts -> anyIsTaken(seats, facts) ? Verdict.no(Refusal.SEAT_TAKEN) : Verdict.append(events))
@@ -127,7 +127,7 @@ public final class BoxOffice {
 
     /** Each balance is a fact here, so any rival on the fan or the code is a conflict, even while there is room for both. */
     private Decision<Refusal> countingEverything(Order order, List<Event> events) {
-        List<Fact<Optional<Event>>> seats = latestOnEachSeat(events);
+        List<Fact<Optional<String>>> seats = latestOnEachSeat(events);
         Counted fan = Counted.of(TicketEvents.ticketsOf(order.fan(), rules));
         Counted code = order.promo() == null ? null : Counted.of(TicketEvents.usesOf(order.promo(), rules));
         List<Fact<?>> all = new ArrayList<>(seats);
@@ -155,16 +155,16 @@ public final class BoxOffice {
         }
     }
 
-    private static List<Fact<Optional<Event>>> latestOnEachSeat(List<Event> events) {
-        List<Fact<Optional<Event>>> seats = new ArrayList<>(events.size());
+    private static List<Fact<Optional<String>>> latestOnEachSeat(List<Event> events) {
+        List<Fact<Optional<String>>> seats = new ArrayList<>(events.size());
         for (int i = 0; i < events.size(); i++)
-            seats.add(Fact.latest(Query.tagged(TicketEvents.seatOf(events.get(i)))));
+            seats.add(Fact.latestType(Query.tagged(TicketEvents.seatOf(events.get(i)))));
         return seats;
     }
 
-    private static boolean anyIsTaken(List<Fact<Optional<Event>>> seats, Facts facts) {
-        for (Fact<Optional<Event>> seat : seats) {
-            Optional<Event> latest = facts.get(seat);
+    private static boolean anyIsTaken(List<Fact<Optional<String>>> seats, Facts facts) {
+        for (Fact<Optional<String>> seat : seats) {
+            Optional<String> latest = facts.get(seat);
             if (latest.isPresent() && !TicketEvents.freesSeat(latest.get())) return true;
         }
         return false;

@@ -77,8 +77,8 @@ public final class TicketEvents {
         return step.tags().get(0);
     }
 
-    static boolean freesSeat(Event event) {
-        return RETURNING.contains(event.type());
+    static boolean freesSeat(String type) {
+        return RETURNING.contains(type);
     }
 
     static String seatTag(String show, String seat) {

@@ -12,6 +12,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Member;
+import io.kestrel.model.Newest;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -344,6 +345,8 @@ public final class MemoryStore implements EventStore, Administration {
         if (forcedPage instanceof Matches forced) return forced;
         List<StoredEvent> found = matching(selection, head);
         if (selection.mode() == Selection.Mode.COUNT) return Matches.counted(found.size());
+        if (selection.mode() == Selection.Mode.NEWEST)
+            return Matches.ofNewest(found.isEmpty() ? null : Newest.of(found.getLast()));
         if (selection.mode() == Selection.Mode.BACKWARDS) found = found.reversed();
         int taken = (int) Math.min(selection.limit(), Math.min(PAGE_EVENTS, found.size()));
         return Matches.of(found.subList(0, taken), taken < found.size());

@@ -1,6 +1,7 @@
 package io.kestrel.index;
 
 import io.kestrel.index.api.KeyRange;
+import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
@@ -88,6 +89,14 @@ public final class History {
 
     List<Batch> after(ChainHead head) {
         return batches.stream().filter(batch -> head.isBefore(batch.head())).toList();
+    }
+
+    String typeAt(long position) {
+        return events.get((int) (position - origin.position() - 1)).type();
+    }
+
+    boolean hasUncodedTypes() {
+        return events.stream().map(Event::type).distinct().count() > TypeCodes.MAX;
     }
 
     /** Newest first if backwards. */

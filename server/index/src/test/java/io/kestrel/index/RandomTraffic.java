@@ -7,6 +7,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -140,6 +141,11 @@ final class RandomTraffic {
         assertThat(view.find(query, after, through, backwards, limit))
                 .as(question)
                 .isEqualTo(Arrays.copyOf(matches, Math.min(limit, matches.length)));
+        Newest newest = view.newest(query, after, through);
+        long last = Arrays.stream(matches).max().orElse(0);
+        assertThat(newest == null ? 0 : newest.position().value()).as(question).isEqualTo(last);
+        if (newest != null && !(newest.type().isEmpty() && (query.matchesEverything() || history.hasUncodedTypes())))
+            assertThat(newest.type()).as(question).isEqualTo(history.typeAt(last));
 
         if (control != null) control.interrogate(view, history);
         if (history.keys.isEmpty()) return;

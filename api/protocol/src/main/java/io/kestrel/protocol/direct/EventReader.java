@@ -6,6 +6,7 @@ import static io.kestrel.protocol.direct.ProtoReader.VARINT;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Newest;
 import io.kestrel.model.PackedEvents;
 import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
@@ -89,6 +90,7 @@ public final class EventReader {
         List<StoredEvent> events = null;
         long count = 0;
         boolean truncated = false;
+        Newest newest = null;
         int outer = in.enter();
         while (in.hasMore()) {
             int tag = in.tag();
@@ -99,12 +101,30 @@ public final class EventReader {
                 }
                 case Wire.Matches.COUNT_FIELD_NUMBER << 3 | VARINT -> count = in.number();
                 case Wire.Matches.TRUNCATED_FIELD_NUMBER << 3 | VARINT -> truncated = in.number() != 0;
+                case Wire.Matches.NEWEST_FIELD_NUMBER << 3 | SIZED -> newest = newest(in);
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
+        if (newest != null) return Matches.ofNewest(newest);
         if (events == null && count == 0 && !truncated) return NOTHING;
         return new Matches(events == null ? List.of() : events, count, truncated);
+    }
+
+    private static Newest newest(ProtoReader in) throws IOException {
+        long position = 0;
+        String type = "";
+        int outer = in.enter();
+        while (in.hasMore()) {
+            int tag = in.tag();
+            switch (tag) {
+                case Wire.Newest.POSITION_FIELD_NUMBER << 3 | VARINT -> position = in.number();
+                case Wire.Newest.TYPE_FIELD_NUMBER << 3 | SIZED -> type = in.text();
+                default -> in.skip(tag);
+            }
+        }
+        in.leave(outer);
+        return new Newest(Position.of(position), type);
     }
 
     static StoredEvent stored(ProtoReader in) throws IOException {

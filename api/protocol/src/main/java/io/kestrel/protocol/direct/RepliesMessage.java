@@ -2,6 +2,7 @@ package io.kestrel.protocol.direct;
 
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Newest;
 import io.kestrel.model.ReadResult;
 import io.kestrel.protocol.Wire;
 
@@ -72,6 +73,13 @@ public final class RepliesMessage {
         EventCodec.write(out, Wire.Matches.EVENTS_FIELD_NUMBER, matches.events());
         out.number(Wire.Matches.COUNT_FIELD_NUMBER, matches.count());
         out.flag(Wire.Matches.TRUNCATED_FIELD_NUMBER, matches.truncated());
+        Newest newest = matches.newest();
+        if (newest != null) {
+            int inner = out.begin(Wire.Matches.NEWEST_FIELD_NUMBER);
+            out.number(Wire.Newest.POSITION_FIELD_NUMBER, newest.position().value());
+            out.text(Wire.Newest.TYPE_FIELD_NUMBER, newest.type());
+            out.end(inner);
+        }
         out.end(mark);
     }
 

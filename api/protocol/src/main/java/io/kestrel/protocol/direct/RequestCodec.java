@@ -93,6 +93,7 @@ final class RequestCodec {
                     case FORWARDS -> Wire.Selection.Mode.FORWARDS_VALUE;
                     case BACKWARDS -> Wire.Selection.Mode.BACKWARDS_VALUE;
                     case COUNT -> Wire.Selection.Mode.COUNT_VALUE;
+                    case NEWEST -> Wire.Selection.Mode.NEWEST_VALUE;
                 });
         if (selection.limit() != Selection.NO_LIMIT)
             out.presentNumber(Wire.Selection.LIMIT_FIELD_NUMBER, selection.limit());

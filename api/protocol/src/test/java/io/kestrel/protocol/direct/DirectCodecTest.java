@@ -16,6 +16,7 @@ import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Newest;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -191,8 +192,12 @@ class DirectCodecTest {
         Wire.Reply.Builder reply = Wire.Reply.newBuilder().setId(number());
         AppendResult committed = new AppendResult.Committed(position(), position(), random.nextBoolean());
         AppendResult conflict = new AppendResult.Conflict(new AppendResult.BrokenClause(1, position()));
-        Supplier<Matches> matches = () -> new Matches(
-                some(2, () -> new StoredEvent(position(), random.nextLong(), event())), number(), random.nextBoolean());
+        Supplier<Matches> matches = () -> random.nextInt(4) == 0
+                ? Matches.ofNewest(new Newest(position(), event().type()))
+                : new Matches(
+                        some(2, () -> new StoredEvent(position(), random.nextLong(), event())),
+                        number(),
+                        random.nextBoolean());
         switch (random.nextInt(8)) {
             case 6 -> reply.setAppend(ToWire.appendResult(declined()));
             case 7 -> reply.setAppend(ToWire.appendResult(conflictWithMissed()));
@@ -232,7 +237,7 @@ class DirectCodecTest {
                 query(),
                 position(),
                 random.nextBoolean() ? Position.END : position(),
-                Selection.Mode.values()[random.nextInt(3)],
+                Selection.Mode.values()[random.nextInt(Selection.Mode.values().length)],
                 random.nextBoolean() ? Selection.NO_LIMIT : number());
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.client.decision;
 
 import io.kestrel.model.Event;
+import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
@@ -33,8 +34,14 @@ public final class Fact<T> {
         return new Fact<>(Selection.latest(query), reading -> Reading.last(reading.events()));
     }
 
+    /** The type of the newest matching event. The index answers it, so on a long log it is much cheaper than {@link #latest}. */
+    public static Fact<Optional<String>> latestType(Query query) {
+        return new Fact<>(Selection.newest(query), Reading::latestType);
+    }
+
+    /** Whether any event matches. Reads none of them. */
     public static Fact<Boolean> exists(Query query) {
-        return latest(query).map(Optional::isPresent);
+        return new Fact<>(Selection.latest(query).limit(0), reading -> reading.count() > 0);
     }
 
     /** How many events match. Reads none of them. */
@@ -62,6 +69,11 @@ public final class Fact<T> {
      */
     public static Fact<Optional<StoredEvent>> latestStored(Query query) {
         return new Fact<>(Selection.latest(query), reading -> Reading.last(reading.stored()), true);
+    }
+
+    /** As {@link #latestType}, with the position. Like {@link #latestStored}, it keeps decisions that change it out of one group. */
+    public static Fact<Optional<Newest>> newest(Query query) {
+        return new Fact<>(Selection.newest(query), reading -> Optional.ofNullable(reading.newest()), true);
     }
 
     /** As {@link #events}, with positions and times, at the same cost as {@link #latestStored}. */

@@ -80,16 +80,15 @@ final class TrainingCalls {
 
     private Decision<String> reserve(String item, String lot) {
         List<Event> events = events("Reserved", item, lot);
-        var last = Fact.latest(Query.tagged(item));
+        var last = Fact.latestType(Query.tagged(item));
         var elsewhere = any(2) == 0
                 ? Fact.latest(Query.tagged("item:" + any(ITEMS)))
                 : Fact.exists(Query.typeAndTags("Lost", item));
         Decision<String> decision = (any(2) == 0 ? Decision.given(last) : Decision.given(last, elsewhere))
-                .<String>then(facts -> facts.get(last)
-                                .filter(event -> event.type().equals("Reserved"))
-                                .isPresent()
-                        ? Verdict.no("reserved")
-                        : Verdict.append(events))
+                .<String>then(
+                        facts -> facts.get(last).filter("Reserved"::equals).isPresent()
+                                ? Verdict.no("reserved")
+                                : Verdict.append(events))
                 .within(limitOn(item, 4), "too many");
         if (any(2) == 0) decision = decision.within(limitOn(lot, 300), "the lot is full");
         return any(4) == 0 ? decision.withKey(any(4) == 0 ? "order-" + random.nextLong() : Keys.next()) : decision;

@@ -253,6 +253,7 @@ final class PlainRequest {
             case Wire.Selection.Mode.FORWARDS_VALUE -> Selection.Mode.FORWARDS;
             case Wire.Selection.Mode.BACKWARDS_VALUE -> Selection.Mode.BACKWARDS;
             case Wire.Selection.Mode.COUNT_VALUE -> Selection.Mode.COUNT;
+            case Wire.Selection.Mode.NEWEST_VALUE -> Selection.Mode.NEWEST;
             default -> throw new Unusual();
         };
     }

@@ -87,6 +87,8 @@ final class StoreService {
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
         Selection selection = FromWire.selection(request.getSelection());
         Limits.validate(selection.query());
+        if (selection.mode() == Selection.Mode.NEWEST)
+            throw InvalidRequestException.malformed("mode", "is NEWEST, which has no events to scan; use Read");
         Snapshot snapshot = call.snapshot(FromWire.consistency(request.hasAtLeast(), request.getAtLeast()));
         String history = ToWire.uuid(call.history());
         if (selection.mode() == Selection.Mode.COUNT) {

@@ -65,6 +65,7 @@ final class FromJson {
                 "before",
                 "limit",
                 "backwards",
+                "newest",
                 "queries",
                 "consistency",
                 "atLeast");
@@ -165,7 +166,7 @@ final class FromJson {
 
     private static Selection selection(JsonIn in) {
         var fields = new SelectionFields();
-        for (String field : in.fields("query", "after", "before", "limit", "backwards", "count"))
+        for (String field : in.fields("query", "after", "before", "limit", "backwards", "count", "newest"))
             fields.read(field, in);
         return fields.selection();
     }
@@ -220,6 +221,7 @@ final class FromJson {
     private static final class SelectionFields {
         private Selection selection = Selection.events(Query.ALL);
         private boolean count;
+        private boolean newest;
         private boolean given;
 
         void read(String field, JsonIn in) {
@@ -231,16 +233,20 @@ final class FromJson {
                 case "before" -> selection = s.before(in.position());
                 case "limit" -> selection = s.limit(in.wholeNumber());
                 case "backwards" -> selection = in.flag() ? s.backwards() : s;
+                case "newest" -> newest = in.flag();
                 default -> count = in.flag();
             }
+            if (count && newest) throw in.malformed("asks for both count and newest; give each a query of its own");
         }
 
         Selection selection() {
-            return count
-                    ? Selection.count(selection.query())
-                            .after(selection.after())
-                            .before(selection.before())
-                    : selection;
+            if (!count && !newest) return selection;
+            return new Selection(
+                    selection.query(),
+                    selection.after(),
+                    selection.before(),
+                    count ? Selection.Mode.COUNT : Selection.Mode.NEWEST,
+                    Selection.NO_LIMIT);
         }
     }
 }

@@ -10,6 +10,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Newest;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
@@ -96,21 +97,18 @@ final class StoreRoutes {
         if (read.several()) Limits.validate(new Read(selections, Consistency.ANY));
         else Limits.validate(selections.getFirst().query());
         Consistency consistency = read.reach().single();
-        if (consistency == null || selections.stream().anyMatch(each -> each.mode() != Selection.Mode.COUNT)) {
+        if (consistency == null
+                || selections.stream().anyMatch(each -> each.mode().returnsEvents())) {
             response.paceBy(call);
             call.start(() -> stream(read, call, response), shed -> HttpAnswers.sendFailure(response, shed));
             return;
         }
-        // Counts have a short answer, so they need no thread to pace it.
+        // The answer is short, so it needs no thread to pace it.
         response.when(
                 call.submit(new Read(selections, consistency)),
                 result -> {
                     Iterator<Matches> counts = result.matches().iterator();
-                    send(
-                            read,
-                            result.head(),
-                            response,
-                            (_, out) -> out.field("count", counts.next().count()));
+                    send(read, result.head(), response, (each, out) -> writeShort(each, counts.next(), out));
                 },
                 failure -> HttpAnswers.sendFailure(response, failure));
     }
@@ -137,10 +135,10 @@ final class StoreRoutes {
         }));
     }
 
-    /** A count can be long work, so the store does it: in its fair queue, and no further than the deadline. */
+    /** A count or a search for the newest match can be long work, so the store does it: in its fair queue, and no further than the deadline. */
     private static List<Matches> count(Call call, List<Selection> selections, Position head) {
         List<Selection> counts = selections.stream()
-                .filter(each -> each.mode() == Selection.Mode.COUNT)
+                .filter(each -> !each.mode().returnsEvents())
                 .map(each -> each.before().isAfter(head) ? each.before(Position.of(head.value() + 1)) : each)
                 .toList();
         return counts.isEmpty()
@@ -150,14 +148,20 @@ final class StoreRoutes {
 
     private static void select(
             Call call, Snapshot snapshot, Selection selection, Iterator<Matches> counts, JsonOut out) {
-        if (selection.mode() == Selection.Mode.COUNT) {
-            out.field("count", counts.next().count());
+        if (!selection.mode().returnsEvents()) {
+            writeShort(selection, counts.next(), out);
             return;
         }
         var truncated = new AtomicBoolean();
         out.name("events")
                 .array(() -> truncated.set(call.scan(snapshot, selection, (events, _) -> events.forEach(out::event))));
         out.field("truncated", truncated.get());
+    }
+
+    private static void writeShort(Selection selection, Matches found, JsonOut out) {
+        if (selection.mode() == Selection.Mode.COUNT) out.field("count", found.count());
+        else if (found.newest() instanceof Newest(Position position, String type))
+            out.name("newest").object(() -> out.field("position", position).field("type", type));
     }
 
     private static void lookUp(Request request, Call call, Response response) {

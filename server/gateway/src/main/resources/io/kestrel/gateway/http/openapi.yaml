@@ -90,8 +90,9 @@ paths:
                 before: {$ref: "#/components/schemas/Position"}
                 limit: {type: integer, format: int64, minimum: 0}
                 backwards: {type: boolean}
+                newest: {type: boolean, description: Return only the type and position of the newest match.}
                 queries:
-                  description: Instead of the five fields above.
+                  description: Instead of the six fields above.
                   type: array
                   items: {$ref: "#/components/schemas/Selection"}
                 consistency: {$ref: "#/components/schemas/Consistency"}
@@ -568,12 +569,20 @@ components:
         limit: {type: integer, format: int64, minimum: 0}
         backwards: {type: boolean}
         count: {type: boolean, description: Return only the number of matches.}
+        newest: {type: boolean, description: Return only the type and position of the newest match.}
     Matches:
       type: object
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/StoredEvent"}}
         truncated: {type: boolean, description: "More events match. `head` is then a safe `after` only for a decision that the rest cannot change, such as one on the latest event."}
         count: {type: integer, format: int64}
+        newest:
+          description: Absent if nothing matches.
+          type: object
+          required: [position, type]
+          properties:
+            position: {$ref: "#/components/schemas/Position"}
+            type: {type: string}
         head: {$ref: "#/components/schemas/Position"}
     Failure:
       allOf: [{$ref: "#/components/schemas/Declined"}]

@@ -1,5 +1,6 @@
 package io.kestrel.index.api;
 
+import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,13 @@ public interface IndexView {
 
     /** The positions of the first {@code limit} matches in the range; of the last, newest first, if backwards. */
     long[] find(Query query, long after, long through, boolean backwards, int limit);
+
+    /**
+     * The last match in the range, or null. Its type is empty where the index cannot name it: if the query matches everything, or
+     * lists no types and the event's came too late to get a code.
+     */
+    @Nullable
+    Newest newest(Query query, long after, long through);
 
     /** The events after {@code after} with this tag and a type in {@code taken}, less those with one in {@code returned}. It walks none of them. */
     long balance(String tag, List<String> taken, List<String> returned, long after);

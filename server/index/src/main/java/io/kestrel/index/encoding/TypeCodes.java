@@ -1,5 +1,6 @@
 package io.kestrel.index.encoding;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -46,6 +47,11 @@ public final class TypeCodes {
     /** For the writer: the highest code given so far. */
     public int assigned() {
         return types.size();
+    }
+
+    public String typeOf(int code) {
+        byte[] name = name(code);
+        return new String(name, 1, name.length - 1, StandardCharsets.UTF_8);
     }
 
     public byte[] name(int code) {

@@ -10,6 +10,7 @@ import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.query.Cursor.Walk;
+import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,13 @@ public record LayeredView(
     public long[] find(Query query, long after, long through, boolean backwards, int limit) {
         try (QueryEvaluation evaluation = evaluation(after, through, backwards)) {
             return evaluation == null || limit <= 0 ? NOTHING : evaluation.find(query, limit);
+        }
+    }
+
+    @Override
+    public @Nullable Newest newest(Query query, long after, long through) {
+        try (QueryEvaluation evaluation = evaluation(after, through, true)) {
+            return evaluation == null ? null : evaluation.newest(query);
         }
     }
 

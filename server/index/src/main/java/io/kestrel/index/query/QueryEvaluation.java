@@ -8,6 +8,8 @@ import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.query.Cursor.Walk;
 import io.kestrel.index.rocks.IndexStore.Seeker;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Newest;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,6 +70,38 @@ final class QueryEvaluation implements AutoCloseable {
             positions[size++] = Math.abs(step);
         }
         return size == positions.length ? positions : Arrays.copyOf(positions, size);
+    }
+
+    /** The walk must go backwards. */
+    @Nullable
+    Newest newest(Query query) {
+        if (query.matchesEverything()) return new Newest(Position.of(walk.through()), "");
+        Newest newest = null;
+        long newestStep = Cursor.END;
+        for (Query.Item item : query.items()) {
+            Cursor cursor = cursor(item);
+            long step = cursor.seek(walk.firstStep());
+            if (step >= newestStep) continue;
+            newestStep = step;
+            newest = new Newest(Position.of(-step), typeAt(-step, item, cursor));
+        }
+        return newest;
+    }
+
+    /** @param cursor the item's, which stands at the position */
+    private String typeAt(long position, Query.Item item, Cursor cursor) {
+        if (item.types().size() == 1) return item.types().getFirst();
+        if (!item.tags().isEmpty()) {
+            TermCursor ofTag = cursor instanceof TermCursor own
+                    ? own
+                    : new TermCursor(history(Name.tag(item.tags().getFirst())), TypeFilter.ANY, walk);
+            int code = ofTag.typeCodeAt(-position);
+            if (code != TypeCodes.UNCODED) return typeCodes.typeOf(code);
+        }
+        for (String type : item.types()) {
+            if (history(Name.type(type)).count(TypeFilter.ANY, position - 1, position) > 0) return type;
+        }
+        return "";
     }
 
     Seeker newSeeker() {

@@ -3,6 +3,7 @@ package io.kestrel.index.query;
 import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.encoding.PostingRun;
 import io.kestrel.index.encoding.TypeFilter;
+import io.kestrel.index.query.Cursor.Walk;
 
 /** Walks one term's postings of some types, loading a run only when it gets there. */
 final class TermCursor implements Cursor {
@@ -44,6 +45,12 @@ final class TermCursor implements Cursor {
     public long seek(long target) {
         if (found < target) found = search(target);
         return found;
+    }
+
+    /** @param step of a match */
+    int typeCodeAt(long step) {
+        seek(step);
+        return run.typeCode(index);
     }
 
     private long search(long target) {

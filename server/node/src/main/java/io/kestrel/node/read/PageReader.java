@@ -5,6 +5,8 @@ import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.log.EventPack;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Newest;
+import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.state.AppliedLog;
@@ -33,6 +35,7 @@ public final class PageReader {
     private long bytesLeft;
     private @Nullable Batch batch;
     private boolean metLargeBatch;
+    private @Nullable Newest fetched;
 
     public PageReader(IndexView view, AppliedLog applied, long budgetBytes) {
         this(view, applied, budgetBytes, false);
@@ -57,6 +60,8 @@ public final class PageReader {
         if (selection.mode() == Selection.Mode.COUNT)
             return Matches.counted(view.count(selection.query(), after, through));
 
+        if (selection.mode() == Selection.Mode.NEWEST)
+            return Matches.ofNewest(newest(selection.query(), after, through));
         boolean backwards = selection.mode() == Selection.Mode.BACKWARDS;
         var events = new EventPack.Builder();
         while (true) {
@@ -70,6 +75,19 @@ public final class PageReader {
             if (backwards) through = positions[asked - 1] - 1;
             else after = positions[asked - 1];
         }
+    }
+
+    private @Nullable Newest newest(Query query, long after, long through) {
+        Newest newest = view.newest(query, after, through);
+        if (newest == null || !newest.type().isEmpty()) return newest;
+        // Only its type is kept, so the event is not held to the budget.
+        if (memoryOnly) throw new OutOfTimeException();
+        if (fetched == null || !fetched.position().equals(newest.position())) {
+            var events = new EventPack.Builder();
+            add(new long[] {newest.position().value()}, 0, events);
+            fetched = Newest.of(events.build().getFirst());
+        }
+        return fetched;
     }
 
     /** @param lastIsBeyond the last position only shows that more events match */
@@ -86,13 +104,17 @@ public final class PageReader {
         int done = 0;
         for (; done < wanted && bytesLeft > 0; done++) {
             int before = events.sizeBytes();
-            if (batchFor(positions, done) instanceof Batch whole) events.add(whole, positions[done]);
-            else if (!memoryOnly) applied.addStoredEvent(events, positions[done]);
-            else if (!applied.addCachedEvent(events, positions[done])) throw new OutOfTimeException();
+            add(positions, done, events);
             bytesLeft -= FRAMING_BYTES + events.sizeBytes() - before;
         }
         if (memoryOnly && bytesLeft <= 0) throw new OutOfTimeException();
         return done;
+    }
+
+    private void add(long[] positions, int i, EventPack.Builder events) {
+        if (batchFor(positions, i) instanceof Batch whole) events.add(whole, positions[i]);
+        else if (!memoryOnly) applied.addStoredEvent(events, positions[i]);
+        else if (!applied.addCachedEvent(events, positions[i])) throw new OutOfTimeException();
     }
 
     /** Null if the event is on the disk, and best read alone. */

@@ -75,7 +75,7 @@ public final class Reads {
             if (items.size() != 1
                     || items.getFirst().tags().size() > 1
                     || items.getFirst().types().size() > MOST_POINT_SELECTIONS) return false;
-            if (selection.mode() != Selection.Mode.COUNT && selection.limit() > 1) return false;
+            if (selection.mode().returnsEvents() && selection.limit() > 1) return false;
         }
         return true;
     }
