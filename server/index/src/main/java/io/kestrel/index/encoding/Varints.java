@@ -25,18 +25,76 @@ public final class Varints {
             size = 0;
             return written;
         }
+
+        /** Like {@link #take()}. */
+        public void takeInto(ReusedBytes target) {
+            target.set(bytes, 0, size);
+            size = 0;
+        }
+
+        public Writer addBytes(byte[] source, int offset, int length) {
+            if (size + length > bytes.length) bytes = Arrays.copyOf(bytes, ArrayGrowth.toHold(size + length));
+            System.arraycopy(source, offset, bytes, size, length);
+            size += length;
+            return this;
+        }
+
+        /** What was written is the first {@link #size} of them. */
+        public byte[] bytes() {
+            return bytes;
+        }
+
+        public int size() {
+            return size;
+        }
+
+        public Writer clear() {
+            size = 0;
+            return this;
+        }
     }
 
     public static final class Reader {
-        private final byte[] bytes;
+        private byte[] bytes;
+        private int end;
         private int at;
 
         public Reader(byte[] bytes) {
             this.bytes = bytes;
+            this.end = bytes.length;
         }
 
-        boolean hasNext() {
-            return at < bytes.length;
+        public Reader() {
+            this(new byte[0]);
+        }
+
+        /** Starts again, on another value. */
+        public Reader over(byte[] value, int from, int to) {
+            bytes = value;
+            at = from;
+            end = to;
+            return this;
+        }
+
+        public Reader over(ReusedBytes value) {
+            return over(value.array(), 0, value.length());
+        }
+
+        public boolean hasNext() {
+            return at < end;
+        }
+
+        boolean nextIsZero() {
+            return hasNext() && bytes[at] == 0;
+        }
+
+        public int position() {
+            return at;
+        }
+
+        public void skip(int count) {
+            if (count < 0 || count > end - at) throw new DamagedIndexException("a stored value is cut short");
+            at += count;
         }
 
         public long next() {
