@@ -34,6 +34,9 @@ abstract class Call<T> extends Task {
 
     long startedNanos;
 
+    /** When the latest attempt was made. */
+    long attemptTick;
+
     /** Why the last attempt failed, and how long its node asked us to wait. */
     Refused setback = NO_ANSWER;
 

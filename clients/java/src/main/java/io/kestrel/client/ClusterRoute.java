@@ -38,13 +38,13 @@ final class ClusterRoute extends Route {
     /** One may come from a stray address, which the next search avoids. */
     private static final int OTHER_HISTORIES_TO_BELIEVE = 3;
 
-    private final Members members;
+    final Members members;
     private final Discovery discovery;
     private final Strays strays = new Strays(this);
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
     private final ConcurrencyLimit limit;
-    private final SlowReads slowReads = new SlowReads(new SplittableRandom());
+    private final SlowHome slowHome = new SlowHome(new SplittableRandom());
     // Clients on one loop take their turns to review, so that their probes do not arrive together.
     private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
     private long leaderSinceTick;
@@ -120,13 +120,13 @@ final class ClusterRoute extends Route {
         Node replica = call.attempts == 0 ? members.replicaReader() : null;
         boolean suits =
                 replica != null && (!call.ofADecision || call.isSatisfiedBy(Math.max(seenLongAgo, replica.reached)));
-        return suits ? replica : members.forReads();
+        return suits ? replica : members.home();
     }
 
     /** A buyer should not sit out a read replica's pause, or its lag. The first answer counts. */
     private void askAVoterToo(Call<?> call) {
         if (call.answer.isDone() || call.attempts != 1) return;
-        Node other = members.forReads();
+        Node other = members.home();
         if (other != null && other.voter) other.exchange().send(call);
     }
 
@@ -143,7 +143,8 @@ final class ClusterRoute extends Route {
 
     @Override
     void attemptFailed(Call<?> call, Node node) {
-        if (call.kind == Call.Kind.READ || !node.equals(members.leader())) avoid(node);
+        // No node is to blame for an attempt that met a change of leader.
+        if (call.attemptTick >= leaderSinceTick) avoid(node);
         retry(call);
     }
 
@@ -151,7 +152,7 @@ final class ClusterRoute extends Route {
     void succeeded(Call<?> call, long reach) {
         see(reach);
         if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
-        else limit.onAnswer(call.kind == Call.Kind.APPEND, System.nanoTime() - call.startedNanos);
+        else if (!call.internal) limit.onAnswer(call.kind == Call.Kind.APPEND, System.nanoTime() - call.startedNanos);
         if (call.kind == Call.Kind.APPEND) appendAnsweredTick = loop.ticks();
         retries(call.kind).succeeded();
     }
@@ -161,8 +162,9 @@ final class ClusterRoute extends Route {
         if (fromAnotherHistory) {
             avoid(node);
         } else if (members.learn(node, replies)) {
+            // The first one that a client hears of has replaced nobody.
+            if (counters.snapshot().leaderChanges() > 0) leaderSinceTick = loop.ticks();
             counters.count(Counters.Of.LEADER_CHANGES);
-            leaderSinceTick = loop.ticks();
             limit.onNewLeader();
             appendRetries.startAfresh();
             readRetries.startAfresh();
@@ -192,22 +194,51 @@ final class ClusterRoute extends Route {
         appendRetries.tick(nowNanos);
         readRetries.tick(nowNanos);
         super.tick(nowNanos);
-        if (limit.reviewIfDue()
-                && slowReads.shouldLeave(limit.queueNanos(false), limit.queueNanos(true), members.readsAtLeader()))
-            members.tryAnotherReader();
+        if (limit.reviewIfDue() && slowHome.shouldLeave(limit.latencyNanos())) members.tryAnotherHome();
     }
 
-    /** Moves appends that wait on a silent node or date from an earlier leader. Returns whether to ask who leads. */
+    /**
+     * Sends appends again that date from an earlier leader, or wait on a node that is silent or cannot reach the leader.
+     * Returns whether to ask who leads.
+     */
     private boolean reviewAppends(Node node, Exchange exchange) {
-        if (exchange.stalledTicks(Call.Kind.APPEND) < APPEND_PATIENCE_TICKS + slackTicks()) return false;
+        int stalledTicks = exchange.stalledTicks(Call.Kind.APPEND) - slackTicks();
+        if (stalledTicks < REVIEW_EVERY_TICKS || members.all().size() == 1) return false;
+        boolean lost = exchange.isSilent() || isCutOff(node, exchange);
+        if (stalledTicks < APPEND_PATIENCE_TICKS) return false;
+        int sinceNewLeader = (int) Math.min(loop.ticks() - leaderSinceTick + 1, Integer.MAX_VALUE);
+        List<Call<?>> moved = exchange.overdue(Call.Kind.APPEND, call -> lost ? 0 : sinceNewLeader);
+        if (lost && !moved.isEmpty()) avoid(node);
         Node better = members.forAppends();
-        if (better == null || better.equals(node) || !better.isResponsive()) return true;
-        int sinceNewLeader = (int) Math.min(loop.ticks() - leaderSinceTick, Integer.MAX_VALUE);
-        int patience = exchange.isSilent() ? 0 : sinceNewLeader;
-        List<Call<?>> moved = exchange.overdue(Call.Kind.APPEND, call -> patience);
+        if (better == null || !better.isResponsive() || (lost && better.equals(node))) return true;
         moved.forEach(call -> moveOn(call, node));
         if (!moved.isEmpty()) appendRetries.startAfresh();
         return !exchange.isSilent();
+    }
+
+    /** A slow append proves nothing, since the leader holds losers until their turn. Nobody holds an empty fresh read. */
+    private boolean isCutOff(Node node, Exchange exchange) {
+        Node leader = members.leader();
+        if (leader == null || leader.equals(node)) return false;
+        Call<?> probe = exchange.probe;
+        if (probe != null && !probe.isDone() && probe.attempts == 1 && probe.attemptTick >= leaderSinceTick)
+            return loop.ticks() - probe.attemptTick >= APPEND_PATIENCE_TICKS + slackTicks()
+                    && leader.exchange().silentTicks() < REVIEW_EVERY_TICKS;
+        probe = emptyRead();
+        exchange.probe = probe;
+        deadlines.add(probe);
+        exchange.send(probe);
+        leader.exchange().ping();
+        return false;
+    }
+
+    private ReadCall<ReadResult> emptyRead() {
+        long nowNanos = System.nanoTime();
+        ReadCall<ReadResult> call =
+                ReadCall.of(this, Read.of(), false, nowNanos + TimeUnit.MILLISECONDS.toNanos(FIND_HEAD_MILLIS));
+        call.internal = true;
+        call.startedNanos = nowNanos;
+        return call;
     }
 
     /** A node that is cut off still answers pings, but cannot reach the head that a read asks for. */
@@ -218,8 +249,8 @@ final class ClusterRoute extends Route {
         if (!stalled && !exchange.hasBeenOvertakenBy(patience)) return;
         for (Call<?> call : exchange.overdue(Call.Kind.READ, read -> patience * read.attempts)) {
             if (!exchange.isSilent() && ((ReadCall<?>) call).isLikelyAtWork(this, exchange)) continue;
-            moveOn(call, node);
-            avoid(node);
+            call.setBack(node.address + " did not answer in time");
+            attemptFailed(call, node);
         }
     }
 
@@ -230,8 +261,7 @@ final class ClusterRoute extends Route {
 
     @Override
     void avoid(Node node) {
-        node.shun(Node.SHUN_TICKS);
-        if (node.equals(members.forReads())) members.reconsiderReader();
+        members.avoid(node, Node.SHUN_TICKS);
     }
 
     private Retries retries(Call.Kind kind) {
@@ -246,14 +276,14 @@ final class ClusterRoute extends Route {
     @Override
     @Nullable
     Node nodeForFeed() {
-        Node replica = feeds.size() > 1 ? members.chooseReplica() : members.replicaReader();
-        return replica != null ? replica : members.choose();
+        return members.forFeed(feeds.size() <= 1);
     }
 
     @Override
     @Nullable
     Node nodeForAppends() {
-        return members.forAppends();
+        Node leader = members.leader();
+        return leader != null && !leader.isShunned() ? leader : members.forAppends();
     }
 
     @Override
@@ -293,9 +323,7 @@ final class ClusterRoute extends Route {
         if (loop.ticks() < findHeadAtTick) return;
         findHeadAtTick = loop.ticks() + Loop.ticksIn(FIND_HEAD_MILLIS);
         long soughtAtTick = loop.ticks();
-        ReadCall<ReadResult> call = ReadCall.of(
-                this, Read.of(), false, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_HEAD_MILLIS));
-        call.internal = true;
+        ReadCall<ReadResult> call = emptyRead();
         submit(call);
         call.answer.whenComplete((fresh, failure) -> {
             if (failure == null) {

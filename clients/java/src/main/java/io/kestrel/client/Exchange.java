@@ -56,6 +56,10 @@ final class Exchange implements Stream.Listener {
     private final int[] underWay = new int[Call.Kind.values().length];
     private final int[] stalledTicks = new int[Call.Kind.values().length];
 
+    /** An empty fresh read that was sent because no append is answered here. */
+    @Nullable
+    Call<?> probe;
+
     private long lastId;
     private long newestAnsweredTick;
     private int silentTicks;
@@ -79,6 +83,7 @@ final class Exchange implements Stream.Listener {
     }
 
     void send(Call<?> call) {
+        call.attemptTick = route.loop.ticks();
         unsent.add(new Attempt(call, ++call.attempts, route.loop.ticks()));
         underWay[call.kind.ordinal()]++;
         flushSoon();

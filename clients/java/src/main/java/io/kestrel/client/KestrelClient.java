@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * and a bad one {@link InvalidRequestException}.
  */
 public final class KestrelClient implements AutoCloseable {
-    private final ClusterRoute route;
+    final ClusterRoute route;
     private final @Nullable ClientRuntime ownRuntime;
     private final Duration timeout;
     private final AsyncClient async;

@@ -6,24 +6,36 @@ import io.kestrel.protocol.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes that a client knows of, and which of them to use. */
+/**
+ * The nodes that a client knows of, and which of them to use. Its reads and appends go to one node, its home, so that they
+ * share messages. That is the voter assigned to it, unless that one has served it badly since the last refresh or election.
+ */
 final class Members {
     private static final int REFRESH_TICKS = Loop.ticksIn(10_000);
     private static final int INCOMPLETE_REFRESH_TICKS = Loop.ticksIn(500);
     private static final int REPLICAS_KEPT = 2;
-    private static final int ONE_IN_THIS_MANY_HELP = 3;
+    /** With more, the followers can carry all clients, and the leader has more of them to feed. */
+    private static final int MOST_VOTERS_WITH_A_SERVING_LEADER = 3;
+
     private static final int FOLLOWERS_THAT_NEED_NO_HELP = 2;
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
 
+    /** The clients of one process take the voters in turn, and processes start at random. */
+    private static final AtomicInteger CLIENTS =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 30));
+
+    private final int number = CLIENTS.getAndIncrement();
     private final Route route;
     private final List<String> seeds;
     private final Map<String, Node> nodes = new LinkedHashMap<>();
@@ -32,7 +44,15 @@ final class Members {
     /** Named by our last leader as it left. A node that stands for election holds appends until it has won. */
     private @Nullable Node heir;
 
-    private @Nullable Node reader;
+    /** The leader of {@link #term}, even if it no longer is one. */
+    private @Nullable Node elected;
+
+    private @Nullable Node home;
+    private @Nullable Node assigned;
+    /** The assigned voter becomes the home as soon as its answer to a ping shows it to be well. */
+    boolean returning;
+
+    private boolean sparesLeader;
     private @Nullable Node replicaReader;
     private long term;
     private long refreshAtTick;
@@ -55,25 +75,31 @@ final class Members {
         return node;
     }
 
+    /** Null unless it is known, and answers. */
     @Nullable
     Node leader() {
-        return leader;
+        return leader != null && !leader.hasFailed() && leader.isResponsive() ? leader : null;
     }
 
-    /** The leader saves a hop, but any node will pass an append on. */
+    /** Null if all nodes are resting. */
+    @Nullable
+    Node home() {
+        if (home == null || home.hasFailed() || !home.isResponsive()) home = choose(sparesLeader);
+        return home;
+    }
+
     @Nullable
     Node forAppends() {
-        if (leader != null && leader.hasFailed()) leader = null;
         if (heir != null && (heir.hasFailed() || !heir.isResponsive())) heir = null;
-        if (heir != null) return heir;
-        return leader != null && leader.isResponsive() ? leader : forReads();
+        return heir != null ? heir : home();
     }
 
-    /** Stays with one node while it serves well, so that calls share messages. Clients spread by choosing at random. */
+    /** A lone stream shares the home's connection. None goes to the leader while a follower serves well. */
     @Nullable
-    Node forReads() {
-        if (reader == null || !reader.isResponsive()) reader = choose();
-        return reader;
+    Node forFeed(boolean alone) {
+        Node replica = alone ? replicaReader() : chooseReplica();
+        if (replica != null) return replica;
+        return alone && assigned != null && !assigned.equals(leader) && servesWell(assigned) ? assigned : choose(true);
     }
 
     /** The read replica that this client stays with, or null if it knows none that serves well. */
@@ -98,13 +124,9 @@ final class Members {
         return node.member && node.isResponsive() && !node.isShunned();
     }
 
-    boolean readsAtLeader() {
-        return reader != null && reader.equals(leader);
-    }
-
-    /** Reads are slow, though they are answered. They may be at either of the two, so both change. */
-    void tryAnotherReader() {
-        if (reader != null) reader = insteadOf(reader);
+    /** Calls are slow, though they are answered. Reads may be at either of the two, so both change. */
+    void tryAnotherHome() {
+        if (home != null) home = insteadOf(home);
         if (replicaReader != null) replicaReader = insteadOf(replicaReader);
     }
 
@@ -112,45 +134,42 @@ final class Members {
     private Node insteadOf(Node slow) {
         List<Node> others = snapshot.stream()
                 .filter(node -> node.voter == slow.voter && !node.equals(slow) && servesWell(node))
+                .filter(node -> !sparesLeader || !node.equals(leader))
                 .toList();
         return others.isEmpty() ? slow : others.get(ThreadLocalRandom.current().nextInt(others.size()));
     }
 
-    void reconsiderReader() {
-        reader = null;
+    /** Others come first for so long. A client whose home it was stays away until the next refresh or election. */
+    void avoid(Node node, int ticks) {
+        node.shun(ticks);
+        if (node.equals(home)) home = null;
+        if (node.equals(heir)) heir = null;
     }
 
     /** One of the most promising nodes, or null if all are resting. */
-    @Nullable
-    Node choose() {
+    private @Nullable Node choose(boolean followersFirst) {
         Node chosen = null;
         int best = 0;
         int equals = 0;
         for (Node node : nodes.values()) {
-            int promise = promise(node);
+            int promise = promise(node, followersFirst);
             if (promise > best) {
                 best = promise;
                 equals = 0;
             }
             if (promise > 0 && promise == best && ThreadLocalRandom.current().nextInt(++equals) == 0) chosen = node;
         }
-        // A follower that has lost its twin would otherwise take twice its share, which is more than the leader has to
-        // do.
-        boolean alone = equals == 1
-                && leader != null
-                && promise(leader) == best - 1
-                && snapshot.stream().filter(node -> node.voter).count() > 2;
-        return alone && ThreadLocalRandom.current().nextInt(ONE_IN_THIS_MANY_HELP) == 0 ? leader : chosen;
+        return chosen;
     }
 
-    private int promise(Node node) {
+    private int promise(Node node, boolean followersFirst) {
         if (node.isDown()) return 0;
         return 1
                 + (node.isResponsive() ? 16 : 0)
                 + (node.isShunned() ? 0 : 8)
                 + (node.member ? 4 : 0)
                 + (node.voter ? 2 : 0)
-                + (node.equals(leader) ? 0 : 1);
+                + (followersFirst && node.equals(leader) ? 0 : 1);
     }
 
     /**
@@ -163,28 +182,54 @@ final class Members {
             String address = replies.getLeader().getGrpcAddress();
             if (node.equals(leader)) {
                 leader = null;
-                heir = nodes.get(address);
+                // A leader that hands over is usually stopping, or unwell.
+                if (node.equals(home)) {
+                    avoid(node, Node.SHUN_TICKS);
+                    heir = nodes.get(address);
+                }
             }
             if (!address.isEmpty() && (leader == null || !leader.address.equals(address))) ping(at(address));
-        } else if (leader != null && !node.equals(leader) && !replies.getPong().getIsLeader()) {
-            // It has lost the leader that we still have. It would answer reads that may lag, and lag for ever.
-            node.shun(INCOMPLETE_REFRESH_TICKS);
-            if (node.equals(reader)) reconsiderReader();
+        } else if (!node.equals(leader) && !replies.getPong().getIsLeader()) {
+            // It has won an election, or it has lost the leader. Then it would answer reads that may lag, and lag for
+            // ever.
+            if (!replies.hasPong()) ping(node);
+            else if (leader() != null) avoid(node, INCOMPLETE_REFRESH_TICKS);
         }
         if (!replies.hasPong()) return false;
         Wire.Pong pong = replies.getPong();
-        if (!pong.getReady()) node.shun(INCOMPLETE_REFRESH_TICKS);
+        if (!pong.getReady()) {
+            avoid(node, INCOMPLETE_REFRESH_TICKS);
+        } else if (returning
+                && node.equals(assigned)
+                && pong.getTerm() >= term
+                && (pong.getIsLeader() || replies.hasLeader())) {
+            returning = false;
+            node.shun(0);
+            home = node;
+        }
         if (!pong.getIsLeader() || !pong.getReady() || replies.hasLeader()) {
             if (node.equals(leader)) leader = null;
             return false;
         }
         if (pong.getTerm() < term) return false;
         boolean isNew = pong.getTerm() > term;
-        if (node.equals(reader) && !node.equals(leader)) reconsiderReader();
+        if (isNew && elected != null) onElection(elected, node);
         leader = node;
+        elected = node;
         heir = null;
         term = pong.getTerm();
         return isNew;
+    }
+
+    /** Whatever the other voters failed to do of late is put down to the old leader, which may not know that it is one no more. */
+    private void onElection(Node old, Node winner) {
+        for (Node node : snapshot) {
+            if (node.voter && node.member) node.shun(0);
+        }
+        if (!old.equals(winner)) avoid(old, Node.SHUN_TICKS);
+        if (assigned == null || assigned.isShunned()) return;
+        returning = true;
+        ping(assigned);
     }
 
     /** Asks the next voter in turn who leads. A frozen or cut-off leader will not tell us that it has been replaced. */
@@ -198,7 +243,7 @@ final class Members {
     void refreshIfDue() {
         if (route.loop.ticks() < refreshAtTick) return;
         refreshIn(INCOMPLETE_REFRESH_TICKS);
-        Node source = forReads();
+        Node source = home();
         if (source == null) return;
         ping(source);
         Unary.status(route, source, STATUS_TIMEOUT).thenAccept(this::adopt);
@@ -207,6 +252,7 @@ final class Members {
     /** The client has moved to a later history, whose terms and positions say nothing of the one before. */
     void startOver() {
         leader = null;
+        elected = null;
         heir = null;
         term = 0;
         refreshAtTick = 0;
@@ -238,12 +284,23 @@ final class Members {
         renewReplicas(status);
         relieveLeader();
         refreshIn(REFRESH_TICKS);
-        // Choosing again gives a node that has returned, or joined, its share of the reads.
-        reader = choose();
+        assign(voters, status.leader());
         // Any voter may be the next leader, and a failover is no time to be making connections.
         for (Node node : nodes.values()) {
             if (node.member && node.voter) ping(node);
         }
+    }
+
+    /** The same voter each time while the members stay the same, so one that has been away gets its own clients back. */
+    private void assign(List<Member> voters, @Nullable String leaderId) {
+        List<Member> inOrder = new ArrayList<>(voters);
+        inOrder.sort(Comparator.comparing(Member::id));
+        sparesLeader = voters.size() > MOST_VOTERS_WITH_A_SERVING_LEADER;
+        Member own = inOrder.remove(Math.floorMod(number, voters.size()));
+        if (sparesLeader && own.id().equals(leaderId))
+            own = inOrder.get(Math.floorMod(number / voters.size(), inOrder.size()));
+        assigned = at(own.grpcAddress());
+        returning = true;
     }
 
     /**
@@ -291,7 +348,7 @@ final class Members {
     }
 
     private void forget(Node node, String why) {
-        if (node.equals(heir)) heir = null;
+        avoid(node, 0);
         nodes.remove(node.address);
         snapshot = List.copyOf(nodes.values());
         node.close(why);

@@ -51,7 +51,7 @@ abstract class Route {
     final Set<Feed<?>> feeds = new HashSet<>();
 
     private final int mostCalls;
-    private final Deadlines deadlines = new Deadlines();
+    final Deadlines deadlines = new Deadlines();
 
     /** What other threads have submitted. */
     private final Queue<Task> inbox = new ConcurrentLinkedQueue<>();

@@ -47,12 +47,12 @@ class AppendTest {
         FakeCluster.await(() -> client.stats().leaderChanges() == 1);
 
         assertThat(client.append(SALE)).isEqualTo(new Committed(Position.of(1), Position.of(1), false));
-        assertThat(cluster.nodes.get(0).appends).hasValue(1);
+        assertThat(cluster.nodes.get(0).pings).hasPositiveValue();
     }
 
     @Test
     void goesStraightToTheSuccessorThatItsLeaderNames() {
-        KestrelClient client = cluster.connectAndSettle();
+        KestrelClient client = cluster.connectAt(0);
         cluster.nodes.get(0).heir = cluster.nodes.get(2);
         cluster.nodes.get(2).standing = true;
 
@@ -203,7 +203,7 @@ class AppendTest {
 
     @Test
     void commitsOnceWhenTheLeaderDiesBeforeAnswering() {
-        KestrelClient client = cluster.connectAndSettle();
+        KestrelClient client = cluster.connectAt(0);
         cluster.onAppend = group -> {
             cluster.onAppend = cluster.log::append;
             cluster.log.append(group);
@@ -217,7 +217,7 @@ class AppendTest {
 
     @Test
     void leavesAFrozenLeader() {
-        KestrelClient client = cluster.connectAndSettle();
+        KestrelClient client = cluster.connectAt(0);
         cluster.nodes.get(0).frozen = true;
         cluster.elect(2);
 
@@ -226,17 +226,18 @@ class AppendTest {
 
     @Test
     void leavesACutOffLeaderThatStillClaimsToLead() {
-        KestrelClient client = cluster.connectAndSettle();
+        KestrelClient client = cluster.connectAt(0);
         cluster.nodes.get(0).cutOff();
         cluster.elect(2);
 
         assertThat(client.append(SALE)).isInstanceOf(Committed.class);
-        assertThat(cluster.nodes.get(2).appends).hasPositiveValue();
+        assertThat(cluster.nodes.get(0).appends).hasValue(1);
+        assertThat(cluster.homeOf(client)).isNotZero();
     }
 
     @Test
     void goesThroughAFollowerIfOnlyTheWayToTheLeaderIsBroken() {
-        KestrelClient client = cluster.connectAndSettle();
+        KestrelClient client = cluster.connectAt(0);
         cluster.nodes.get(0).frozen = true;
 
         assertThat(client.append(SALE)).isInstanceOf(Committed.class);

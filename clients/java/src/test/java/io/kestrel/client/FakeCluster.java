@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -65,6 +66,25 @@ final class FakeCluster implements AutoCloseable {
         await(() -> nodes.stream().filter(node -> node.pings.get() > 0).count() >= Math.min(2, nodes.size())
                 && client.stats().leaderChanges() > 0);
         return client;
+    }
+
+    /** A settled client whose home is this voter. */
+    KestrelClient connectAt(int home) {
+        while (true) {
+            KestrelClient client = connectAndSettle();
+            if (homeOf(client) == home) return client;
+            client.close();
+        }
+    }
+
+    /** Once it has heard from the voter that it would rather use. */
+    int homeOf(KestrelClient client) {
+        Members members = client.route.members;
+        await(() -> CompletableFuture.supplyAsync(() -> !members.returning, client.route.loop)
+                .join());
+        Node home =
+                CompletableFuture.supplyAsync(members::home, client.route.loop).join();
+        return nodes.stream().map(node -> node.address).toList().indexOf(home.address);
     }
 
     /** Begins a new history, which is the same as the last up to this position. */

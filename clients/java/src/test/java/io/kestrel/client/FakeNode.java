@@ -300,7 +300,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                     "n" + number,
                     voter ? NodeStatus.Role.FOLLOWER : NodeStatus.Role.REPLICA,
                     ready,
-                    null,
+                    "n" + cluster.leader,
                     Position.START,
                     0,
                     UUID.fromString(history()),

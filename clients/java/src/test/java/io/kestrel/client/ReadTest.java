@@ -82,7 +82,7 @@ class ReadTest {
 
     @Test
     void readsLeaveNodesThatAreCutOffOrFrozen() {
-        KestrelClient client = cluster.connectAndSettle();
+        KestrelClient client = cluster.connectAt(1);
         cluster.nodes.get(1).cutOff();
         cluster.nodes.get(2).frozen = true;
         add(3);
@@ -92,7 +92,7 @@ class ReadTest {
 
     @Test
     void aCostlyReadLeavesNodesThatAreCutOffOrFrozenToo() {
-        KestrelClient client = cluster.connectAndSettle();
+        KestrelClient client = cluster.connectAt(1);
         cluster.nodes.get(1).cutOff();
         cluster.nodes.get(2).frozen = true;
         add(3);
@@ -116,7 +116,7 @@ class ReadTest {
 
     @Test
     void readsThatMayLagLeaveANodeThatHasLostTheLeader() {
-        KestrelClient client = cluster.connectAndSettle();
+        KestrelClient client = cluster.connectAt(1);
         cluster.nodes.get(1).cutOff();
         cluster.nodes.get(2).cutOff();
         add(3);

@@ -79,9 +79,9 @@ public final class ConcurrencyLimit {
         return queueNanos;
     }
 
-    /** The same for one kind of call before the last review, or negative if none was answered. */
-    public long queueNanos(boolean ofAppends) {
-        return (ofAppends ? appends : reads).meanQueueNanos;
+    /** How long the slower kind of call took on average before the last review, or negative if none was answered. */
+    public long latencyNanos() {
+        return Math.max(appends.meanNanos, reads.meanNanos);
     }
 
     /** Starts the task now or in its turn, or gives it up. */

@@ -12,7 +12,7 @@ final class Latency {
     private long usualNanos;
     private long sumNanos;
     private int answers;
-    long meanQueueNanos;
+    long meanNanos;
 
     /** Returns false if it queued for long, or took much longer than answers have in the last second or so. */
     boolean add(long nanos) {
@@ -25,11 +25,11 @@ final class Latency {
 
     /** The mean since it was last taken, or -1 if nothing was answered. */
     long takeMeanQueueNanos() {
-        meanQueueNanos = answers == 0 ? -1 : Math.max(0, sumNanos / answers - quickestNanos);
-        if (answers > 0) usualNanos += (sumNanos / answers - usualNanos) / (usualNanos == 0 ? 1 : 8);
+        meanNanos = answers == 0 ? -1 : sumNanos / answers;
+        if (answers > 0) usualNanos += (meanNanos - usualNanos) / (usualNanos == 0 ? 1 : 8);
         sumNanos = 0;
         answers = 0;
-        return meanQueueNanos;
+        return meanNanos < 0 ? -1 : Math.max(0, meanNanos - quickestNanos);
     }
 
     /** Answers are slow with few calls in flight, so the node may be further away than the last one was. */
