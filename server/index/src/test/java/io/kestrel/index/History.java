@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,14 @@ public final class History {
 
     boolean hasUncodedTypes() {
         return events.stream().map(Event::type).distinct().count() > TypeCodes.MAX;
+    }
+
+    /** For each type on the tag, its positions in the range. */
+    Map<String, List<Long>> positionsByType(String tag, long after, long through) {
+        return matches(Query.tagged(tag), after, through, false)
+                .boxed()
+                .collect(Collectors.groupingBy(position ->
+                        events.get((int) (position - origin.position() - 1)).type()));
     }
 
     /** Newest first if backwards. */

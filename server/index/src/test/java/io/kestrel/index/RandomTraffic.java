@@ -147,6 +147,11 @@ final class RandomTraffic {
         if (newest != null && !(newest.type().isEmpty() && (query.matchesEverything() || history.hasUncodedTypes())))
             assertThat(newest.type()).as(question).isEqualTo(history.typeAt(last));
 
+        query.items().stream()
+                .flatMap(item -> item.tags().stream())
+                .findFirst()
+                .ifPresent(tag -> SummaryCheck.require(view, history, tag, after));
+
         if (control != null) control.interrogate(view, history);
         if (history.keys.isEmpty()) return;
         String key = history.keys.get(random.nextInt(history.keys.size()));

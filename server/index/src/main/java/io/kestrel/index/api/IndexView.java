@@ -35,6 +35,15 @@ public interface IndexView {
     /** The events after {@code after} with this tag and a type in {@code taken}, less those with one in {@code returned}. It walks none of them. */
     long balance(String tag, List<String> taken, List<String> returned, long after);
 
+    /** Fills {@code into} with the whole history of the tag with this name in UTF-8, as of exactly {@link #head()}. */
+    TagSummary.Outcome summarize(byte[] tag, int offset, int length, TagSummary into);
+
+    /**
+     * Like {@link #summarize}, but only with the types that have an event after a position, and without counts. It never needs
+     * the disk if that position is at or beyond {@link #memoryStart()}.
+     */
+    TagSummary.Outcome summarizeAfter(long after, byte[] tag, int offset, int length, TagSummary into);
+
     /** The first {@code limit} tags with this prefix that come after {@code after}. Some may have no event through the head. */
     List<String> tags(String prefix, String after, int limit);
 

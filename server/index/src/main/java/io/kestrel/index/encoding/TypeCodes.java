@@ -1,8 +1,10 @@
 package io.kestrel.index.encoding;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the log's first 1,023 event types a small number each, for good. Every posting carries its event's code, so
@@ -17,6 +19,12 @@ public final class TypeCodes {
     private final NameTable types = new NameTable(0, 0);
     /** Spares each question spelling and hashing its types. */
     private final Map<String, Integer> asked = new ConcurrentHashMap<>();
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Spelling(String text, byte[] utf8) {}
+
+    /** By code. They are immutable, so races are harmless. */
+    private final @Nullable Spelling[] spellings = new Spelling[MAX + 1];
 
     private volatile boolean full;
 
@@ -50,8 +58,26 @@ public final class TypeCodes {
     }
 
     public String typeOf(int code) {
+        return spelling(code).text;
+    }
+
+    /** The array is shared, and must not be changed. */
+    public byte[] utf8(int code) {
+        return spelling(code).utf8;
+    }
+
+    public boolean spells(int code, byte[] type, int offset, int length) {
+        byte[] own = utf8(code);
+        return Arrays.equals(own, 0, own.length, type, offset, offset + length);
+    }
+
+    private Spelling spelling(int code) {
+        if (spellings[code] instanceof Spelling known) return known;
         byte[] name = name(code);
-        return new String(name, 1, name.length - 1, StandardCharsets.UTF_8);
+        byte[] utf8 = Arrays.copyOfRange(name, 1, name.length);
+        var made = new Spelling(new String(utf8, StandardCharsets.UTF_8), utf8);
+        spellings[code] = made;
+        return made;
     }
 
     public byte[] name(int code) {

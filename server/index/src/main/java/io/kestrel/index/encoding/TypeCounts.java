@@ -58,6 +58,19 @@ public final class TypeCounts {
         for (int i = from; i < to; i++) add(run.typeCode(i), 1, run.position(i));
     }
 
+    /** Drops the types that have no posting after the position. */
+    public void keepAfter(long position) {
+        if (newest() <= position) clear();
+        int kept = 0;
+        for (int row = 0; row < size; row++) {
+            if (lasts[row] <= position) continue;
+            codes[kept] = codes[row];
+            counts[kept] = counts[row];
+            lasts[kept++] = lasts[row];
+        }
+        size = kept;
+    }
+
     private int placeOf(int code) {
         int found = Arrays.binarySearch(codes, 0, size, code);
         return found < 0 ? ~found : found;

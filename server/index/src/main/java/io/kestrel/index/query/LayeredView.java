@@ -4,8 +4,12 @@ import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.api.KeyState;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.api.TagSummary;
+import io.kestrel.index.api.TagSummary.Outcome;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.MemtableList;
@@ -50,6 +54,26 @@ public record LayeredView(
         try (QueryEvaluation evaluation = evaluation(after, through, true)) {
             return evaluation == null ? null : evaluation.newest(query);
         }
+    }
+
+    @Override
+    public Outcome summarize(byte[] tag, int offset, int length, TagSummary into) {
+        return fill(into.begin(tag, offset, length, typeCodes, true), into, 0);
+    }
+
+    @Override
+    public Outcome summarizeAfter(long after, byte[] tag, int offset, int length, TagSummary into) {
+        return fill(into.begin(tag, offset, length, typeCodes, false), into, after);
+    }
+
+    private Outcome fill(TypeCounts rows, TagSummary into, long after) {
+        try (QueryEvaluation evaluation = evaluation(after, head(), true)) {
+            if (evaluation != null) evaluation.summarize(into.name().toName(), rows);
+        } catch (OutOfTimeException e) {
+            if (!files.equals(files.cachesOnly())) throw e;
+            return Outcome.NEEDS_DISK;
+        }
+        return rows.size() > 0 && rows.code(0) == TypeCodes.UNCODED ? Outcome.NEEDS_QUERY : Outcome.FILLED;
     }
 
     private @Nullable QueryEvaluation evaluation(long after, long through, boolean backwards) {

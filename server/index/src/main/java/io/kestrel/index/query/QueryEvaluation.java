@@ -2,6 +2,7 @@ package io.kestrel.index.query;
 
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.encoding.TypeFilter;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.Layers;
@@ -102,6 +103,18 @@ final class QueryEvaluation implements AutoCloseable {
             if (history(Name.type(type)).count(TypeFilter.ANY, position - 1, position) > 0) return type;
         }
         return "";
+    }
+
+    /** The walk must go backwards. */
+    void summarize(Name tag, TypeCounts rows) {
+        TermHistory history = history(tag);
+        long left = history.count(TypeFilter.ANY, walk.after(), walk.through());
+        for (int code = 0; left > 0 && code <= TypeCodes.MAX; code++) {
+            TypeFilter type = TypeFilter.of(new int[] {code});
+            long count = history.count(type, walk.after(), walk.through());
+            if (count > 0) rows.add(code, count, -new TermCursor(history, type, walk).seek(walk.firstStep()));
+            left -= count;
+        }
     }
 
     Seeker newSeeker() {
