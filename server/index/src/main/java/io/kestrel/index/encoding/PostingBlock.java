@@ -37,26 +37,32 @@ public final class PostingBlock implements PostingRun {
     }
 
     public static PostingBlock decode(byte[] value, boolean sealed) {
-        var in = new Varints.Reader(value);
+        return decode(new Varints.Reader(value), sealed, new long[value.length / 2]);
+    }
+
+    /** @param postings becomes the block's own. A posting takes two bytes or more, so it needs half as many places as there are bytes. */
+    static PostingBlock decode(Varints.Reader in, boolean sealed, long[] postings) {
         long after = 0;
         long[] earlier = NONE;
-        if (value.length > 0 && value[0] == 0) {
+        if (in.nextIsZero()) {
             in.next();
             after = in.next();
             earlier = new long[Math.clamp(in.next(), 0, TypeCodes.MAX + 1)];
             for (int i = 0; i < earlier.length; i++) earlier[i] = in.next() | (in.next() << TypeCodes.BITS);
         }
-        long[] postings = new long[value.length / 2];
         int size = 0;
-        for (long previous = after; in.hasNext(); size++) {
-            long step = in.next();
-            long position = (step & 1) == 1 ? step >>> 1 : previous + (step >>> 1);
-            if (position <= previous)
-                throw new DamagedIndexException("postings are out of order at position " + position);
+        for (long position = after; in.hasNext(); size++) {
+            position = nextPosition(in, position);
             postings[size] = (position << TypeCodes.BITS) | in.next();
-            previous = position;
         }
         return new PostingBlock(after, earlier, postings, size, sealed);
+    }
+
+    static long nextPosition(Varints.Reader in, long previous) {
+        long step = in.next();
+        long position = (step & 1) == 1 ? step >>> 1 : previous + (step >>> 1);
+        if (position <= previous) throw new DamagedIndexException("postings are out of order at position " + position);
+        return position;
     }
 
     public byte[] encode(Varints.Writer out) {
@@ -67,12 +73,15 @@ public final class PostingBlock implements PostingRun {
 
     /** The bytes that, joined to a tail, add these postings to it. */
     public static byte[] encodeAddition(PostingRun run, Varints.Writer out) {
-        for (int i = 0; i < run.size(); i++) {
-            long position = run.position(i);
-            out.add(i == 0 ? position * 2 + 1 : (position - run.position(i - 1)) * 2)
-                    .add(run.typeCode(i));
-        }
+        long previous = 0;
+        for (int i = 0; i < run.size(); i++) previous = writePosting(run.position(i), run.typeCode(i), previous, out);
         return out.take();
+    }
+
+    /** Returns the position. {@code previous} is 0 for the first posting of a value. */
+    public static long writePosting(long position, int typeCode, long previous, Varints.Writer out) {
+        out.add(previous == 0 ? position * 2 + 1 : (position - previous) * 2).add(typeCode);
+        return position;
     }
 
     /** Whether these bytes mean the same at the end of any tail, since they begin with a whole position. */
@@ -85,24 +94,30 @@ public final class PostingBlock implements PostingRun {
         return value[0] == 0;
     }
 
-    /** Adds the run to this tail, seals all the full blocks that this makes, and returns the new tail. */
+    /**
+     * Adds the run to this tail, seals all the full blocks that this makes, and returns the new tail.
+     *
+     * @param sealedBlocks must not keep a block, since the next one takes its place in memory
+     */
     public PostingBlock extended(PostingRun run, int blockPostings, Consumer<PostingBlock> sealedBlocks) {
         int total = size + run.size();
-        long[] all = Arrays.copyOf(postings, total);
-        for (int i = 0; i < run.size(); i++) all[size + i] = (run.position(i) << TypeCodes.BITS) | run.typeCode(i);
-
+        long[] filling = new long[Math.min(total, blockPostings)];
         long blockAfter = after;
         long[] before = earlier;
-        int from = 0;
-        // The tail is never left empty, so that a term's newest event takes one look-up.
-        for (; total - from > blockPostings; from += blockPostings) {
-            var block = new PostingBlock(
-                    blockAfter, before, Arrays.copyOfRange(all, from, from + blockPostings), blockPostings, true);
-            sealedBlocks.accept(block);
-            blockAfter = block.through();
-            before = block.talliesThroughEnd();
+        int filled = 0;
+        for (int i = 0; i < total; i++) {
+            // The tail is never left empty, so that a term's newest event takes one look-up.
+            if (filled == blockPostings) {
+                var block = new PostingBlock(blockAfter, before, filling, filled, true);
+                sealedBlocks.accept(block);
+                blockAfter = block.through();
+                before = block.talliesThroughEnd();
+                filled = 0;
+            }
+            filling[filled++] =
+                    i < size ? postings[i] : (run.position(i - size) << TypeCodes.BITS) | run.typeCode(i - size);
         }
-        return new PostingBlock(blockAfter, before, Arrays.copyOfRange(all, from, total), total - from, false);
+        return new PostingBlock(blockAfter, before, filling, filled, false);
     }
 
     /** Seals all of this tail but its last few postings as one block, and returns the new tail. */
@@ -170,6 +185,19 @@ public final class PostingBlock implements PostingRun {
             tallies[at] += 1L << TypeCodes.BITS;
         }
         return tallies;
+    }
+
+    /** How many types have postings before this block. */
+    public int earlierTypes() {
+        return earlier.length;
+    }
+
+    public int earlierCode(int index) {
+        return (int) earlier[index] & TypeCodes.MAX;
+    }
+
+    public long earlierCount(int index) {
+        return earlier[index] >>> TypeCodes.BITS;
     }
 
     /** How many postings of these types the term has from the start of the log through a position in this block. */
