@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The sizes of an index. None of them is part of the file format, so each may change between runs.
  *
- * @param memoryBytes heap for recent events, at 100 to 200 bytes each; an eighth goes to a filter of all tags, and a third or more to the counts of active ones
+ * @param memoryBytes heap for recent events, at 100 to 200 bytes each; nearly half of it, or more, goes to the summaries of tags
  * @param cacheBytes native memory for the files' blocks, filters and block indexes
  * @param flushAge the longest that an event waits before it is written to a file
  * @param threads how many threads may write files, and how many may compact them
@@ -13,7 +13,6 @@ import java.time.Duration;
  *     quiet, or compaction is behind
  * @param blockPostings the size of the blocks that a long posting list is cut into
  * @param mostFileBytes the size of the files that compaction writes, if the cache is large enough for that
- * @param mostTagFilterBytes the cap on the filter of all tags, which is of use only while it has a byte for each
  */
 public record IndexOptions(
         long memoryBytes,
@@ -23,20 +22,20 @@ public record IndexOptions(
         long compactionBytesPerSecond,
         int blockPostings,
         long mostFileBytes,
-        long mostTagFilterBytes) {
+        TagOptions tags) {
     private static final long MIB = 1 << 20;
 
     /** For a node that takes hundreds of thousands of events a second. */
-    public static final IndexOptions DEFAULT =
-            new IndexOptions(384 * MIB, 512 * MIB, Duration.ofSeconds(30), 3, 8 * MIB, 256, 128 * MIB, 128 * MIB);
+    public static final IndexOptions DEFAULT = new IndexOptions(
+            384 * MIB, 512 * MIB, Duration.ofSeconds(30), 3, 8 * MIB, 256, 128 * MIB, TagOptions.DEFAULT);
 
     /** For a node that must fit in 200 MiB. */
     public static final IndexOptions SMALL =
-            new IndexOptions(12 * MIB, 8 * MIB, Duration.ofSeconds(30), 1, 4 * MIB, 256, 128 * MIB, 128 * MIB);
+            new IndexOptions(12 * MIB, 8 * MIB, Duration.ofSeconds(30), 1, 4 * MIB, 256, 128 * MIB, TagOptions.DEFAULT);
 
     /** For tests: a few hundred events fill the memory and reach the files. */
     public static final IndexOptions TINY =
-            new IndexOptions(64 << 10, MIB, Duration.ofSeconds(1), 1, 96 * MIB, 8, 128 * MIB, 128 * MIB);
+            new IndexOptions(64 << 10, MIB, Duration.ofSeconds(1), 1, 96 * MIB, 8, 128 * MIB, TagOptions.DEFAULT);
 
     public IndexOptions {
         if (memoryBytes < 1
@@ -45,90 +44,50 @@ public record IndexOptions(
                 || threads < 1
                 || compactionBytesPerSecond < 1
                 || blockPostings < 1
-                || mostFileBytes < 1
-                || mostTagFilterBytes < 0) {
+                || mostFileBytes < 1) {
             throw new IllegalArgumentException("every index option must be positive");
         }
     }
 
     public IndexOptions withMemoryBytes(long bytes) {
         return new IndexOptions(
-                bytes,
-                cacheBytes,
-                flushAge,
-                threads,
-                compactionBytesPerSecond,
-                blockPostings,
-                mostFileBytes,
-                mostTagFilterBytes);
+                bytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, tags);
     }
 
     public IndexOptions withCacheBytes(long bytes) {
         return new IndexOptions(
-                memoryBytes,
-                bytes,
-                flushAge,
-                threads,
-                compactionBytesPerSecond,
-                blockPostings,
-                mostFileBytes,
-                mostTagFilterBytes);
+                memoryBytes, bytes, flushAge, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, tags);
     }
 
     public IndexOptions withFlushAge(Duration age) {
         return new IndexOptions(
-                memoryBytes,
-                cacheBytes,
-                age,
-                threads,
-                compactionBytesPerSecond,
-                blockPostings,
-                mostFileBytes,
-                mostTagFilterBytes);
+                memoryBytes, cacheBytes, age, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, tags);
     }
 
     public IndexOptions withThreads(int count) {
         return new IndexOptions(
-                memoryBytes,
-                cacheBytes,
-                flushAge,
-                count,
-                compactionBytesPerSecond,
-                blockPostings,
-                mostFileBytes,
-                mostTagFilterBytes);
+                memoryBytes, cacheBytes, flushAge, count, compactionBytesPerSecond, blockPostings, mostFileBytes, tags);
     }
 
     public IndexOptions withCompactionBytesPerSecond(long rate) {
-        return new IndexOptions(
-                memoryBytes, cacheBytes, flushAge, threads, rate, blockPostings, mostFileBytes, mostTagFilterBytes);
+        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, rate, blockPostings, mostFileBytes, tags);
     }
 
     public IndexOptions withBlockPostings(int count) {
         return new IndexOptions(
-                memoryBytes,
-                cacheBytes,
-                flushAge,
-                threads,
-                compactionBytesPerSecond,
-                count,
-                mostFileBytes,
-                mostTagFilterBytes);
+                memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, count, mostFileBytes, tags);
     }
 
     public IndexOptions withMostFileBytes(long bytes) {
         return new IndexOptions(
-                memoryBytes,
-                cacheBytes,
-                flushAge,
-                threads,
-                compactionBytesPerSecond,
-                blockPostings,
-                bytes,
-                mostTagFilterBytes);
+                memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings, bytes, tags);
     }
 
     public IndexOptions withMostTagFilterBytes(long bytes) {
+        return withTags(new TagOptions(tags.mostBytes(), bytes, tags.keptPrefixes()));
+    }
+
+    public IndexOptions withTags(TagOptions options) {
         return new IndexOptions(
                 memoryBytes,
                 cacheBytes,
@@ -137,7 +96,7 @@ public record IndexOptions(
                 compactionBytesPerSecond,
                 blockPostings,
                 mostFileBytes,
-                bytes);
+                options);
     }
 
     /** A merge keeps the filters and block indexes of the file that it is writing in memory. */
@@ -148,6 +107,21 @@ public record IndexOptions(
     /** How many keys from the future a {@code RecentKeyFilter} lists. */
     public int horizonKeys() {
         return Math.clamp(memoryBytes >> 12, 64, 1 << 16);
+    }
+
+    /** For the memtables that are being written or flushed, and those that are kept afterwards. */
+    public long allMemtablesBytes() {
+        return Math.min(memoryBytes / 16 * 9, 752 * MIB);
+    }
+
+    /** For the summaries of the tags in use. The cap has room for about 20 million. */
+    public long summaryCacheBytes() {
+        return Math.min(memoryBytes / 4, 1024 * MIB);
+    }
+
+    /** All the rest is for the filters and pages of the directory of tag summaries. */
+    public long tagDirectoryBytes() {
+        return Math.min(memoryBytes - allMemtablesBytes() - summaryCacheBytes(), tags.mostBytes());
     }
 
     /** About a third. The memtables and the filter stop growing at 880 MiB, and all the rest goes here. */
@@ -161,7 +135,7 @@ public record IndexOptions(
     }
 
     public long termBloomFilterBytes() {
-        return Math.min(memoryBytes / 8, mostTagFilterBytes);
+        return Math.min(memoryBytes / 8, tags.mostFilterBytes());
     }
 
     /** A batch that takes more than this, and fills the memtable, goes on in the next. */
