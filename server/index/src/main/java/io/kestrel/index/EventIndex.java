@@ -7,6 +7,8 @@ import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.SyncedLog;
+import io.kestrel.index.derived.DerivedStructure;
+import io.kestrel.index.derived.Upkeep;
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.TypeCodes;
@@ -39,6 +41,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -58,6 +61,8 @@ public final class EventIndex implements AutoCloseable {
     private final TypeCodes typeCodes;
     private final MemtableList memory;
     private final Flusher flusher;
+    private final List<DerivedStructure> derived;
+    private final List<Upkeep> upkeeps = new CopyOnWriteArrayList<>();
     private final long originPosition;
     private final WalkedBalances walkedBalances = new WalkedBalances();
     private final CompletableFuture<UncheckedIOException> failure = new CompletableFuture<>();
@@ -81,11 +86,13 @@ public final class EventIndex implements AutoCloseable {
         var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules(), digest);
         this.memory = new MemtableList(options, checkpoint, flushed, typeCodes, horizon, this::requireWritable);
         if (files.rulesNeedStoringAgain()) memory.storeRulesAgain();
+        this.derived = List.of();
         this.flusher = new Flusher(
                 database,
                 files,
                 memory,
                 new MemtableWriter(database, files, typeCodes, options),
+                derived,
                 options,
                 log,
                 origin,
@@ -117,6 +124,9 @@ public final class EventIndex implements AutoCloseable {
         // A sweep moves postings, so an audit could not be resumed after it.
         index.flusher.haveSweepsWait(!index.checked);
         index.flusher.start();
+        for (DerivedStructure structure : index.derived)
+            index.upkeeps.add(Upkeep.start("index-upkeep", structure, store, index.flusher::stopIfTheDiskHasFailed));
+        var _ = index.failure.thenRun(() -> index.upkeeps.forEach(Upkeep::stop));
         var rewriter = new FileRewriter(new OutdatedFiles(store), index.flusher::stopIfTheDiskHasFailed);
         index.rewriter = rewriter;
         var _ = index.failure.thenRun(rewriter::stop);
@@ -358,8 +368,10 @@ public final class EventIndex implements AutoCloseable {
         try {
             if (rewriter instanceof FileRewriter running) running.stop();
             memory.close();
+            upkeeps.forEach(Upkeep::stopAndWait);
             flusher.stop(flush);
         } finally {
+            derived.forEach(DerivedStructure::close);
             database.close();
         }
     }

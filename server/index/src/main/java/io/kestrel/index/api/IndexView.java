@@ -2,6 +2,7 @@ package io.kestrel.index.api;
 
 import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +52,14 @@ public interface IndexView {
      * Where the append with this idempotency key landed, if that is at or before {@link #head()}, or why the key is closed.
      * It may know of a key that was closed a moment after this view was taken.
      */
+    default @Nullable KeyState lookUp(String key) {
+        byte[] utf8 = key.getBytes(StandardCharsets.UTF_8);
+        return lookUp(utf8, 0, utf8.length);
+    }
+
+    /** Like {@link #lookUp(String)}. For a new key it almost never allocates, or reads a file. */
     @Nullable
-    KeyState lookUp(String key);
+    KeyState lookUp(byte[] utf8, int offset, int length);
 
     /** The same view, for a thread that must not block: where it would read a file, it throws {@link OutOfTimeException}. */
     IndexView withoutFileReads();

@@ -3,6 +3,7 @@ package io.kestrel.index.flush;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.SyncedLog;
+import io.kestrel.index.derived.DerivedStructure;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.files.FlushRateLimiter;
@@ -54,6 +55,7 @@ public final class Flusher {
     private final IndexFiles files;
     private final MemtableList memory;
     private final MemtableWriter writer;
+    private final List<DerivedStructure> derived;
     private final TailCompactor tailCompactor;
     private final FilterWarmer warmer;
     private final CompactionRateLimiter pace;
@@ -80,6 +82,7 @@ public final class Flusher {
             IndexFiles files,
             MemtableList memory,
             MemtableWriter writer,
+            List<DerivedStructure> derived,
             IndexOptions options,
             SyncedLog log,
             ChainHead origin,
@@ -90,6 +93,7 @@ public final class Flusher {
         this.files = files;
         this.memory = memory;
         this.writer = writer;
+        this.derived = derived;
         this.tailCompactor = new TailCompactor(database, files, options, origin.position());
         this.warmer = new FilterWarmer(database);
         this.pace = new CompactionRateLimiter(options.compactionBytesPerSecond(), System.nanoTime());
@@ -171,6 +175,7 @@ public final class Flusher {
             if (frozen == null || frozen.through() > log.through() || !log.has(frozen.head())) return false;
             FlushRateLimiter spread = paceFor(frozen.memtable());
             if (!ingestInDoubt || !reopen(frozen).equals(frozen.checkpoint())) {
+                for (DerivedStructure structure : derived) structure.beforeIngest(frozen, spread);
                 List<String> written = writer.write(frozen, random, memory.memtablesToFlush() > 1, spread);
                 ingestInDoubt = true;
                 ingestion.accept(written);
@@ -180,6 +185,7 @@ public final class Flusher {
             // A node that is far behind has no readers, and no time to prepare for them.
             files.tailCache.update(frozen, files.termBloomFilter, memory.memtablesToFlush() == 1, spread);
             files.termBloomFilter.addAll(frozen.memtable().terms);
+            for (DerivedStructure structure : derived) structure.afterIngest(frozen, spread);
             memory.flushed(horizon);
             sweepsWait = false;
             if (frozen.memtable().usedBytes() >= fullMemtableBytes) pace.onFullMemtable(System.nanoTime());

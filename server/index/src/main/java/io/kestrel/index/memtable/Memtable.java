@@ -151,9 +151,9 @@ public final class Memtable {
                 into, number, postings.pool(), PostingLists.start(list), PostingLists.size(list), after, through);
     }
 
-    public @Nullable KeyState lookUp(Name key) {
-        if (KeyNames.time(key.bytes, 0) > newestKeyTime) return null;
-        return keyState(keys.find(key));
+    public @Nullable KeyState lookUp(byte[] key, int length, long hash) {
+        if (KeyNames.time(key, 0) > newestKeyTime) return null;
+        return keyState(keys.lookUp(key, 0, length, hash));
     }
 
     public @Nullable KeyState keyState(int keyNumber) {

@@ -1,7 +1,6 @@
 package io.kestrel.index.memtable;
 
 import io.kestrel.index.encoding.KeyNames;
-import io.kestrel.index.encoding.Name;
 import java.util.Arrays;
 
 /**
@@ -17,9 +16,9 @@ public record RecentKeyFilter(long fromMillis, long untilMillis, long[] hashes) 
     /** For an index that has all its keys in memory. It lists nothing, from before every time that a key can have. */
     public static final RecentKeyFilter NO_FILES = new RecentKeyFilter(KeyNames.NO_TIME, Long.MAX_VALUE, new long[0]);
 
-    public boolean mayHold(Name key) {
+    public boolean mayHold(byte[] key, long hash) {
         // A key with no time sorts before them all.
-        long time = KeyNames.time(key.bytes, 0);
-        return time < fromMillis || time >= untilMillis || Arrays.binarySearch(hashes, key.hash) >= 0;
+        long time = KeyNames.time(key, 0);
+        return time < fromMillis || time >= untilMillis || Arrays.binarySearch(hashes, hash) >= 0;
     }
 }

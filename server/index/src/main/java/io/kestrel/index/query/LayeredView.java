@@ -7,11 +7,9 @@ import io.kestrel.index.api.KeyState;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.api.TagSummary;
 import io.kestrel.index.api.TagSummary.Outcome;
-import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.files.IndexFiles;
-import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.query.Cursor.Walk;
 import io.kestrel.model.Newest;
@@ -127,14 +125,9 @@ public record LayeredView(
     }
 
     @Override
-    public @Nullable KeyState lookUp(String key) {
+    public @Nullable KeyState lookUp(byte[] utf8, int offset, int length) {
         memory.requireUsable();
-        Name name = Name.key(key);
-        Layers layers = memory.layers();
-        KeyState state = null;
-        for (int i = layers.memtables().size() - 1; i >= 0 && state == null; i--)
-            state = layers.memtables().get(i).lookUp(name);
-        if (state == null && layers.keyHorizon().mayHold(name)) state = files.lookUp(name);
+        KeyState state = KeySearch.find(utf8, offset, length, memory.layers(), files);
         return state instanceof KeyRange range && range.last() > head() ? null : state;
     }
 

@@ -1,0 +1,2 @@
+/** What the structures that stand in front of RocksDB have in common. */
+package io.kestrel.index.derived;
