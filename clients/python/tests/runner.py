@@ -46,14 +46,17 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
             return client.read(query(c["query"]), after=c["after"], at_least=at_least, timeout=timeout)
         case "buy":
             sold = k.Fact.exists(k.Query.of("SeatSold", c["seat"]))
+            newest = k.Fact.newest(k.Query.of("SeatSold", c["seat"]))
 
             def buy(facts: k.Facts) -> k.Event:
+                sale = facts[newest]
+                assert facts[sold] == (sale is not None and sale.type == "SeatSold" and sale.position > 0)
                 if facts[sold]:
                     raise k.Rejected("taken")
                 return k.Event("SeatSold", [c["seat"], c["fan"]], metadata=c.get("metadata"))
 
             two = k.Limit(k.Query.of("SeatSold", c["fan"]), at_most=2)
-            return client.decide([sold], buy, limits=[two], key=key, timeout=timeout)
+            return client.decide([sold, newest], buy, limits=[two], key=key, timeout=timeout)
         case "number":
             count = k.Fact.count(k.Query.of("Numbered", c["series"]))
 

@@ -117,6 +117,10 @@ export function selection(value: Query, { after = 0, before, limit, backwards }:
   });
 }
 
+export function newest(selection: wire.Selection): wire.Selection {
+  return { ...selection, mode: wire.Selection_Mode.NEWEST };
+}
+
 export function counting(selection: wire.Selection): wire.Selection {
   return { ...selection, mode: wire.Selection_Mode.COUNT };
 }

@@ -1,7 +1,7 @@
 import * as decode from "./decode.js";
 import * as encode from "./encode.js";
 import type * as wire from "./generated/kestrel/v1/store_pb.js";
-import type { Query, StoredEvent } from "./model.js";
+import type { Newest, Query, StoredEvent } from "./model.js";
 
 /**
  * Something that a decision needs to know, drawn from the events that match one query. The decision's append commits
@@ -23,6 +23,14 @@ export class Fact<T> {
     return new Fact(
       encode.selection(query, { backwards: true, limit: 1 }),
       ({ events }) => events.map(decode.event)[0],
+    );
+  }
+
+  /** The type and position of the newest match. The index has them, so on a long log it is cheaper than `latest`. */
+  static newest(query: Query): Fact<Newest | undefined> {
+    return new Fact(
+      encode.newest(encode.selection(query)),
+      ({ newest }) => newest && { position: Number(newest.position), type: newest.type },
     );
   }
 

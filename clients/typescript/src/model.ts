@@ -149,6 +149,12 @@ export interface ConsistencyOptions extends CallOptions {
   consistency?: "fresh" | "any" | { atLeast: number };
 }
 
+/** The newest event that matches a query, without its contents. */
+export interface Newest {
+  position: number;
+  type: string;
+}
+
 /** Both bounds are exclusive. */
 export interface CountOptions extends ConsistencyOptions {
   after?: number;

@@ -38,8 +38,15 @@ function buy({ seat, fan, key, metadata, timeoutMillis: timeout }: Json): Promis
     append: { type: "SeatSold", tags: [seat, fan], metadata },
     limits: [{ taken: { types: ["SeatSold"], tags: [fan] }, atMost: 2 }],
   };
-  const facts = { sold: Fact.exists({ types: ["SeatSold"], tags: [seat] }) };
-  return kestrel.decide(facts, ({ sold }) => (sold ? { reject: "taken" } : sale), { key, timeout });
+  const sales = { types: ["SeatSold"], tags: [seat] };
+  return kestrel.decide(
+    { sold: Fact.exists(sales), newest: Fact.newest(sales) },
+    ({ sold, newest }) => {
+      if (sold !== (newest?.type === "SeatSold" && newest.position > 0)) throw new Error("the two facts disagree");
+      return sold ? { reject: "taken" } : sale;
+    },
+    { key, timeout },
+  );
 }
 
 function number(command: Json): Promise<Outcome<string>> {

@@ -4,7 +4,19 @@ from ._async_client import AsyncClient
 from ._client import Client
 from ._errors import Conflict, Declined, Invalid, KestrelError, KeyReused, Refused, Rejected, Unknown
 from ._facts import Fact, Facts
-from ._model import Clause, Committed, Delivery, Event, Limit, Query, QueryItem, ReadResult, StoredEvent, new_key
+from ._model import (
+    Clause,
+    Committed,
+    Delivery,
+    Event,
+    Limit,
+    Newest,
+    Query,
+    QueryItem,
+    ReadResult,
+    StoredEvent,
+    new_key,
+)
 
 __all__ = [
     "AsyncClient",
@@ -21,6 +33,7 @@ __all__ = [
     "KestrelError",
     "KeyReused",
     "Limit",
+    "Newest",
     "Query",
     "QueryItem",
     "ReadResult",

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Any, Generic, TypeAlias, TypeVar
 
 from . import _wire
-from ._model import Event, Limit, Query
+from ._model import Event, Limit, Newest, Query
 from ._proto import store_pb2 as pb
 
 T = TypeVar("T")
@@ -16,7 +16,7 @@ U = TypeVar("U")
 
 @dataclass(frozen=True, eq=False)
 class Fact(Generic[T]):
-    """Something drawn from the events that match one query. Make one with `exists`, `count`, `latest` or `events`.
+    """Something drawn from the events that match one query. Make one with a static method, such as `exists`.
 
     The decision's append commits only if no further event has matched that query, so the fact is still true then.
     """
@@ -28,6 +28,11 @@ class Fact(Generic[T]):
     def exists(query: Query) -> Fact[bool]:
         """Whether any event matches."""
         return Fact.latest(query).map(lambda event: event is not None)
+
+    @staticmethod
+    def newest(query: Query) -> Fact[Newest | None]:
+        """The type and position of the newest match. The index has them, so on a long log it beats `latest`."""
+        return Fact(pb.Selection(query=_wire.query(query), mode=pb.Selection.NEWEST), _wire.newest)
 
     @staticmethod
     def count(query: Query) -> Fact[int]:

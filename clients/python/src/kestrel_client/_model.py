@@ -89,6 +89,14 @@ class StoredEvent:
     event: Event
 
 
+@dataclass(frozen=True)
+class Newest:
+    """The position and type of the newest event that matches a query."""
+
+    position: int
+    type: str
+
+
 @dataclass(frozen=True, init=False)
 class QueryItem:
     """Matches an event of any of these types, if some are listed, that carries all of these tags."""

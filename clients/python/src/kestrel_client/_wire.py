@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 from uuid import UUID
 
 from ._errors import Declined, Invalid, KeyReused
-from ._model import Clause, Committed, Event, Limit, Query, StoredEvent, new_key, text
+from ._model import Clause, Committed, Event, Limit, Newest, Query, StoredEvent, new_key, text
 from ._proto import store_pb2 as pb
 
 MAX_MESSAGE_BYTES = 32 << 20
@@ -51,6 +51,10 @@ def stored(stored: pb.StoredEvent) -> StoredEvent:
     e = stored.event
     event = Event(e.type, e.tags, e.data, id=UUID(e.id) if e.id else None, metadata=e.metadata)
     return StoredEvent(stored.position, _EPOCH + timedelta(milliseconds=stored.timestamp_millis), event)
+
+
+def newest(found: pb.Matches) -> Newest | None:
+    return Newest(found.newest.position, found.newest.type) if found.HasField("newest") else None
 
 
 def committed(answer: pb.Committed) -> Committed:

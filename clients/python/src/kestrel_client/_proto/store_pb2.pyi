@@ -230,9 +230,11 @@ class Selection(_message.Message):
         FORWARDS: _ClassVar[Selection.Mode]
         BACKWARDS: _ClassVar[Selection.Mode]
         COUNT: _ClassVar[Selection.Mode]
+        NEWEST: _ClassVar[Selection.Mode]
     FORWARDS: Selection.Mode
     BACKWARDS: Selection.Mode
     COUNT: Selection.Mode
+    NEWEST: Selection.Mode
     QUERY_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     BEFORE_FIELD_NUMBER: _ClassVar[int]
@@ -262,14 +264,24 @@ class ReadResult(_message.Message):
     def __init__(self, head: _Optional[int] = ..., matches: _Optional[_Iterable[_Union[Matches, _Mapping]]] = ...) -> None: ...
 
 class Matches(_message.Message):
-    __slots__ = ("events", "count", "truncated")
+    __slots__ = ("events", "count", "truncated", "newest")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     TRUNCATED_FIELD_NUMBER: _ClassVar[int]
+    NEWEST_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[StoredEvent]
     count: int
     truncated: bool
-    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., count: _Optional[int] = ..., truncated: bool = ...) -> None: ...
+    newest: Newest
+    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., count: _Optional[int] = ..., truncated: bool = ..., newest: _Optional[_Union[Newest, _Mapping]] = ...) -> None: ...
+
+class Newest(_message.Message):
+    __slots__ = ("position", "type")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    type: str
+    def __init__(self, position: _Optional[int] = ..., type: _Optional[str] = ...) -> None: ...
 
 class LookUp(_message.Message):
     __slots__ = ("key", "at_least")

@@ -61,6 +61,23 @@ class HttpReadTest extends GatewayTest {
     }
 
     @Test
+    void theNewestMatchIsOnlyATypeAndAPosition() {
+        store.add(4, SOLD);
+        store.add(1, Event.of("Other"));
+        assertThat(post("/v1/read", "{'query':" + SEAT + ",'newest':true,'before':4}")
+                        .json())
+                .isEqualTo(json("{'newest':{'position':3,'type':'SeatSold'},'head':5}"));
+        assertThat(post("/v1/read", "{'queries':[{'newest':true},{'after':5},{'newest':true,'after':5}]}")
+                        .json())
+                .isEqualTo(
+                        json(
+                                "{'results':[{'newest':{'position':5,'type':'Other'}},{'events':[],'truncated':false},{}],'head':5}"));
+        assertThat(post("/v1/read", "{'queries':[{'newest':true,'count':true}]}")
+                        .status())
+                .isEqualTo(400);
+    }
+
+    @Test
     void aReadIsFreshUnlessItSaysOtherwiseAndNeverFallsShortOfItsPosition() {
         store.add(2, SOLD);
         for (String body :

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -125,8 +126,13 @@ final class JavaRunner implements Runner {
         String fan = command.get("fan").asText();
         Event sale = Event.of("SeatSold", seat, fan).withMetadata(metadata(command));
         Fact<Boolean> sold = Fact.exists(Query.typeAndTags("SeatSold", seat));
-        return Decision.given(sold)
-                .<String>then(facts -> facts.get(sold) ? Verdict.no("taken") : Verdict.append(sale))
+        Fact<Optional<String>> type = Fact.latestType(Query.typeAndTags("SeatSold", seat));
+        return Decision.given(sold, type)
+                .<String>then(facts -> {
+                    if (facts.get(sold) != facts.get(type).equals(Optional.of("SeatSold")))
+                        throw new IllegalStateException("the two facts disagree");
+                    return facts.get(sold) ? Verdict.no("taken") : Verdict.append(sale);
+                })
                 .within(Limit.atMost(2, Query.typeAndTags("SeatSold", fan)), "limit");
     }
 
