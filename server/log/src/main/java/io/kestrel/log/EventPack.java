@@ -1,14 +1,16 @@
 package io.kestrel.log;
 
 import io.kestrel.log.batch.Batch;
-import io.kestrel.log.batch.EventRecord;
-import io.kestrel.log.batch.FieldReader;
+import io.kestrel.log.batch.EventBlock;
+import io.kestrel.log.batch.EventMessage;
+import io.kestrel.log.io.Bytes;
 import io.kestrel.model.PackedEvents;
+import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import java.util.Arrays;
 import java.util.Objects;
 
-/** Event records, copied end to end into one array. A view of their batches would keep all of those in memory. */
+/** Events, each a timestamp and an {@link EventMessage}, copied end to end into one array. A view of their batches would keep all of those in memory. */
 public final class EventPack extends PackedEvents {
     private final byte[] bytes;
     private final int[] offsets;
@@ -32,7 +34,11 @@ public final class EventPack extends PackedEvents {
     @Override
     public StoredEvent get(int index) {
         int at = first + Objects.checkIndex(index, size);
-        return EventRecord.decode(bytes, offsets[at], positions[at]);
+        int from = offsets[at] + Long.BYTES;
+        return new StoredEvent(
+                new Position(positions[at]),
+                Bytes.getLong(bytes, offsets[at]),
+                EventMessage.decode(bytes, from, offsets[at + 1] - from));
     }
 
     @Override
@@ -48,9 +54,12 @@ public final class EventPack extends PackedEvents {
 
     @Override
     public void forEachField(Fields fields) {
-        var reader = new FieldReader(bytes);
-        for (int at = first; at < first + size; at++)
-            EventRecord.visit(bytes, offsets[at], positions[at], reader, fields);
+        for (int at = first; at < first + size; at++) {
+            int from = offsets[at] + Long.BYTES;
+            fields.begin(positions[at], Bytes.getLong(bytes, offsets[at]));
+            EventMessage.visit(bytes, from, offsets[at + 1] - from, fields);
+            fields.end();
+        }
     }
 
     @Override
@@ -76,25 +85,27 @@ public final class EventPack extends PackedEvents {
         }
 
         public void add(Batch batch, long position) {
-            add(batch.bytes(), batch.offsetOf(position), position);
+            add(batch.blockAt(position), position);
         }
 
         public void add(SegmentLog log, long position) {
-            add(log.eventRecord(position), 0, position);
+            add(log.blockAt(position), position);
         }
 
         /** Adds nothing, and returns false, if reading the event might mean waiting for the disk. */
         public boolean addIfCached(SegmentLog log, long position) {
-            byte[] record = log.cachedEventRecord(position);
-            if (record != null) add(record, 0, position);
-            return record != null;
+            EventBlock block = log.cachedBlockAt(position);
+            if (block != null) add(block, position);
+            return block != null;
         }
 
-        private void add(byte[] source, int at, long position) {
-            int length = EventRecord.length(source, at);
+        private void add(EventBlock block, long position) {
+            int length = Long.BYTES + block.length(position);
             if (size == positions.length) expect(size + 1, mostBytes - sizeBytes());
             if (sizeBytes() + length > bytes.length) grow(sizeBytes() + length);
-            System.arraycopy(source, at, bytes, offsets[size], length);
+            Bytes.putLong(bytes, offsets[size], block.timestampMillis(position));
+            System.arraycopy(
+                    block.array(), block.offset(position), bytes, offsets[size] + Long.BYTES, block.length(position));
             positions[size] = position;
             offsets[size + 1] = offsets[size] + length;
             size++;

@@ -1,8 +1,6 @@
 package io.kestrel.log;
 
 import io.kestrel.log.batch.Batch;
-import io.kestrel.log.batch.EventRecord;
-import io.kestrel.log.batch.FieldReader;
 import io.kestrel.model.PackedEvents;
 import io.kestrel.model.StoredEvent;
 import java.util.Arrays;
@@ -55,9 +53,8 @@ public final class LogSlice extends PackedEvents {
             Batch batch = batches.get(at);
             long last = batch.lastPosition();
             if (last < positions[next]) continue;
-            var reader = new FieldReader(batch.bytes());
             for (; next < positions.length && positions[next] <= last; next++)
-                EventRecord.visit(batch.bytes(), batch.offsetOf(positions[next]), positions[next], reader, fields);
+                batch.blockAt(positions[next]).visit(positions[next], fields);
         }
     }
 
@@ -74,6 +71,6 @@ public final class LogSlice extends PackedEvents {
     }
 
     private static int lengthOf(Batch batch, long position) {
-        return EventRecord.length(batch.bytes(), batch.offsetOf(position));
+        return Long.BYTES + batch.blockAt(position).length(position);
     }
 }

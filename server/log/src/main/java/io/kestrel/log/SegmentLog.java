@@ -3,7 +3,7 @@ package io.kestrel.log;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryPiece;
-import io.kestrel.log.batch.EventRecord;
+import io.kestrel.log.batch.EventBlock;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
@@ -220,15 +220,17 @@ public final class SegmentLog implements AutoCloseable {
 
     /** One small read, and one more for its offset if the segment is old. */
     public StoredEvent event(long position) {
-        return EventRecord.decode(eventRecord(position), 0, position);
+        return blockAt(position).event(position);
     }
 
-    byte[] eventRecord(long position) {
-        return reader.eventRecord(position);
+    /** The plain events around {@code position}, for the same cost. */
+    public EventBlock blockAt(long position) {
+        return reader.blockAt(position);
     }
 
-    byte @Nullable [] cachedEventRecord(long position) {
-        return reader.cachedEventRecord(position);
+    /** The same, or null if that might mean waiting for the disk. */
+    public @Nullable EventBlock cachedBlockAt(long position) {
+        return reader.cachedBlockAt(position);
     }
 
     /** The chained batch that holds {@code position}. */
@@ -236,9 +238,12 @@ public final class SegmentLog implements AutoCloseable {
         return Objects.requireNonNull(reader.recordHolding(position).batch());
     }
 
-    /** The same, or null if it is larger than {@code mostBytes}. Its events can still be read one by one. */
+    /** The same, or null if it is larger than {@code mostBytes} once unpacked. Its events can still be read one by one. */
     public @Nullable Batch batchAt(long position, long mostBytes) {
-        return reader.recordHolding(position, mostBytes).map(LogRecord::batch).orElse(null);
+        return reader.recordHolding(position, mostBytes)
+                .map(LogRecord::batch)
+                .filter(batch -> batch.plainBytes() <= mostBytes)
+                .orElse(null);
     }
 
     /** Starts with the first batch that ends beyond {@code head}. If that is a head of this log, the batch follows it. */

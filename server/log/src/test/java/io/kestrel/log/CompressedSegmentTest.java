@@ -243,7 +243,7 @@ class CompressedSegmentTest {
             assertThat(finished).hasSizeGreaterThan(2);
             assertThat(log.repair().damagedSegments()).isEmpty();
             expected.assertHeldBy(log);
-            assertThat(log.cachedEventRecord(1)).as("a read that must not wait").isNull();
+            assertThat(log.cachedBlockAt(1)).as("a read that must not wait").isNull();
         }
         LogCheck check = LogCheck.of(real, ChainHead.EMPTY, _ -> {});
         assertThat(check.problems()).isEmpty();

@@ -7,20 +7,22 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.batch.StoredBlock;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.memory.MemoryDisk;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.Segment;
+import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SickDiskTest {
     private static final LogOptions OPTIONS = LogOptions.tiny();
@@ -131,11 +135,18 @@ class SickDiskTest {
         }
     }
 
-    @Test
-    void oneOldEventIsReadWithoutItsBatch() {
-        var append = EncodedAppend.of(
-                "key", Collections.nCopies(1000, Event.of("Sold", "seat:1").withData("x".repeat(300))));
-        Batch batch = Batch.seal(ChainHead.EMPTY, 1, 1, List.of(append));
+    @ParameterizedTest
+    @CsvSource({"3, 400", "4, 17000"})
+    void oneOldEventIsReadWithoutItsBatch(int format, int mostUnitBytes) {
+        var noise = new SplittableRandom(0);
+        List<Event> events = new ArrayList<>();
+        while (events.size() < 1000) {
+            byte[] data = new byte[300];
+            noise.nextBytes(data);
+            events.add(Event.of("Sold", "seat:1").withData(Data.wrap(data)));
+        }
+        Batch batch = Batch.seal(ChainHead.EMPTY, 1, 1, List.of(EncodedAppend.of("key", events)), List.of(), format);
+        int offsetBytes = 8 * (StoredBlock.MOST_EVENTS + 1);
         try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
             log.append(List.of(
                     new LogEntry(1, 1, LogEntry.Kind.BATCH, batch.bytes()),
@@ -144,7 +155,7 @@ class SickDiskTest {
         try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
             long before = disk.bytesRead();
             assertThat(log.event(500)).isEqualTo(batch.event(500));
-            assertThat(disk.bytesRead() - before).isLessThan(400);
+            assertThat(disk.bytesRead() - before).isLessThan(offsetBytes + mostUnitBytes);
         }
     }
 

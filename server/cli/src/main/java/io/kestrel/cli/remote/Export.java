@@ -70,7 +70,7 @@ record Export(ConnectOptions connection, Output output) {
     static void print(Batch batch, long after, long head, Output output) {
         Map<Long, AppendKey> keys = AppendKey.allIn(batch).stream()
                 .collect(Collectors.toMap(AppendKey::firstPosition, Function.identity()));
-        var lines = new StringBuilder(2 * batch.bytes().length);
+        var lines = new StringBuilder(2 * batch.plainBytes());
         long last = Math.min(head, batch.lastPosition());
         for (long position = Math.max(after + 1, batch.firstPosition()); position <= last; position++) {
             ObjectNode json = EventFormat.toJson(batch.event(position));

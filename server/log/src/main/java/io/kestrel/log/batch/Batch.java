@@ -4,22 +4,28 @@ import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.log.io.Bytes;
 import io.kestrel.model.StoredEvent;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends that commit together: the payload of one Raft entry. Immutable.
  *
  * <pre>
- * hash:16 version:4 eventCount:4 previousHash:16 firstPosition:8 term:8 timestamp:8 {@link EventRecord}* {@link ControlRecord}*
+ * hash:16 version:4 eventCount:4 previousHash:16 firstPosition:8 term:8 timestamp:8 body
  * </pre>
  *
- * The hash covers everything after itself. A batch may hold control records alone. Its first position is then the one
- * that the next event will take, and its last is the one before.
+ * The body is a {@link BlockBody}, or a {@link RecordBody} in formats 1 to 3. A batch may hold control records alone. Its first
+ * position is then the one that the next event will take, and its last is the one before.
  */
 public final class Batch {
     public static final int HEADER_BYTES = 64;
+    /** Far more than the limits on a request allow. It bounds what a few stored bytes can make a reader allocate. */
+    static final int MOST_PLAIN_BYTES = 128 << 20;
 
     private static final int HASH = 0;
     private static final int VERSION = 16;
@@ -39,67 +45,68 @@ public final class Batch {
         void tag(long position, byte[] bytes, int offset, int length);
     }
 
-    private final byte[] bytes;
-    private final int[] eventOffsets;
+    /** Begins with the header. */
+    private final byte[] header;
+    /** Null from sealing until something beyond the header is wanted. Until then there is a packer. */
+    private volatile @Nullable BatchBody body;
 
-    private Batch(byte[] bytes, int[] eventOffsets) {
-        this.bytes = bytes;
-        this.eventOffsets = eventOffsets;
+    private @Nullable Supplier<byte[]> packer;
+
+    Batch(byte[] header, Supplier<byte[]> packer) {
+        this.header = header;
+        this.packer = packer;
+    }
+
+    private Batch(byte[] bytes) {
+        header = bytes;
+        body = bodyOf(bytes);
     }
 
     public static Batch seal(ChainHead previous, long term, long timestampMillis, List<EncodedAppend> appends) {
         return seal(previous, term, timestampMillis, appends, List.of());
     }
 
-    /** Gives the appends their positions. If the clock went back, the batch takes the time of {@code previous}. */
     public static Batch seal(
             ChainHead previous,
             long term,
             long timestampMillis,
             List<EncodedAppend> appends,
             List<ControlRecord> records) {
-        check(!appends.isEmpty() || !records.isEmpty(), "a batch holds something");
-        byte[] control = ControlCodec.encode(records);
-        int size = HEADER_BYTES + control.length;
-        int eventCount = 0;
-        for (EncodedAppend append : appends) {
-            size = Math.addExact(size, append.sizeBytes());
-            eventCount += append.eventCount();
-        }
-        byte[] bytes = new byte[size];
-        int at = HEADER_BYTES;
-        for (EncodedAppend append : appends) {
-            append.copyTo(bytes, at);
-            at += append.sizeBytes();
-        }
-
-        System.arraycopy(control, 0, bytes, at, control.length);
-
-        long first = previous.position() + 1;
-        // See ChainHead.isBefore for why a batch with no events must be later.
-        long timestamp = Math.max(timestampMillis, previous.timestampMillis() + (eventCount == 0 ? 1 : 0));
-        int[] offsets = locateEvents(bytes, eventCount);
-        for (int i = 0; i < eventCount; i++) EventRecord.stamp(bytes, offsets[i], first + i, timestamp);
-
-        int format = records.isEmpty() ? EntryFormat.EVENTS_ONLY : EntryFormat.CONTROL_RECORDS;
-        return withHeader(bytes, offsets, format, previous, term, timestamp);
+        return seal(previous, term, timestampMillis, appends, records, EntryFormat.COMPRESSED_SEGMENTS);
     }
 
-    /** For events that have their positions and timestamps, behind room for the header. */
-    static Batch sealStamped(byte[] bytes, int eventCount, ChainHead previous, long term, long timestamp) {
-        return withHeader(bytes, locateEvents(bytes, eventCount), EntryFormat.EVENTS_ONLY, previous, term, timestamp);
+    /** As a {@link BatchWriter} would. */
+    public static Batch seal(
+            ChainHead previous,
+            long term,
+            long timestampMillis,
+            List<EncodedAppend> appends,
+            List<ControlRecord> records,
+            int format) {
+        var writer = new BatchWriter();
+        for (EncodedAppend append : appends) append.addTo(writer);
+        records.forEach(writer::add);
+        return writer.seal(previous, term, timestampMillis, format);
     }
 
-    private static Batch withHeader(
-            byte[] bytes, int[] offsets, int format, ChainHead previous, long term, long timestamp) {
+    /** Fills in the start of the array. The hash covers the rest of that, and then {@code alsoHashed}. */
+    public static void writeHeader(
+            byte[] bytes,
+            int format,
+            int eventCount,
+            ChainHead previous,
+            long term,
+            long timestamp,
+            byte[]... alsoHashed) {
         Bytes.putInt(bytes, VERSION, format);
-        Bytes.putInt(bytes, EVENT_COUNT, offsets.length);
+        Bytes.putInt(bytes, EVENT_COUNT, eventCount);
         putHash(bytes, PREVIOUS_HASH, previous.hash());
         Bytes.putLong(bytes, FIRST_POSITION, previous.position() + 1);
         Bytes.putLong(bytes, TERM, term);
         Bytes.putLong(bytes, TIMESTAMP, timestamp);
-        putHash(bytes, HASH, digest(bytes));
-        return new Batch(bytes, offsets);
+        var hasher = new ChainHash.Hasher().add(bytes, VERSION, bytes.length);
+        for (byte[] part : alsoHashed) hasher.add(part);
+        putHash(bytes, HASH, hasher.finish());
     }
 
     /**
@@ -109,41 +116,71 @@ public final class Batch {
      */
     public static Batch parse(byte[] bytes) {
         Batch batch = parseChecksummed(bytes);
-        if (!digest(bytes).equals(batch.hash())) throw new MalformedBatchException("the hash does not match");
+        if (!batch.body().computeHash().equals(batch.hash()))
+            throw new MalformedBatchException("the hash does not match");
         return batch;
     }
 
-    /** Like {@link #parse} but for the hash, for bytes that a checksum has just vouched for. */
+    /** Like {@link #parse} but for the hash, for bytes that a checksum has just vouched for. It decompresses nothing. */
     public static Batch parseChecksummed(byte[] bytes) {
         if (bytes.length < HEADER_BYTES) throw new MalformedBatchException("shorter than a header");
         int version = Bytes.getInt(bytes, VERSION);
-        if (version > EntryFormat.NEWEST && digest(bytes).equals(getHash(bytes, HASH)))
+        if (version > EntryFormat.NEWEST && hasAKnownKindOfHash(bytes))
             throw new NewerFormatException("a batch of events", version, EntryFormat.NEWEST);
         if (version < EntryFormat.OLDEST || version > EntryFormat.NEWEST)
             throw new MalformedBatchException("unknown format version " + version);
-        int eventCount = Bytes.getInt(bytes, EVENT_COUNT);
-        long first = Bytes.getLong(bytes, FIRST_POSITION);
-        if (eventCount < 0 || eventCount > bytes.length / EventRecord.HEADER_BYTES) {
-            throw new MalformedBatchException("impossible event count " + eventCount);
-        }
-        if (first < 1 || first > Long.MAX_VALUE - eventCount) {
-            throw new MalformedBatchException("impossible position " + first);
-        }
-        var batch = new Batch(bytes, locateEvents(bytes, eventCount));
-        boolean hasRecords = batch.endOfEvents() < bytes.length;
-        if (hasRecords && version < EntryFormat.CONTROL_RECORDS)
-            throw new MalformedBatchException("bytes follow the last event");
-        if (!hasRecords && eventCount == 0) throw new MalformedBatchException("it holds nothing");
-        return batch;
+        return new Batch(bytes);
     }
 
-    /** The bytes themselves. They must not be changed. */
+    /** Tells a newer batch from one whose version is damaged. */
+    private static boolean hasAKnownKindOfHash(byte[] bytes) {
+        ChainHash hash = getHash(bytes, HASH);
+        try {
+            return ChainHash.of(bytes, VERSION).equals(hash)
+                    || bodyOf(bytes).computeHash().equals(hash);
+        } catch (MalformedBatchException e) {
+            return false;
+        }
+    }
+
+    private static BatchBody bodyOf(byte[] bytes) {
+        int eventCount = Bytes.getInt(bytes, EVENT_COUNT);
+        long first = firstPositionIn(bytes);
+        if (eventCount < 0) throw new MalformedBatchException("impossible event count " + eventCount);
+        if (first < 1 || first > Long.MAX_VALUE - eventCount)
+            throw new MalformedBatchException("impossible position " + first);
+        return EntryFormat.ofBatch(bytes) < EntryFormat.COMPRESSED_BATCHES
+                ? new RecordBody(bytes, first, eventCount)
+                : new BlockBody(bytes, first, eventCount, Bytes.getLong(bytes, TIMESTAMP));
+    }
+
+    private BatchBody body() {
+        return body instanceof BatchBody packed ? packed : pack();
+    }
+
+    private synchronized BatchBody pack() {
+        if (packer != null) body = bodyOf(packer.get());
+        packer = null;
+        return Objects.requireNonNull(body);
+    }
+
+    /** The entry's payload, which must not be changed. For a batch that was just sealed, the first call compresses it. */
     public byte[] bytes() {
-        return bytes;
+        return body().bytes();
+    }
+
+    /** Its size before compression, which is what work on its events goes by. It may be thousands of times the payload's. */
+    public int plainBytes() {
+        return body().plainBytes();
+    }
+
+    /** The most that it holds in memory, once its events have been read. */
+    public int heapBytes() {
+        return body().heapBytes();
     }
 
     public long firstPosition() {
-        return firstPositionIn(bytes);
+        return firstPositionIn(header);
     }
 
     /** What a batch's header says, unchecked. */
@@ -157,27 +194,27 @@ public final class Batch {
     }
 
     public long lastPosition() {
-        return firstPosition() + eventOffsets.length - 1;
+        return firstPosition() + eventCount() - 1;
     }
 
     public int eventCount() {
-        return eventOffsets.length;
+        return Bytes.getInt(header, EVENT_COUNT);
     }
 
     public long term() {
-        return Bytes.getLong(bytes, TERM);
+        return Bytes.getLong(header, TERM);
     }
 
     public long timestampMillis() {
-        return Bytes.getLong(bytes, TIMESTAMP);
+        return Bytes.getLong(header, TIMESTAMP);
     }
 
     public ChainHash hash() {
-        return getHash(bytes, HASH);
+        return getHash(header, HASH);
     }
 
     public ChainHash previousHash() {
-        return previousHashIn(bytes);
+        return previousHashIn(header);
     }
 
     /** What a batch's header says, unchecked. */
@@ -191,51 +228,47 @@ public final class Batch {
     }
 
     public StoredEvent event(long position) {
-        return EventRecord.decode(bytes, offsetOf(position), position);
+        return blockAt(position).event(position);
     }
 
-    public int offsetOf(long position) {
-        long first = firstPosition();
-        check(
-                position >= first && position <= lastPosition(),
-                "position %d is not in the batch at %d",
-                position,
-                first);
-        return eventOffsets[(int) (position - first)];
+    /** The plain block that holds that event. Whoever reads in order keeps it for as long as it holds the next. */
+    public EventBlock blockAt(long position) {
+        requireHeld(position);
+        return body().blockAt(position);
+    }
+
+    /** Its events as they are stored, which holds nothing that a reader of them all may not see. Empty in formats 1 to 3. */
+    public List<StoredBlock> storedBlocks() {
+        return body().storedBlocks();
+    }
+
+    /** Says where in the payload each event can be read. It decompresses nothing. */
+    public void locate(StoredUnit.Locations locations) {
+        body().locate(locations);
     }
 
     /** In the order in which they were decided. Each call decodes them. */
     public List<ControlRecord> controlRecords() {
-        int from = endOfEvents();
-        return from == bytes.length ? List.of() : ControlCodec.decode(bytes, from);
+        List<ControlRecord> records = new ArrayList<>();
+        forEachControlRecord(records::add);
+        return records;
     }
 
     /** Decodes one at a time, since small records take many times their size as objects. */
     public void forEachControlRecord(Consumer<ControlRecord> action) {
-        int from = endOfEvents();
-        if (from < bytes.length) ControlCodec.forEach(bytes, from, action);
+        body().forEachControlRecord(action);
     }
 
-    /** Allocates nothing for each event. */
+    /** Allocates nothing for each event. The slices lie in several arrays. */
     public void scan(Visitor visitor) {
-        var reader = new FieldReader(bytes);
-        long position = firstPosition();
-        for (int offset : eventOffsets) EventRecord.scan(bytes, offset, position++, reader, visitor);
+        scan(visitor, firstPosition() - 1, () -> true);
     }
 
     /** Scans the events after a position: one, and then for as long as {@code goOn} says. Returns the last one's position. */
     public long scan(Visitor visitor, long after, BooleanSupplier goOn) {
-        var reader = new FieldReader(bytes);
-        long position = after;
-        for (boolean wanted = true; wanted && position < lastPosition(); wanted = goOn.getAsBoolean()) {
-            position++;
-            EventRecord.scan(bytes, offsetOf(position), position, reader, visitor);
-        }
-        return position;
-    }
-
-    public int offsetOfEvent(int number) {
-        return eventOffsets[number];
+        if (after >= lastPosition()) return after;
+        requireHeld(after + 1);
+        return body().scan(visitor, after, goOn);
     }
 
     @Override
@@ -243,26 +276,13 @@ public final class Batch {
         return "batch " + firstPosition() + ".." + lastPosition() + " of term " + term();
     }
 
-    private static int[] locateEvents(byte[] bytes, int eventCount) {
-        int[] offsets = new int[eventCount];
-        int at = HEADER_BYTES;
-        for (int i = 0; i < eventCount; i++) {
-            if (!EventRecord.fits(bytes, at, bytes.length))
-                throw new MalformedBatchException("event " + i + " is cut off");
-            offsets[i] = at;
-            at += EventRecord.length(bytes, at);
-        }
-        return offsets;
-    }
-
-    private int endOfEvents() {
-        if (eventOffsets.length == 0) return HEADER_BYTES;
-        int last = eventOffsets[eventOffsets.length - 1];
-        return last + EventRecord.length(bytes, last);
-    }
-
-    private static ChainHash digest(byte[] bytes) {
-        return ChainHash.of(bytes, VERSION);
+    private void requireHeld(long position) {
+        long first = firstPosition();
+        check(
+                position >= first && position <= lastPosition(),
+                "position %d is not in the batch at %d",
+                position,
+                first);
     }
 
     private static ChainHash getHash(byte[] bytes, int at) {

@@ -12,12 +12,32 @@ public record ChainHash(long high, long low) {
 
     /** Of the bytes from there to the end. */
     public static ChainHash of(byte[] bytes, int from) {
-        try {
-            var sha = MessageDigest.getInstance("SHA-256");
-            sha.update(bytes, from, bytes.length - from);
+        return new Hasher().add(bytes, from, bytes.length).finish();
+    }
+
+    /** For bytes that lie in several places. */
+    static final class Hasher {
+        private final MessageDigest sha;
+
+        Hasher() {
+            try {
+                sha = MessageDigest.getInstance("SHA-256");
+            } catch (NoSuchAlgorithmException e) {
+                throw new IllegalStateException("every JDK has SHA-256", e);
+            }
+        }
+
+        Hasher add(byte[] bytes) {
+            return add(bytes, 0, bytes.length);
+        }
+
+        Hasher add(byte[] bytes, int from, int to) {
+            sha.update(bytes, from, to - from);
+            return this;
+        }
+
+        ChainHash finish() {
             return readFrom(ByteBuffer.wrap(sha.digest()));
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
         }
     }
 

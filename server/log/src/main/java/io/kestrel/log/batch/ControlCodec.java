@@ -101,7 +101,7 @@ public final class ControlCodec {
         return in.text();
     }
 
-    private static void write(FieldWriter out, ControlRecord record) {
+    static void write(FieldWriter out, ControlRecord record) {
         switch (record) {
             case KeyClosed(String key, Declined answer) -> {
                 out.varint(KEY_CLOSED);

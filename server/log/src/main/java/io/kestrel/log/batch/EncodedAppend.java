@@ -3,44 +3,37 @@ package io.kestrel.log.batch;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.model.Event;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
-/** An append's key and events as log bytes. Any thread makes one, which leaves the serial thread only a copy. */
+/** An append's key and events as a {@link BatchWriter} takes them, for callers that have objects. */
 public final class EncodedAppend {
-    private static final int TYPICAL_FIELD_BYTES = 128;
-
-    private final byte[] bytes;
-    private final int sizeBytes;
+    private final byte[] key;
+    private final byte[] events;
     private final int eventCount;
 
-    private EncodedAppend(byte[] bytes, int sizeBytes, int eventCount) {
-        this.bytes = bytes;
-        this.sizeBytes = sizeBytes;
+    private EncodedAppend(byte[] key, byte[] events, int eventCount) {
+        this.key = key;
+        this.events = events;
         this.eventCount = eventCount;
     }
 
     public static EncodedAppend of(String key, List<Event> events) {
         check(!events.isEmpty(), "an append has at least one event");
-        int expectedBytes = key.length();
-        for (Event event : events)
-            expectedBytes += TYPICAL_FIELD_BYTES + event.data().size();
-
-        var out = new FieldWriter(expectedBytes);
-        for (int i = 0; i < events.size(); i++)
-            EventRecord.write(out, events.get(i), i == 0 ? key : null, events.size());
-        return new EncodedAppend(out.array(), out.size(), events.size());
+        return new EncodedAppend(key.getBytes(StandardCharsets.UTF_8), EventMessage.encode(events), events.size());
     }
 
     public int eventCount() {
         return eventCount;
     }
 
-    /** What this append adds to a batch. */
+    /** About what this append adds to a batch, before compression. */
     public int sizeBytes() {
-        return sizeBytes;
+        return key.length + events.length;
     }
 
-    void copyTo(byte[] target, int at) {
-        System.arraycopy(bytes, 0, target, at, sizeBytes);
+    public void addTo(BatchWriter writer) {
+        writer.beginAppend(key, 0, key.length, eventCount);
+        writer.addEvents(events, 0, events.length, eventCount);
     }
 }

@@ -1,41 +1,60 @@
 package io.kestrel.log.batch;
 
-import io.kestrel.log.io.Bytes;
 import io.kestrel.model.Event;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One event of an existing history as log bytes, for a {@link BatchBuilder}. Any thread makes one. */
 public final class EncodedEvent {
-    private static final int TYPICAL_FIELD_BYTES = 160;
-
+    /** As {@link EventMessage#encode} gives it. */
     private final byte[] bytes;
-    private final int sizeBytes;
 
-    private EncodedEvent(byte[] bytes, int sizeBytes) {
+    private final byte @Nullable [] key;
+    private final int appendSize;
+
+    private EncodedEvent(byte[] bytes, byte @Nullable [] key, int appendSize) {
         this.bytes = bytes;
-        this.sizeBytes = sizeBytes;
+        this.key = key;
+        this.appendSize = key == null ? 0 : appendSize;
     }
 
     /** @param key only for the first of an append's {@code appendSize} events. An event that is in no append has none. */
     public static EncodedEvent of(Event event, @Nullable String key, int appendSize) {
-        var out = new FieldWriter(TYPICAL_FIELD_BYTES + event.data().size());
-        EventRecord.write(out, event, key, appendSize);
-        return new EncodedEvent(out.array(), out.size());
+        return new EncodedEvent(
+                EventMessage.encode(List.of(event)),
+                key == null ? null : key.getBytes(StandardCharsets.UTF_8),
+                appendSize);
     }
 
-    /** Whether the batch has this very event at that position, with the same key and timestamp. */
-    public boolean isAt(Batch batch, long position, long timestampMillis) {
-        byte[] stored = batch.bytes();
-        int at = batch.offsetOf(position);
-        int body = EventRecord.HEADER_BYTES;
-        return Bytes.getLong(stored, at + EventRecord.TIMESTAMP) == timestampMillis
-                && Arrays.equals(bytes, body, sizeBytes, stored, at + body, at + EventRecord.length(stored, at));
+    /** The events of a batch that a {@link BatchBuilder} made, as they were given to it. */
+    public static List<EncodedEvent> allIn(Batch batch) {
+        List<EncodedEvent> events = new ArrayList<>(batch.eventCount());
+        for (long position = batch.firstPosition(); position <= batch.lastPosition(); position++) {
+            EventBlock block = batch.blockAt(position);
+            int length = block.length(position);
+            var out = new FieldWriter(1 + FieldWriter.sizeOfVarint(length) + length);
+            out.field(EventMessage.EVENT, block.array(), block.offset(position), length);
+            events.add(new EncodedEvent(out.toArray(), null, 0));
+        }
+        for (AppendKey append : AppendKey.allIn(batch)) {
+            int first = (int) (append.firstPosition() - batch.firstPosition());
+            byte[] key = append.key().getBytes(StandardCharsets.UTF_8);
+            events.set(first, new EncodedEvent(events.get(first).bytes, key, append.eventCount()));
+        }
+        return events;
     }
 
-    void writeTo(FieldWriter out, long position, long timestampMillis) {
-        int at = out.skip(sizeBytes);
-        System.arraycopy(bytes, 0, out.array(), at, sizeBytes);
-        EventRecord.stamp(out.array(), at, position, timestampMillis);
+    /** Whether it is this very event, with the same key. */
+    public boolean isSameAs(EncodedEvent other) {
+        return Arrays.equals(bytes, other.bytes) && Arrays.equals(key, other.key) && appendSize == other.appendSize;
+    }
+
+    void addTo(BatchWriter writer, long timestampMillis) {
+        if (key != null) writer.beginAppend(key, 0, key.length, appendSize);
+        writer.stampNextEvent(timestampMillis);
+        writer.addEvents(bytes, 0, bytes.length, 1);
     }
 }

@@ -14,11 +14,13 @@ public final class EntryFormat {
     public static final int COMPRESSED_SEGMENTS = 3;
     /** Every entry is in a hash chain, not only the batches. */
     public static final int CHAINED_ENTRIES = 4;
+    /** A batch holds its events in compressed blocks. */
+    public static final int COMPRESSED_BATCHES = 4;
 
     public static final int OLDEST = EVENTS_ONLY;
     public static final int NEWEST = CHAINED_ENTRIES;
 
-    /** In every format a batch begins with a hash of all that follows, and then this number. */
+    /** In every format a batch begins with its hash, and then this number. */
     private static final int OFFSET = 16;
 
     private EntryFormat() {}

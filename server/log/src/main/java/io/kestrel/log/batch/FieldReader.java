@@ -2,16 +2,20 @@ package io.kestrel.log.batch;
 
 import io.kestrel.log.io.Bytes;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /** Walks the variable-length fields of one event, and never leaves its bounds. */
-public final class FieldReader {
+final class FieldReader {
     private final byte[] bytes;
     private int at;
     private int end;
 
-    public FieldReader(byte[] bytes) {
+    FieldReader(byte[] bytes) {
         this.bytes = bytes;
+    }
+
+    FieldReader(byte[] bytes, int from, int to) {
+        this.bytes = bytes;
+        moveTo(from, to);
     }
 
     void moveTo(int from, int to) {
@@ -45,7 +49,37 @@ public final class FieldReader {
         return Bytes.getLong(bytes, take(Long.BYTES));
     }
 
-    byte[] rest() {
-        return Arrays.copyOfRange(bytes, at, end);
+    long varlong() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = bytes[take(1)];
+            value |= (next & 0x7fL) << shift;
+            if (next >= 0) return value;
+        }
+        throw new MalformedBatchException("a number is too large");
+    }
+
+    boolean hasMore() {
+        return at < end;
+    }
+
+    /** Steps over a protobuf field's tag, if that is what comes next. */
+    boolean skipIf(int tag) {
+        if (at >= end || bytes[at] != tag) return false;
+        at++;
+        return true;
+    }
+
+    /** Steps to the content of that protobuf field, and returns its length: 0 if it is absent. */
+    int lengthOf(int tag) {
+        return skipIf(tag) ? varint() : 0;
+    }
+
+    void require(int tag) {
+        if (!skipIf(tag)) throw new MalformedBatchException("a field is missing");
+    }
+
+    void requireEnd() {
+        if (hasMore()) throw new MalformedBatchException("bytes follow the last field");
     }
 }

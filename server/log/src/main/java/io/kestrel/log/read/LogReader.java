@@ -3,9 +3,10 @@ package io.kestrel.log.read;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryPiece;
-import io.kestrel.log.batch.EventRecord;
+import io.kestrel.log.batch.EventBlock;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.batch.StoredUnit;
 import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
 /** Verified reads from any thread. They take no lock unless what they read fails to verify. */
 public final class LogReader {
     private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
-    private static final int TYPICAL_EVENT_BYTES = 1024;
+    private static final int TYPICAL_BLOCK_BYTES = 4096;
     private static final int MAX_UNCHECKED_BYTES = 64 << 10;
 
     /** A read within one segment. It gives null if the bytes are not the ones asked for. */
@@ -192,19 +193,19 @@ public final class LogReader {
         return record;
     }
 
-    /** A verified {@link EventRecord}, at the start of the array. */
-    public byte[] eventRecord(long position) {
+    /** The verified block that holds an event. */
+    public EventBlock blockAt(long position) {
         return read(By.POSITION, position, Proof.REQUIRED, (records, offsets) -> {
-            byte[] record = eventAt(records, offsets.event(position), position);
-            // Opening may wait, so it is done here on behalf of the reads that must not. They decompress nothing.
-            if (record != null && !records.isCompressed())
+            EventBlock block = blockAt(records, offsets.event(position), position);
+            // Opening may wait, so it is done here on behalf of the reads that must not. They take no compressed file.
+            if (block != null && !records.isCompressed())
                 catalog.files.nonBlocking.open(catalog.ofPosition(position), catalog.segments());
-            return record;
+            return block;
         });
     }
 
     /** The same, or null if that might mean waiting. */
-    public byte @Nullable [] cachedEventRecord(long position) {
+    public @Nullable EventBlock cachedBlockAt(long position) {
         return position <= catalog.tip().chain().position() ? CachedEventReader.read(catalog, position) : null;
     }
 
@@ -232,29 +233,29 @@ public final class LogReader {
         return !catalog.unlinked.forOneRead().contradictsThePayloadOf(record);
     }
 
-    private static byte @Nullable [] eventAt(SegmentFile records, Offsets.Extent extent, long position)
+    private static @Nullable EventBlock blockAt(SegmentFile records, Offsets.Extent extent, long position)
             throws IOException {
         if (extent.offset() < 0) return null;
         long gap = (long) extent.nextOffset() - extent.offset();
-        boolean gapIsUseful = gap > EventRecord.HEADER_BYTES && gap <= MAX_UNCHECKED_BYTES;
-        byte[] bytes = new byte[gapIsUseful ? (int) gap : TYPICAL_EVENT_BYTES];
+        boolean gapIsUseful = gap > StoredUnit.START_BYTES && gap <= MAX_UNCHECKED_BYTES;
+        byte[] bytes = new byte[gapIsUseful ? (int) gap : TYPICAL_BLOCK_BYTES];
         int read;
         try {
             read = records.read(extent.offset(), bytes, 0);
         } catch (IOException e) {
             if (!Disk.isUnreadable(e)) throw e;
-            // The bad sector may lie beyond the event.
-            bytes = new byte[EventRecord.HEADER_BYTES];
+            // The bad sector may lie beyond the block.
+            bytes = new byte[StoredUnit.START_BYTES];
             read = records.read(extent.offset(), bytes, 0);
         }
-        if (EventRecord.checksum(bytes, 0) != extent.checksum()) return null;
-        int length = EventRecord.length(bytes, 0);
+        if (StoredUnit.checksum(bytes, 0) != extent.checksum()) return null;
+        int length = StoredUnit.length(bytes, 0);
         if (length > read) {
             if (length > records.size() - extent.offset()) return null;
             bytes = Arrays.copyOf(bytes, length);
             records.read((long) extent.offset() + read, bytes, read);
         }
-        return EventRecord.isIntact(bytes, 0, position) ? bytes : null;
+        return StoredUnit.read(bytes, position);
     }
 
     private boolean isOwn(RecordHeader header) {

@@ -1,8 +1,8 @@
 package io.kestrel.log.repair;
 
 import io.kestrel.log.batch.ChainHead;
-import io.kestrel.log.batch.EventRecord;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.StoredUnit;
 import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
@@ -158,7 +158,7 @@ public final class TailRecovery {
         Segment segment = table.segment();
         long events = last.chain().position() - segment.firstPosition() + 1;
         long leastBytes =
-                (last.index() - segment.firstIndex() + 1) * RecordHeader.BYTES + events * EventRecord.HEADER_BYTES;
+                (last.index() - segment.firstIndex() + 1) * RecordHeader.BYTES + StoredUnit.leastBytesOf(events);
         try (var file = SegmentFile.open(segment.file(directory))) {
             if (events < 0 || leastBytes > file.storedBytes()) throw cannotRead(table);
         }

@@ -2,7 +2,7 @@ package io.kestrel.log.segment;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
-import io.kestrel.log.batch.EventRecord;
+import io.kestrel.log.batch.StoredUnit;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.util.NavigableMap;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeaderSearch {
     /** More than any append may hold. A damaged length must not exhaust the heap. */
-    private static final int MOST_EVENT_BYTES = 16 << 20;
+    private static final int MOST_UNIT_BYTES = 16 << 20;
 
     interface Test {
         boolean passes(RecordHeader header, long offset) throws IOException;
@@ -58,7 +58,7 @@ final class HeaderSearch {
     }
 
     /**
-     * Where the intact events end of the record that begins at {@code offset}, or its header if there are none. Events have
+     * Where the intact events end of the record that begins at {@code offset}, or its header if there are none. Blocks and event records have
      * checksums of their own, so this steps over all that clients wrote when only the header is damaged.
      */
     static PastEvents pastEvents(long offset, SegmentReader in) throws IOException {
@@ -67,18 +67,21 @@ final class HeaderSearch {
         return found == null ? new PastEvents(offset + RecordHeader.BYTES, false) : found;
     }
 
-    /** Null unless an intact event follows a batch's header there. */
+    /** Null unless an intact block or event follows a batch's header there. */
     private static @Nullable PastEvents pastBatchAt(long offset, SegmentReader in) throws IOException {
         long end = offset;
         if (!(in.bytesAt(end, Batch.HEADER_BYTES) instanceof byte[] batch)) return null;
         long first = Batch.firstPositionIn(batch);
         long events = 0;
         for (long at = end + Batch.HEADER_BYTES; in.bytesAt(at, Integer.BYTES) instanceof byte[] start; at = end) {
-            int length = EventRecord.length(start, 0);
-            byte[] event = length < 0 || length > MOST_EVENT_BYTES ? null : in.bytesAt(at, length);
-            if (event == null || !EventRecord.isIntact(event, 0, first + events)) break;
+            int length = StoredUnit.length(start, 0);
+            byte[] unit = length > MOST_UNIT_BYTES ? null : in.bytesAt(at, length);
+            int count = unit == null ? -1 : StoredUnit.countIfIntact(unit, first + events);
+            if (count < 0) break;
             end = at + length;
-            events++;
+            // Only the private section has no events, and nothing follows it.
+            if (count == 0) return new PastEvents(end, true);
+            events += count;
         }
         return events == 0 ? null : new PastEvents(end, Batch.endsAfter(events, batch));
     }

@@ -46,6 +46,8 @@ public record LogOptions(
     private static final int MAX_SEGMENT_BYTES = 1 << 30;
     /** A few mebibytes of heap. */
     private static final int OFFSETS_FOR_ANY_NODE = 1 << 18;
+    /** So that a segment's offsets take a quarter of its size at most. */
+    private static final int LEAST_BYTES_PER_OFFSET = 32;
 
     public LogOptions {
         if (segmentBytes < 1 || segmentBytes > MAX_SEGMENT_BYTES) {
@@ -79,6 +81,11 @@ public record LogOptions(
                 new Scrubbing(128 << 20, Duration.ofSeconds(1)),
                 Compression.NEVER,
                 ChainHead.EMPTY);
+    }
+
+    /** Events can compress to less than their offsets take, so a segment's bytes alone would not bound those. */
+    public int mostOffsets() {
+        return Math.min(segmentOffsets, Math.max(OFFSETS_FOR_ANY_NODE, segmentBytes / LEAST_BYTES_PER_OFFSET));
     }
 
     public LogOptions withSegmentBytes(int bytes) {

@@ -1,5 +1,7 @@
 package io.kestrel.log.segment;
 
+import io.kestrel.log.batch.StoredBlock;
+import io.kestrel.log.batch.StoredUnit;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.NonBlockingFile;
@@ -10,7 +12,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A finished segment's offsets on disk: {@code offset:4 checksum:4} for each event, then {@code offset:4 eventsThrough:4
+ * A finished segment's offsets on disk: {@code offset:4 checksum:4} of each event's {@link StoredUnit}, then {@code offset:4 eventsThrough:4
  * digest:4} for each entry. Checksums and digests are masked with the segment's {@linkplain SegmentDigests digest}, so another log's
  * offset index vouches for nothing. It needs no checksum or version of its own, because one that misleads is rebuilt.
  */
@@ -18,9 +20,6 @@ public record OffsetIndexFile(FileChannel file, PendingReads pending, Segment se
         implements Offsets {
     static final int EVENT_BYTES = 8;
     static final int ENTRY_BYTES = 12;
-
-    /** An event's row, and the offset that begins the next. */
-    private static final int EXTENT_BYTES = EVENT_BYTES + Integer.BYTES;
 
     @Override
     public int entry(long index) throws IOException {
@@ -34,13 +33,13 @@ public record OffsetIndexFile(FileChannel file, PendingReads pending, Segment se
 
     @Override
     public Extent event(long position) throws IOException {
-        return extentIn(bytesAt(eventAt(segment, position), EXTENT_BYTES), segmentDigest);
+        return extentIn(bytesAt(eventAt(segment, position), extentBytes(next, position)), segmentDigest);
     }
 
     /** As {@link #event}, but null if the page cache does not have it. */
     public static @Nullable Extent cachedEvent(
-            NonBlockingFile file, Segment segment, long segmentDigest, long position) {
-        return file.read(eventAt(segment, position), EXTENT_BYTES) instanceof byte[] bytes
+            NonBlockingFile file, Segment segment, Segment next, long segmentDigest, long position) {
+        return file.read(eventAt(segment, position), extentBytes(next, position)) instanceof byte[] bytes
                 ? extentIn(bytes, segmentDigest)
                 : null;
     }
@@ -49,11 +48,17 @@ public record OffsetIndexFile(FileChannel file, PendingReads pending, Segment se
         return (position - segment.firstPosition()) * EVENT_BYTES;
     }
 
-    private static Extent extentIn(byte[] bytes, long segmentDigest) {
-        return new Extent(
-                Bytes.getInt(bytes, 0),
-                Bytes.getInt(bytes, EVENT_BYTES),
-                mask(Bytes.getInt(bytes, Integer.BYTES), segmentDigest));
+    /** An event's row, and enough further ones to reach the next block. */
+    private static int extentBytes(Segment next, long position) {
+        return Math.clamp(next.firstPosition() - position, 1, StoredBlock.MOST_EVENTS + 1) * EVENT_BYTES;
+    }
+
+    private static Extent extentIn(byte[] rows, long segmentDigest) {
+        int offset = Bytes.getInt(rows, 0);
+        int at = EVENT_BYTES;
+        while (at < rows.length && Bytes.getInt(rows, at) == offset) at += EVENT_BYTES;
+        int nextOffset = at < rows.length ? Bytes.getInt(rows, at) : UNKNOWN;
+        return new Extent(offset, nextOffset, mask(Bytes.getInt(rows, Integer.BYTES), segmentDigest));
     }
 
     @Override

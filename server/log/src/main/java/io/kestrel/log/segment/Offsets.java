@@ -1,5 +1,6 @@
 package io.kestrel.log.segment;
 
+import io.kestrel.log.batch.StoredUnit;
 import java.io.IOException;
 
 /**
@@ -9,7 +10,7 @@ import java.io.IOException;
 public interface Offsets {
     int UNKNOWN = -1;
 
-    /** Where an event starts, and where the next one does if that is known. */
+    /** Where an event's {@link StoredUnit} starts, and where the next one does if that is known. */
     record Extent(int offset, int nextOffset, int checksum) {}
 
     /** Takes any intact header for the right one. */

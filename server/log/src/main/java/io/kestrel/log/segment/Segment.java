@@ -37,4 +37,9 @@ public record Segment(long firstIndex, long firstPosition) {
         String digits = Long.toString(number);
         return "0".repeat(DIGITS - digits.length()) + digits;
     }
+
+    /** How many entries and events it has together, if it ends with that entry. */
+    public long offsetsThrough(Fingerprint last) {
+        return (last.index() - firstIndex + 1) + (last.chain().position() - firstPosition + 1);
+    }
 }

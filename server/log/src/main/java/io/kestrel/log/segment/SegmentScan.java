@@ -1,8 +1,8 @@
 package io.kestrel.log.segment;
 
 import io.kestrel.log.batch.Batch;
-import io.kestrel.log.batch.EventRecord;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.StoredUnit;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.LargeEntryLock;
 import java.io.IOException;
@@ -399,7 +399,7 @@ public final class SegmentScan {
                 && header.index() - segment.firstIndex() <= at / RecordHeader.BYTES
                 && header.syncedThrough() < header.index()
                 && header.chain().position() >= position
-                && events <= end / EventRecord.HEADER_BYTES
+                && StoredUnit.leastBytesOf(events) <= end
                 && !unlinked.contradicts(header);
     }
 }

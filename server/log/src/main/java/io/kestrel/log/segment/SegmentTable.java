@@ -3,8 +3,8 @@ package io.kestrel.log.segment;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.log.batch.Batch;
-import io.kestrel.log.batch.EventRecord;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.StoredBlock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +53,11 @@ public final class SegmentTable implements Offsets {
         int[] target = eventOffsets;
         int[] checksums = eventChecksums;
         int first = events - batch.eventCount();
-        for (int i = 0; i < batch.eventCount(); i++) {
-            target[first + i] = Math.toIntExact(offset + header.headerBytes() + batch.offsetOfEvent(i));
-            checksums[first + i] = EventRecord.checksum(batch.bytes(), batch.offsetOfEvent(i));
-        }
+        batch.locate((position, count, offsetInBatch, checksum) -> {
+            int from = first + (int) (position - batch.firstPosition());
+            Arrays.fill(target, from, from + count, Math.toIntExact(offset + header.headerBytes() + offsetInBatch));
+            Arrays.fill(checksums, from, from + count, checksum);
+        });
     }
 
     /** Adds an entry whose header is gone. The chain had reached {@code position} at most. */
@@ -116,7 +117,10 @@ public final class SegmentTable implements Offsets {
     public Extent event(long position) {
         int offset = eventOffset(position);
         int checksum = offset == UNKNOWN ? 0 : eventChecksums[(int) (position - segment.firstPosition())];
-        return new Extent(offset, eventOffset(position + 1), checksum);
+        int next = offset;
+        for (int ahead = 1; next == offset && ahead <= StoredBlock.MOST_EVENTS; ahead++)
+            next = eventOffset(position + ahead);
+        return new Extent(offset, next, checksum);
     }
 
     @Override

@@ -183,10 +183,8 @@ public final class LogWriter implements Closeable {
     }
 
     private boolean isSegmentFull(long bytes, Fingerprint last) {
-        Segment segment = catalog.tail().segment();
-        long entries = last.index() - segment.firstIndex() + 1;
-        long events = last.chain().position() - segment.firstPosition() + 1;
-        return bytes >= options.segmentBytes() || entries + events >= options.segmentOffsets();
+        return bytes >= options.segmentBytes()
+                || catalog.tail().segment().offsetsThrough(last) >= options.mostOffsets();
     }
 
     private void startSegment() throws IOException {

@@ -8,10 +8,13 @@ import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 public class BatchTest {
     private final Event held = Event.of("Held", "seat:1", "fan:ada").withData("row A");
@@ -50,26 +53,38 @@ public class BatchTest {
                         "13 #fan:ada");
     }
 
-    @Test
-    void noFlippedBitGetsPastABatchOrAnEvent() {
-        Batch batch = Batch.seal(previous, 3, 600, appends);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void noFlippedBitGetsPastABatchOrAnEvent(int format) {
+        Batch batch = Batch.seal(previous, 3, 600, appends, List.of(), format);
+        int from = unitOffsets(batch).getLast();
+        int to = from + StoredUnit.length(batch.bytes(), from);
         for (int bit = 0; bit < batch.bytes().length * 8; bit++) {
             byte[] bytes = batch.bytes().clone();
             bytes[bit / 8] ^= (byte) (1 << bit % 8);
+
             assertThatThrownBy(() -> Batch.parse(bytes)).isInstanceOf(MalformedBatchException.class);
-            if (bit / 8 >= batch.offsetOfEvent(2))
-                assertThat(EventRecord.isIntact(bytes, batch.offsetOfEvent(2), 13))
-                        .isFalse();
+            if (bit / 8 >= from && bit / 8 < to)
+                assertThat(StoredUnit.read(Arrays.copyOfRange(bytes, from, bytes.length), 13))
+                        .isNull();
         }
     }
 
-    @Test
-    void anIntactEventAtTheWrongPositionIsNotAccepted() {
-        Batch batch = Batch.seal(previous, 3, 600, appends);
-        assertThat(EventRecord.isIntact(batch.bytes(), batch.offsetOfEvent(0), 11))
-                .isTrue();
-        assertThat(EventRecord.isIntact(batch.bytes(), batch.offsetOfEvent(0), 13))
-                .isFalse();
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void anIntactEventAtTheWrongPositionIsNotAccepted(int format) {
+        byte[] bytes = Batch.seal(previous, 3, 600, appends, List.of(), format).bytes();
+        byte[] firstUnit = Arrays.copyOfRange(bytes, Batch.HEADER_BYTES, bytes.length);
+
+        assertThat(StoredUnit.read(firstUnit, 11).event(11).event()).isEqualTo(held);
+        assertThat(StoredUnit.read(firstUnit, 10)).isNull();
+        assertThat(StoredUnit.read(firstUnit, format == 3 ? 13 : 14)).isNull();
+    }
+
+    private static List<Integer> unitOffsets(Batch batch) {
+        List<Integer> offsets = new ArrayList<>();
+        batch.locate((_, _, offset, _) -> offsets.add(offset));
+        return offsets;
     }
 
     public static List<String> names(Batch batch) {

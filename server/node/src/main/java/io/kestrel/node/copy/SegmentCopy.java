@@ -8,6 +8,7 @@ import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.copy.OtherVoters.Verdict;
@@ -92,9 +93,15 @@ final class SegmentCopy {
     }
 
     private boolean isWorthCopying(SegmentListing listing) {
-        long own = config.size().log().segmentBytes();
-        return listing.plainBytes() >= Math.max(LEAST_BYTES, LEAST_SEGMENTS * own)
-                && listing.items().stream().allMatch(item -> item.plainBytes() <= MOST_TIMES_OWN_SEGMENT * own);
+        LogOptions own = config.size().log();
+        return listing.plainBytes() >= Math.max(LEAST_BYTES, (long) LEAST_SEGMENTS * own.segmentBytes())
+                && listing.items().stream().allMatch(item -> canHold(item, own));
+    }
+
+    private static boolean canHold(SegmentListing.Item item, LogOptions own) {
+        long offsets = item.segment().segment().offsetsThrough(item.segment().last());
+        return item.plainBytes() <= (long) MOST_TIMES_OWN_SEGMENT * own.segmentBytes()
+                && offsets <= (long) MOST_TIMES_OWN_SEGMENT * own.mostOffsets();
     }
 
     private VerifiedSegments copy(CopySource source, SegmentListing listing, OtherVoters voters) throws IOException {

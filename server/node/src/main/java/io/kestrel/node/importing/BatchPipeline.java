@@ -95,7 +95,7 @@ final class BatchPipeline implements AutoCloseable {
 
     private void addToIndex(List<PreparedBatch> batches) {
         for (PreparedBatch prepared : batches) {
-            if (prepared.batch().bytes().length >= ImportedLog.BATCH_BYTES) index.add(prepared);
+            if (prepared.batch().plainBytes() >= ImportedLog.BATCH_BYTES) index.add(prepared);
         }
     }
 

@@ -76,6 +76,8 @@ public final class ImportFolder implements AutoCloseable {
             new RestoreMark(to).begin();
             DataFolder.withdrawPledge(to);
             new ImportMark(to).forgetContents();
+            FormatFile.inspect(to, EntryFormat.NEWEST)
+                    .raiseTo(FormatFile.inspect(from, EntryFormat.NEWEST).format());
             for (String name : COPIED) copyTree(from.resolve(name), to.resolve(name));
             new RestoreMark(to).copyFrom(from);
         }
@@ -119,6 +121,7 @@ public final class ImportFolder implements AutoCloseable {
         // The last run may have ended in a power cut.
         else if (!isFinished()) index.discardIfDamaged();
         end.begin();
+        FormatFile.inspect(path, EntryFormat.NEWEST).raiseTo(EntryFormat.COMPRESSED_BATCHES);
         DataFolder.withdrawPledge(path);
         // If damage has cost the log its tail, the source supplies that again. No cluster has relied on it.
         log.forgetLoss();

@@ -30,6 +30,6 @@ public record ImportOptions(LogOptions log, IndexOptions index, int bytesPerSync
 
     /** For tests: a few thousand events cross every boundary. */
     public static ImportOptions tiny() {
-        return new ImportOptions(LogOptions.tiny().withSegmentBytes(200 << 10), IndexOptions.TINY, 1);
+        return new ImportOptions(LogOptions.tiny().withSegmentBytes(6 << 10), IndexOptions.TINY, 1);
     }
 }

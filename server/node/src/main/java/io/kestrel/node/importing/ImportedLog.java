@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * on the events alone, and not on how many runs brought them. Only the last batch can be short, and the next run fills it up.
  */
 final class ImportedLog {
-    /** Voters that import with different releases must arrive at the same hash, so this never changes. */
+    /** Before compression. Releases with the same entry format must arrive at the same hash, so this never changes. */
     static final int BATCH_BYTES = 64 << 10;
 
     private static final int FORMAT_VERSION = 1;
@@ -60,7 +60,7 @@ final class ImportedLog {
     Batch shortBatch() {
         if (log.lastIndex() == 0) return null;
         Batch last = log.batchAt(log.head().position());
-        return last.bytes().length < BATCH_BYTES ? last : null;
+        return last.plainBytes() < BATCH_BYTES ? last : null;
     }
 
     /** The end of the batches that never change. The index cannot take anything back, so it goes no further. */

@@ -10,6 +10,7 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.AppendKey;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.BatchBuilder;
+import io.kestrel.log.batch.EncodedEvent;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import java.io.IOException;
@@ -73,6 +74,7 @@ public final class Importer implements AutoCloseable {
     private boolean begun;
     private volatile boolean reachedNewEvents;
     private @Nullable Batch compared;
+    private List<EncodedEvent> comparedEvents = List.of();
     private long position;
     private long taken;
     private long timestampMillis;
@@ -212,18 +214,22 @@ public final class Importer implements AutoCloseable {
     }
 
     private void compare(SourceEvent event, long millis) {
-        if (compared == null || compared.lastPosition() < position) compared = folder.log.batchAt(position);
-        if (event.encoded().isAt(compared, position, millis)) return;
+        if (compared == null || compared.lastPosition() < position) {
+            compared = folder.log.batchAt(position);
+            comparedEvents = EncodedEvent.allIn(compared);
+        }
+        boolean isSame = event.encoded().isSameAs(comparedEvents.get((int) (position - compared.firstPosition())));
+        long storedMillis = compared.blockAt(position).timestampMillis(position);
+        if (isSame && storedMillis == millis) return;
         throw malformed(
                 "event",
                 ("differs from the one that was imported at position %d, %s. If the source begins later, say where with "
                                 + "--after. If the history itself has changed, import it into an empty folder")
-                        .formatted(position, describeDifference(event, millis, compared)));
+                        .formatted(position, describeDifference(isSame, millis, storedMillis)));
     }
 
-    private String describeDifference(SourceEvent event, long millis, Batch batch) {
-        long storedMillis = batch.event(position).timestampMillis();
-        return event.encoded().isAt(batch, position, storedMillis)
+    private static String describeDifference(boolean isSameEvent, long millis, long storedMillis) {
+        return isSameEvent
                 ? "in its timestamp: %s, not %s"
                         .formatted(Instant.ofEpochMilli(millis), Instant.ofEpochMilli(storedMillis))
                 : "in its contents, its key or the size of its append";

@@ -59,7 +59,7 @@ public final class AppliedLog {
         if (batch.eventCount() > 0) byFirstPosition.put(batch.firstPosition(), batch);
         byPreviousHash.put(batch.previousHash(), batch);
         notYetDurable.addLast(new Recent(index, batch));
-        bytesHeld += BATCH_OVERHEAD_BYTES + batch.bytes().length;
+        bytesHeld += BATCH_OVERHEAD_BYTES + batch.heapBytes();
         head = batch.head();
         releaseDurable();
         return true;
@@ -147,7 +147,7 @@ public final class AppliedLog {
             if (oldest.eventCount() > 0) byFirstPosition.remove(oldest.firstPosition());
             byPreviousHash.remove(oldest.previousHash());
             forgottenThrough = oldest.lastPosition();
-            bytesHeld -= BATCH_OVERHEAD_BYTES + oldest.bytes().length;
+            bytesHeld -= BATCH_OVERHEAD_BYTES + oldest.heapBytes();
         }
         waitingForDisk = bytesHeld > 4 * memoryBytes;
     }

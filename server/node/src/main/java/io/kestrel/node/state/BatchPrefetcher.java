@@ -43,7 +43,7 @@ final class BatchPrefetcher {
         if (arrived != null) ready.addAll(arrived.join());
         if (ready.isEmpty() && source.get() instanceof Batch batch) ready.add(PreparedBatch.asItIs(batch));
         // A small node has no room for two large batches. Only the last that was read can be one.
-        boolean holdsLarge = !ready.isEmpty() && ready.getLast().batch().bytes().length > LARGE_BYTES;
+        boolean holdsLarge = !ready.isEmpty() && ready.getLast().batch().plainBytes() > LARGE_BYTES;
         PreparedBatch next = ready.poll();
         if (next != null && !holdsLarge && farBehind.getAsBoolean())
             coming = CompletableFuture.supplyAsync(this::readSome, reader);
@@ -55,7 +55,7 @@ final class BatchPrefetcher {
         try {
             for (int bytes = 0; bytes < BYTES_AT_ONCE && source.get() instanceof Batch batch; ) {
                 batches.add(PreparedBatch.spelled(batch));
-                bytes += batch.bytes().length;
+                bytes += batch.plainBytes();
             }
         } catch (RuntimeException metAgainByTheCaller) {
             // It asks the source itself once it has used up what could be read.

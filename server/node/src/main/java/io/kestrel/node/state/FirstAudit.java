@@ -82,7 +82,7 @@ final class FirstAudit implements AutoCloseable {
         try {
             if (batches.next() instanceof Batch batch) {
                 digest.add(batch);
-                bytesRead.addAndGet(batch.bytes().length);
+                bytesRead.addAndGet(batch.plainBytes());
                 digested = batch.head();
             }
             return false;

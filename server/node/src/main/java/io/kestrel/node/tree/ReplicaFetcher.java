@@ -19,9 +19,11 @@ import io.kestrel.node.work.Loop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -230,7 +232,7 @@ final class ReplicaFetcher implements AutoCloseable {
     /** Nothing is applied unless all of it leads from this log's hash to the parent's. */
     private boolean apply(List<LogEntry> entries, Fingerprint through) {
         List<ReplicaLog.Received> received = new ArrayList<>(entries.size());
-        List<Runnable> applies = new ArrayList<>(entries.size());
+        Queue<Runnable> applies = new ArrayDeque<>(entries.size());
         Fingerprint last = tail.tip();
         try {
             for (LogEntry entry : entries) {
@@ -249,7 +251,8 @@ final class ReplicaFetcher implements AutoCloseable {
         }
         if (!last.equals(through)) return false;
         if (!received.isEmpty()) tail.add(received);
-        applies.forEach(Runnable::run);
+        // Each is let go of at once, since a batch grows as its blocks are unpacked.
+        while (applies.poll() instanceof Runnable next) next.run();
         verified = last.chain();
         return true;
     }

@@ -1,0 +1,81 @@
+package io.kestrel.log.batch;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.log.batch.previous.RecordLayout;
+
+/** Gathers appends and control records into batches, one after another. One thread uses it, and makes no object for an append. */
+public final class BatchWriter {
+    private final FieldWriter events;
+    private final PrivateSection.Writer privateSection = new PrivateSection.Writer();
+    private int eventCount;
+
+    public BatchWriter() {
+        this(0);
+    }
+
+    BatchWriter(int expectedBytes) {
+        events = new FieldWriter(expectedBytes);
+    }
+
+    /** The key is UTF-8. The events are {@code (0x0A length Event)*}, valid and {@linkplain EventMessage canonical}. */
+    public void add(byte[] source, int keyAt, int keyLength, int eventsAt, int eventsLength, int eventCount) {
+        check(eventCount > 0, "an append has at least one event");
+        beginAppend(source, keyAt, keyLength, eventCount);
+        addEvents(source, eventsAt, eventsLength, eventCount);
+    }
+
+    public void add(ControlRecord record) {
+        privateSection.add(record);
+    }
+
+    /** Gives the next so many events a key. */
+    void beginAppend(byte[] source, int keyAt, int keyLength, int appendSize) {
+        privateSection.addKey(eventCount, appendSize, source, keyAt, keyLength);
+    }
+
+    void addEvents(byte[] source, int at, int length, int count) {
+        events.raw(source, at, length);
+        eventCount += count;
+    }
+
+    /** Either all of a batch's events have a timestamp of their own, or none has. */
+    void stampNextEvent(long timestampMillis) {
+        events.varint(EventBlock.TIMESTAMP);
+        events.varlong(timestampMillis);
+    }
+
+    /** What {@link Batch#plainBytes} would be if it were sealed now. */
+    public int sizeBytes() {
+        return Batch.HEADER_BYTES + events.size() + privateSection.sizeBytes();
+    }
+
+    public int eventCount() {
+        return eventCount;
+    }
+
+    public boolean isEmpty() {
+        return eventCount == 0 && privateSection.isEmpty();
+    }
+
+    /**
+     * Gives the events their positions, and leaves this writer empty. It only hashes: {@link Batch#bytes} compresses. If the clock
+     * went back, the batch takes the time of {@code previous}.
+     *
+     * @param format the newest that the cluster may write
+     */
+    public Batch seal(ChainHead previous, long term, long timestampMillis, int format) {
+        check(!isEmpty(), "a batch holds something");
+        // See ChainHead.isBefore for why a batch with no events must be later.
+        long timestamp = Math.max(timestampMillis, previous.timestampMillis() + (eventCount == 0 ? 1 : 0));
+        int count = eventCount;
+        byte[] plain = events.take();
+        byte[] section = privateSection.take();
+        eventCount = 0;
+
+        byte[] header = new byte[Batch.HEADER_BYTES];
+        Batch.writeHeader(header, EntryFormat.COMPRESSED_BATCHES, count, previous, term, timestamp, plain, section);
+        var batch = new Batch(header, () -> BlockPacker.pack(header, plain, count, section, timestamp));
+        return format >= EntryFormat.COMPRESSED_BATCHES ? batch : RecordLayout.of(batch, previous);
+    }
+}

@@ -1,0 +1,104 @@
+package io.kestrel.log.batch;
+
+import java.util.function.Consumer;
+
+/**
+ * What a batch holds that is not for its events' readers.
+ *
+ * <pre>
+ * appendsBytes append* {@link ControlRecord}*
+ * append = flags [skippedEvents] eventCount keyLength key
+ * </pre>
+ *
+ * Each flag announces an optional part. The only one so far counts the imported events before this append that are in none.
+ */
+final class PrivateSection {
+    private static final int SKIPS_EVENTS = 1;
+
+    private PrivateSection() {}
+
+    static final class Writer {
+        private final FieldWriter appends = new FieldWriter(0);
+        private final FieldWriter records = new FieldWriter(0);
+        private int eventsCovered;
+
+        /** @param firstEvent how many events of the batch come before this append's */
+        void addKey(int firstEvent, int eventCount, byte[] source, int keyAt, int keyLength) {
+            int skipped = firstEvent - eventsCovered;
+            appends.varint(skipped == 0 ? 0 : SKIPS_EVENTS);
+            if (skipped != 0) appends.varint(skipped);
+            appends.varint(eventCount);
+            appends.varint(keyLength);
+            appends.raw(source, keyAt, keyLength);
+            eventsCovered = firstEvent + eventCount;
+        }
+
+        void add(ControlRecord record) {
+            ControlCodec.write(records, record);
+        }
+
+        int sizeBytes() {
+            return FieldWriter.sizeOfVarint(appends.size()) + appends.size() + records.size();
+        }
+
+        boolean isEmpty() {
+            return appends.size() + records.size() == 0;
+        }
+
+        /** Leaves it empty. */
+        byte[] take() {
+            var out = new FieldWriter(sizeBytes());
+            out.varint(appends.size());
+            out.raw(appends.array(), 0, appends.size());
+            out.raw(records.array(), 0, records.size());
+            appends.clear();
+            records.clear();
+            eventsCovered = 0;
+            return out.array();
+        }
+    }
+
+    /** Walks the appends beside a walk of the events. */
+    static final class Keys {
+        private final byte[] section;
+        private final FieldReader in;
+        /** Of the append whose key is next to be read. */
+        private long firstPosition;
+
+        private long lastPosition;
+
+        Keys(byte[] section, long firstOfBatch) {
+            this.section = section;
+            in = new FieldReader(section, 0, section.length);
+            in.moveTo(in.take(in.varint()), in.take(0));
+            lastPosition = firstOfBatch - 1;
+            advance();
+        }
+
+        /** Shows the key of the append that begins there, if one does. Positions must rise. */
+        void visitAt(long position, Batch.Visitor visitor) {
+            for (; firstPosition <= position; advance()) {
+                int length = in.varint();
+                int at = in.take(length);
+                if (firstPosition == position) visitor.key(position, lastPosition, section, at, length);
+            }
+        }
+
+        private void advance() {
+            if (!in.hasMore()) {
+                firstPosition = Long.MAX_VALUE;
+                return;
+            }
+            int flags = in.varint();
+            if ((flags & ~SKIPS_EVENTS) != 0) throw new MalformedBatchException("an append has an unknown part");
+            firstPosition = lastPosition + 1 + (flags == 0 ? 0 : in.varint());
+            lastPosition = firstPosition + in.varint() - 1;
+        }
+    }
+
+    static void forEachControlRecord(byte[] section, Consumer<ControlRecord> action) {
+        var in = new FieldReader(section, 0, section.length);
+        in.take(in.varint());
+        if (in.hasMore()) ControlCodec.forEach(section, in.take(0), action);
+    }
+}

@@ -1,0 +1,121 @@
+package io.kestrel.log.batch;
+
+import io.kestrel.log.compress.ZstdFrames;
+import io.kestrel.log.io.Bytes;
+import java.util.Arrays;
+
+/**
+ * An {@link EventBlock} as it is stored, which can be verified and unpacked without the batch around it.
+ *
+ * <pre>
+ * length:4 checksum:4 timestamp:8 firstPosition:8 eventCount:4 plainBytes:4 content
+ * </pre>
+ *
+ * The content is one zstd frame, or the plain bytes if it is as long as those. The length counts the header, and has its top bit set,
+ * which tells a block from an {@link EventRecord}. The checksum is the CRC32C of all that follows it.
+ */
+public final class StoredBlock {
+    public static final int HEADER_BYTES = 32;
+    /** So a reader finds where a block ends within this many rows of an offset index. */
+    public static final int MOST_EVENTS = 64;
+
+    private static final int CHECKSUM = 4;
+    private static final int TIMESTAMP = 8;
+    private static final int FIRST_POSITION = 16;
+    private static final int EVENT_COUNT = 24;
+    private static final int PLAIN_BYTES = 28;
+    private static final int IS_BLOCK = Integer.MIN_VALUE;
+
+    private final byte[] array;
+    private final int at;
+
+    StoredBlock(byte[] array, int at) {
+        this.array = array;
+        this.at = at;
+    }
+
+    /** Packs {@code plain} from {@code from} up to {@code to}. */
+    static void write(
+            FieldWriter out, byte[] plain, int from, int to, long firstPosition, int eventCount, long timestampMillis) {
+        int plainBytes = to - from;
+        int at = out.skip(HEADER_BYTES);
+        if (!ZstdFrames.compressIfSmaller(plain, from, plainBytes, out::raw)) out.raw(plain, from, plainBytes);
+        byte[] bytes = out.array();
+        Bytes.putInt(bytes, at, (out.size() - at) | IS_BLOCK);
+        Bytes.putLong(bytes, at + TIMESTAMP, timestampMillis);
+        Bytes.putLong(bytes, at + FIRST_POSITION, firstPosition);
+        Bytes.putInt(bytes, at + EVENT_COUNT, eventCount);
+        Bytes.putInt(bytes, at + PLAIN_BYTES, plainBytes);
+        Bytes.putInt(bytes, at + CHECKSUM, Bytes.checksum(bytes, at + TIMESTAMP, out.size()));
+    }
+
+    /** Whether a whole block with possible sizes starts there. It does not look at the checksum. */
+    static boolean fits(byte[] bytes, int at) {
+        if (bytes.length - at < HEADER_BYTES || Bytes.getInt(bytes, at) >= 0) return false;
+        var block = new StoredBlock(bytes, at);
+        return block.length() >= 0
+                && block.length() <= Math.min(bytes.length - block.offset(), block.plainBytes())
+                && block.plainBytes() <= Batch.MOST_PLAIN_BYTES
+                && block.eventCount() >= 0
+                && block.eventCount() <= MOST_EVENTS;
+    }
+
+    public long firstPosition() {
+        return Bytes.getLong(array, at + FIRST_POSITION);
+    }
+
+    public long lastPosition() {
+        return firstPosition() + eventCount() - 1;
+    }
+
+    public int eventCount() {
+        return Bytes.getInt(array, at + EVENT_COUNT);
+    }
+
+    /** Of every event that has none of its own. */
+    public long timestampMillis() {
+        return Bytes.getLong(array, at + TIMESTAMP);
+    }
+
+    public int plainBytes() {
+        return Bytes.getInt(array, at + PLAIN_BYTES);
+    }
+
+    public boolean isCompressed() {
+        return length() != plainBytes();
+    }
+
+    /** It must not be changed, and holds much else. */
+    public byte[] array() {
+        return array;
+    }
+
+    /** Where the content begins in the array. */
+    public int offset() {
+        return at + HEADER_BYTES;
+    }
+
+    /** Of the content. */
+    public int length() {
+        return StoredUnit.length(array, at) - HEADER_BYTES;
+    }
+
+    boolean hasItsChecksum() {
+        return StoredUnit.checksum(array, at) == Bytes.checksum(array, at + TIMESTAMP, offset() + length());
+    }
+
+    /** Plain content is read in place. */
+    EventBlock unpack() {
+        return isCompressed() ? over(plain(), 0) : over(array, offset());
+    }
+
+    private EventBlock over(byte[] plain, int from) {
+        return new EventBlock(plain, from, from + plainBytes(), firstPosition(), eventCount(), timestampMillis());
+    }
+
+    byte[] plain() {
+        if (!isCompressed()) return Arrays.copyOfRange(array, offset(), offset() + length());
+        if (ZstdFrames.decompress(array, offset(), length(), plainBytes()) instanceof byte[] plain) return plain;
+        throw new MalformedBatchException("a block cannot be decompressed");
+    }
+}

@@ -1,0 +1,64 @@
+package io.kestrel.log.compress;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Small zstd frames, from any thread. Making a context costs more than using it, so idle ones are kept, the warmest first. */
+public final class ZstdFrames {
+    private static final int LEVEL = 1;
+    private static final int MOST_IDLE = 16;
+    private static final int SCRATCH_BYTES = 64 << 10;
+    /** Fewer bytes hardly ever pay for a frame's header. */
+    private static final int LEAST_BYTES = 64;
+
+    private static final BlockingDeque<Compressor> COMPRESSORS = new LinkedBlockingDeque<>(MOST_IDLE);
+    private static final BlockingDeque<ZstdDecompressCtx> DECOMPRESSORS = new LinkedBlockingDeque<>(MOST_IDLE);
+
+    /** The bytes are only lent. */
+    public interface Sink {
+        void accept(byte[] bytes, int offset, int length);
+    }
+
+    private static final class Compressor {
+        final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL);
+        final byte[] scratch = new byte[SCRATCH_BYTES];
+    }
+
+    private ZstdFrames() {}
+
+    /** Gives the sink a frame and returns true, unless that would be no shorter than the plain bytes. */
+    public static boolean compressIfSmaller(byte[] plain, int offset, int length, Sink sink) {
+        if (length < LEAST_BYTES) return false;
+        Compressor compressor = COMPRESSORS.pollFirst() instanceof Compressor idle ? idle : new Compressor();
+        try {
+            byte[] frame = length <= SCRATCH_BYTES / 2
+                    ? compressor.scratch
+                    : new byte[Math.toIntExact(Zstd.compressBound(length))];
+            int frameBytes = compressor.context.compressByteArray(frame, 0, frame.length, plain, offset, length);
+            if (frameBytes < length) sink.accept(frame, 0, frameBytes);
+            return frameBytes < length;
+        } finally {
+            if (!COMPRESSORS.offerFirst(compressor)) compressor.context.close();
+        }
+    }
+
+    /** Null unless the frame holds exactly so many bytes. */
+    public static byte @Nullable [] decompress(byte[] frame, int offset, int length, int plainBytes) {
+        byte[] plain = new byte[plainBytes];
+        var context = DECOMPRESSORS.pollFirst() instanceof ZstdDecompressCtx idle ? idle : new ZstdDecompressCtx();
+        try {
+            return context.decompressByteArray(plain, 0, plainBytes, frame, offset, length) == plainBytes
+                    ? plain
+                    : null;
+        } catch (ZstdException e) {
+            return null;
+        } finally {
+            if (!DECOMPRESSORS.offerFirst(context)) context.close();
+        }
+    }
+}
