@@ -44,7 +44,7 @@ public final class RocksStore implements IndexStore {
     final Path folder;
     final RocksSettings settings;
 
-    private final PendingReads pendingReads = new PendingReads();
+    private final PendingReads pendingReads;
     private final StampedLock gate = new StampedLock();
     private final Set<RocksIterator> keptIterators = ConcurrentHashMap.newKeySet();
     private @Nullable RocksDB rocks;
@@ -62,6 +62,7 @@ public final class RocksStore implements IndexStore {
 
     private RocksStore(Path folder, IndexOptions options, boolean readOnly) {
         this.folder = folder;
+        this.pendingReads = PendingReads.ofFilesIn(folder);
         this.settings = new RocksSettings(options);
         try {
             if (!readOnly) CheckedMark.dropIfOutdated(folder);

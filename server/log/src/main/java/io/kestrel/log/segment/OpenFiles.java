@@ -18,7 +18,7 @@ public final class OpenFiles implements Closeable {
     private record Key(Segment segment, boolean offsetIndex) {}
 
     public final NonBlockingFiles nonBlocking;
-    public final PendingReads pendingReads = new PendingReads();
+    public final PendingReads pendingReads;
 
     private final Path directory;
     private final int capacity;
@@ -32,6 +32,7 @@ public final class OpenFiles implements Closeable {
     OpenFiles(Path directory, int capacity) {
         this.directory = directory;
         this.capacity = capacity;
+        this.pendingReads = PendingReads.ofFilesIn(directory);
         this.nonBlocking = new NonBlockingFiles(directory);
     }
 

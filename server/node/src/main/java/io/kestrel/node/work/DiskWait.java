@@ -1,5 +1,6 @@
 package io.kestrel.node.work;
 
+import io.kestrel.log.io.ReadSlots;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -10,13 +11,14 @@ import java.nio.file.Path;
 interface DiskWait {
     boolean isOn();
 
-    /** Linux shows that as the state D. Elsewhere the answer is always no. */
+    /** Linux shows that as the state D. A wait for one of the {@link ReadSlots} counts too. */
     static DiskWait ofThisThread() {
+        Thread thread = Thread.currentThread();
         try {
             Path stat = Path.of("/proc/thread-self").toRealPath().resolve("stat");
-            return () -> stateIn(stat) == 'D';
+            return () -> ReadSlots.isWaiting(thread) || stateIn(stat) == 'D';
         } catch (IOException notLinux) {
-            return () -> false;
+            return () -> ReadSlots.isWaiting(thread);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.node.work;
 
 import io.kestrel.index.query.TimeLimit;
+import io.kestrel.log.io.ReadSlots;
 import io.kestrel.node.admission.LoadShedder;
 import io.kestrel.node.api.Caller;
 import java.time.Duration;
@@ -168,6 +169,7 @@ public final class FairPool implements AutoCloseable {
     }
 
     private void work() {
+        ReadSlots.capThisThread();
         DiskWait diskWait = diskWaitOfThisThread.get();
         spareThreads.watch(diskWait);
         try {
