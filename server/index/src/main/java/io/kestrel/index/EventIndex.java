@@ -16,7 +16,7 @@ import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.flush.FileRewriter;
 import io.kestrel.index.flush.Flusher;
 import io.kestrel.index.flush.MemtableWriter;
-import io.kestrel.index.memtable.BatchDigest;
+import io.kestrel.index.memtable.BatchNames;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.index.memtable.RecentKeyFilter;
@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -200,13 +201,14 @@ public final class EventIndex implements AutoCloseable {
         IndexHead end = memory.end();
         if (end.digest().isEmpty()) return end.digest();
         long digest = end.digest().getAsLong();
+        BatchNames names = BatchNames.ofIndexed(typeCodes);
         ChainHead reached = earlier;
         while (reached.isBefore(end.chain())) {
             Batch batch = following.get();
             if (batch == null || !reached.accepts(batch)) return OptionalLong.empty();
             OptionalLong ofRules = changesRules(batch) ? memory.digestOfRuleChange(batch.head()) : OptionalLong.of(0);
             if (ofRules.isEmpty()) return ofRules;
-            digest -= BatchDigest.of(batch, typeCodes) + ofRules.getAsLong();
+            digest -= names.digestOf(batch) + ofRules.getAsLong();
             reached = batch.head();
         }
         return reached.equals(end.chain()) ? OptionalLong.of(digest) : OptionalLong.empty();
@@ -235,11 +237,6 @@ public final class EventIndex implements AutoCloseable {
      * because the log has not synced them or the disk is slow or full. {@link #close()} ends that wait.
      */
     public void add(Batch batch) {
-        add(PreparedBatch.asItIs(batch));
-    }
-
-    /** Like {@link #add(Batch)}. It uses the batch up. */
-    public void add(PreparedBatch batch) {
         for (boolean done = false; !done; ) done = addSlice(batch);
     }
 
@@ -248,8 +245,21 @@ public final class EventIndex implements AutoCloseable {
      *
      * @return whether that was the last. If not, the same batch must be given again.
      */
-    public boolean addSlice(PreparedBatch batch) {
+    public boolean addSlice(Batch batch) {
         return memory.addSlice(batch);
+    }
+
+    public void add(PreparedBatch batch) {
+        add(batch.batch());
+    }
+
+    public boolean addSlice(PreparedBatch batch) {
+        return addSlice(batch.batch());
+    }
+
+    /** @param phase from 0 up to 1. Nodes with different ones flush at different times. */
+    public void staggerBy(DoubleSupplier phase) {
+        memory.staggerBy(phase);
     }
 
     /** Completes if a write or sync fails. Nothing more is written then, and batches and questions are refused. */

@@ -7,7 +7,6 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.LogDigest;
-import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
@@ -135,9 +134,7 @@ final class HandOverSimulation implements AutoCloseable {
             unindexed.add(largeBatches && random.nextInt(10) == 0 ? commitLargeBatch() : traffic.commitTo(history));
         while (!unindexed.isEmpty() && index.hasRoom()) {
             Batch batch = unindexed.element();
-            if (index.addSlice(
-                    batch.lastPosition() % 2 == 0 ? PreparedBatch.spelled(batch) : PreparedBatch.asItIs(batch)))
-                unindexed.remove();
+            if (index.addSlice(batch)) unindexed.remove();
         }
     }
 

@@ -9,7 +9,6 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.memtable.LogDigest;
 import io.kestrel.index.memtable.Memtable;
-import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.index.query.LayeredView;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -55,7 +54,7 @@ class LargeBatchTest {
         EventIndex index = open();
         index.add(first);
         int slices = 1;
-        for (; !index.addSlice(PreparedBatch.asItIs(large)); slices++) {
+        for (; !index.addSlice(large); slices++) {
             assertThat(index.flusher().flushOne(random)).isTrue();
             assertSeesOnlyTheFirst(index.view());
             assertThat(index.checkpointTo(folder.resolve("copy"))).isNull();
@@ -81,7 +80,7 @@ class LargeBatchTest {
     void aPartOfItIsNeverCompletedByAnotherBatch() {
         try (EventIndex index = open()) {
             index.add(first);
-            assertThat(index.addSlice(PreparedBatch.asItIs(large))).isFalse();
+            assertThat(index.addSlice(large)).isFalse();
         }
         var fork = new History(first.head());
         try (EventIndex index = open()) {

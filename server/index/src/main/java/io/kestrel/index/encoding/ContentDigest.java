@@ -33,7 +33,13 @@ public final class ContentDigest {
         int at = offset;
         for (; at + Long.BYTES <= end; at += Long.BYTES) hash = join(hash, (long) WORD.get(bytes, at));
         long rest = 0;
-        for (; at < end; at++) rest = (rest << 8) | (bytes[at] & 0xFF);
+        if (at + Long.BYTES <= bytes.length) {
+            // The same number as below, with no loop whose length the processor must guess. A shift by 64 would do
+            // nothing.
+            rest = Long.reverseBytes((long) WORD.get(bytes, at)) >>> 1 >>> (Long.SIZE - 1 - Byte.SIZE * (end - at));
+        } else {
+            for (; at < end; at++) rest = (rest << 8) | (bytes[at] & 0xFF);
+        }
         return join(hash, rest);
     }
 

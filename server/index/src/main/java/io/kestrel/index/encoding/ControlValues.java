@@ -51,6 +51,10 @@ public final class ControlValues {
                 && Arrays.equals(key, 0, RULES_KEY.length, RULES_KEY, 0, RULES_KEY.length);
     }
 
+    public static boolean isRulesKey(ReusedBytes key) {
+        return key.array()[0] == RULES_KEY[0] && isRulesKey(key.toArray());
+    }
+
     public static byte[] keyOfRulesPart(int number) {
         return ByteBuffer.allocate(RULES_KEY.length + Short.BYTES)
                 .put(RULES_KEY)

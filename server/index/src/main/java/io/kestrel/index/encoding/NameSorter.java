@@ -1,5 +1,8 @@
 package io.kestrel.index.encoding;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -13,6 +16,8 @@ final class NameSorter {
     private static final int LENGTH_BITS = 3;
 
     private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
+
+    private static final VarHandle DIGIT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
     private final byte[] bytes;
     private final int[] bounds;
@@ -54,11 +59,20 @@ final class NameSorter {
             int number = (int) (entries[i] & NUMBER_MASK);
             int start = bounds[number] + depth;
             int length = Math.min(bounds[number + 1] - start, DIGIT_BYTES);
-            long digit = 0;
-            for (int b = 0; b < DIGIT_BYTES; b++) digit = (digit << 8) | (b < length ? bytes[start + b] & 0xFF : 0);
+            long digit = digitAt(start, length);
             entries[i] = (((digit << LENGTH_BITS) | length) << NUMBER_BITS) | number;
             differences |= entries[i] ^ entries[from];
         }
         return differences >>> NUMBER_BITS == 0;
+    }
+
+    private long digitAt(int start, int length) {
+        // In one load, so that the misses of many names overlap.
+        if (start + DIGIT_BYTES <= bytes.length)
+            return Integer.toUnsignedLong((int) DIGIT.get(bytes, start))
+                    & (-1L << (Byte.SIZE * (DIGIT_BYTES - length)));
+        long digit = 0;
+        for (int b = 0; b < DIGIT_BYTES; b++) digit = (digit << 8) | (b < length ? bytes[start + b] & 0xFF : 0);
+        return digit;
     }
 }

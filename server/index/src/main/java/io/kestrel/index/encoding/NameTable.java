@@ -2,8 +2,11 @@ package io.kestrel.index.encoding;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers names 0, 1, 2, … in the order they arrive. One thread adds while any number look up, without locks.
@@ -15,6 +18,7 @@ public final class NameTable {
     public static final int ABSENT = -1;
 
     private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** Each holds half of a name's hash, then its number plus one; zero is free. */
     private volatile long[] slots;
@@ -24,70 +28,105 @@ public final class NameTable {
     private volatile int[] bounds;
 
     private int size;
+    private int @Nullable [] sorted;
 
     public NameTable(int expectedNames, int expectedBytes) {
         slots = new long[Integer.highestOneBit(expectedNames + expectedNames / 2 + 4) * 2];
-        bytes = new byte[expectedBytes];
-        bounds = new int[expectedNames + 1];
+        bytes = new byte[expectedBytes + 1];
+        bounds = new int[expectedNames + 2];
     }
 
     public int find(Name name) {
         return lookUp(name.bytes, 0, name.bytes.length, name.hash);
     }
 
-    /** For readers: the name's number, or {@link #ABSENT}. */
+    /** The name's number, or {@link #ABSENT}. */
     public int lookUp(byte[] name, int offset, int length, long hash) {
         long[] table = slots;
-        long slot = (long) SLOT.getAcquire(table, probe(table, name, offset, length, hash));
-        int number = (int) slot - 1;
-        // The probe may have ended on a free slot that the writer has since given to another name.
-        return number != ABSENT && spells(number, name, offset, length) ? number : ABSENT;
-    }
-
-    /** For the writer: the name's number, or {@link #ABSENT}. */
-    public int find(byte[] name, int offset, int length, long hash) {
-        long[] table = slots;
-        return (int) table[probe(table, name, offset, length, hash)] - 1;
+        for (int at = home(table, hash); ; at = (at + 1) & (table.length - 1)) {
+            long slot = (long) SLOT.getAcquire(table, at);
+            int number = (int) slot - 1;
+            if (slot == 0 || ((slot ^ hash) >>> 32 == 0 && spells(number, name, offset, length))) return number;
+        }
     }
 
     /** The name's number, which is new if the name is. */
     public int add(byte[] name, int offset, int length, long hash) {
-        long[] table = slots;
-        int at = probe(table, name, offset, length, hash);
-        if (table[at] != 0) return (int) table[at] - 1;
+        int known = lookUp(name, offset, length, hash);
+        return known != ABSENT ? known : addNew(name, offset, length, hash);
+    }
 
+    private int addNew(byte[] name, int offset, int length, long hash) {
+        long[] table = slots;
         int start = bounds[size];
         if (start + length > bytes.length) bytes = Arrays.copyOf(bytes, ArrayGrowth.toHold(start + length));
         if (size + 2 > bounds.length) bounds = Arrays.copyOf(bounds, ArrayGrowth.toHold(size + 2));
         System.arraycopy(name, offset, bytes, start, length);
         bounds[size + 1] = start + length;
         size++;
-        SLOT.setRelease(table, at, (hash & 0xFFFFFFFF00000000L) | size);
+        SLOT.setRelease(table, freeSlot(table, hash), (hash & 0xFFFFFFFF00000000L) | size);
         if (size > table.length / 4 * 3) slots = doubled(table);
         return size - 1;
     }
 
-    /** Loads the name's first slot into the processor's cache. The caller must use the result. */
-    public long touch(long hash) {
+    /**
+     * Gives each name the number that it probably has, going by its hash alone, or else 0. It loads what {@link #addAll} will
+     * need into the processor's cache. The caller must use the result.
+     */
+    public long guessAll(NameGroup group) {
         long[] table = slots;
-        return table[home(table, hash)];
-    }
-
-    /** Like {@link #touch}, for the name itself. */
-    public long touchName(int number) {
-        return bytes[bounds[number]];
-    }
-
-    private int probe(long[] table, byte[] name, int offset, int length, long hash) {
-        for (int at = home(table, hash); ; at = (at + 1) & (table.length - 1)) {
-            long slot = (long) SLOT.getAcquire(table, at);
-            if (slot == 0 || ((slot ^ hash) >>> 32 == 0 && spells((int) slot - 1, name, offset, length))) return at;
+        long[] hashes = group.hashes;
+        int[] numbers = group.numbers;
+        int count = group.size();
+        long sum = 0;
+        for (int i = 0; i < count; i++) sum += table[home(table, hashes[i])];
+        for (int i = 0; i < count; i++) {
+            int at = home(table, hashes[i]);
+            while (table[at] != 0 && (table[at] ^ hashes[i]) >>> 32 != 0) at = (at + 1) & (table.length - 1);
+            numbers[i] = Math.max(0, (int) table[at] - 1);
         }
+        return sum + touch(numbers, 0, count);
+    }
+
+    /** After {@link #guessAll}: gives each name its true number. */
+    public void addAll(NameGroup group) {
+        byte[] names = group.bytes;
+        int[] numbers = group.numbers;
+        for (int i = 0; i < group.size(); i++) {
+            int start = group.bounds[i];
+            int length = group.length(i);
+            if (numbers[i] == 0 || !spells(numbers[i], names, start, length))
+                numbers[i] = add(names, start, length, group.hashes[i]);
+        }
+    }
+
+    /** Loads these names into the processor's cache, so that their misses overlap. The caller must use the result. */
+    public long touch(int[] numbers, int from, int to) {
+        int[] limits = bounds;
+        byte[] names = bytes;
+        long sum = 0;
+        for (int i = from; i < to; i++) sum += limits[numbers[i]];
+        for (int i = from; i < to; i++)
+            sum += names[limits[numbers[i]]] ^ names[Math.max(0, limits[numbers[i] + 1] - 1)];
+        return sum;
     }
 
     private boolean spells(int number, byte[] name, int offset, int length) {
         int[] limits = bounds;
-        return Arrays.equals(bytes, limits[number], limits[number + 1], name, offset, offset + length);
+        int start = limits[number];
+        if (limits[number + 1] - start != length) return false;
+        byte[] names = bytes;
+        if (length < Long.BYTES || length > 2 * Long.BYTES)
+            return Arrays.equals(names, start, start + length, name, offset, offset + length);
+        int last = length - Long.BYTES;
+        return (long) WORD.get(names, start) == (long) WORD.get(name, offset)
+                && (long) WORD.get(names, start + last) == (long) WORD.get(name, offset + last);
+    }
+
+    private static int freeSlot(long[] table, long hash) {
+        int at = home(table, hash);
+        while (table[at] != 0) at = (at + 1) & (table.length - 1);
+        return at;
     }
 
     private static int home(long[] table, long hash) {
@@ -97,10 +136,7 @@ public final class NameTable {
     private static long[] doubled(long[] table) {
         long[] larger = new long[table.length * 2];
         for (long slot : table) {
-            if (slot == 0) continue;
-            int at = home(larger, slot);
-            while (larger[at] != 0) at = (at + 1) & (larger.length - 1);
-            larger[at] = slot;
+            if (slot != 0) larger[freeSlot(larger, slot)] = slot;
         }
         return larger;
     }
@@ -108,6 +144,25 @@ public final class NameTable {
     public long hash(int number) {
         int[] limits = bounds;
         return Hashing.of(bytes, limits[number], limits[number + 1] - limits[number]);
+    }
+
+    /** All names, end to end. Ask for it after learning of a name. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    /** Where in {@link #bytes} this name begins. */
+    public int start(int number) {
+        return bounds[number];
+    }
+
+    public int length(int number) {
+        int[] limits = bounds;
+        return limits[number + 1] - limits[number];
+    }
+
+    public void nameInto(int number, ReusedBytes target) {
+        target.set(bytes, start(number), length(number));
     }
 
     public byte[] name(int number) {
@@ -127,25 +182,38 @@ public final class NameTable {
         }
     }
 
-    /** The names' numbers in the order of their bytes. Only once the writer has finished. */
-    public int[] sorted() {
-        return NameSorter.sort(bytes, bounds, size);
+    /** The names' numbers in the order of their bytes. Only once the writer has finished. All callers share the array. */
+    public synchronized int[] sorted() {
+        if (sorted == null || sorted.length != size) sorted = NameSorter.sort(bytes, bounds, size);
+        return sorted;
     }
 
     public int size() {
         return size;
     }
 
-    /** An empty table with room for as much as this one holds, so that it need not grow under a steady load. */
-    public NameTable successor() {
-        return new NameTable(ArrayGrowth.withSlack(size), ArrayGrowth.withSlack(bounds[size]));
+    /** Makes an empty table, on any thread, with room for so many times what this one holds now. */
+    public Supplier<NameTable> successor(double scale) {
+        int names = (int) (scale * size);
+        int nameBytes = (int) (scale * bounds[size]);
+        return () -> new NameTable(names, nameBytes);
+    }
+
+    /** See {@link ArrayGrowth#fill}. */
+    public double fill() {
+        return Math.max(
+                ArrayGrowth.fill(size, slots.length / 4 * 3, Long.BYTES),
+                Math.max(
+                        ArrayGrowth.fill(size, bounds.length, Integer.BYTES),
+                        ArrayGrowth.fill(bounds[size], bytes.length, Byte.BYTES)));
     }
 
     public long usedBytes() {
         return bounds[size] + size * (long) (Integer.BYTES + 2 * Long.BYTES);
     }
 
+    /** With the order, which a flush will ask for. */
     public long heapBytes() {
-        return bytes.length + (long) bounds.length * Integer.BYTES + (long) slots.length * Long.BYTES;
+        return bytes.length + 2L * bounds.length * Integer.BYTES + (long) slots.length * Long.BYTES;
     }
 }

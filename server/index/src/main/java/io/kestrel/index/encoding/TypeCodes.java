@@ -30,14 +30,14 @@ public final class TypeCodes {
 
     /** For the writer: the type's code, given now if there is one left. */
     public int assign(byte[] name, int offset, int length, long hash) {
-        if (full) return types.find(name, offset, length, hash) + 1;
+        if (full) return types.lookUp(name, offset, length, hash) + 1;
         int code = types.add(name, offset, length, hash) + 1;
         if (code == MAX) full = true;
         return code;
     }
 
     public int find(byte[] name, int offset, int length, long hash) {
-        return types.find(name, offset, length, hash) + 1;
+        return types.lookUp(name, offset, length, hash) + 1;
     }
 
     public int codeOf(String type) {

@@ -1,8 +1,8 @@
 package io.kestrel.index.flush;
 
 import io.kestrel.index.api.IndexOptions;
-import io.kestrel.index.api.KeyState;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.ReusedBytes;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.index.files.FlushRateLimiter;
@@ -14,7 +14,6 @@ import io.kestrel.index.rocks.SortedFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -70,51 +69,52 @@ public final class MemtableWriter implements AutoCloseable {
             throws RocksDBException {
         Memtable memtable = frozen.memtable();
         database.discardNewFiles();
-        // Unhurried, a flush takes one core for a few seconds. On several at once it showed in every buyer's wait.
-        Executor executor = hurry && helpers != null ? helpers : Runnable::run;
-        var sealings = startSealing(memtable, random, hurry ? READERS_PER_THREAD * threads : 1, executor);
-        List<CompletableFuture<List<String>>> tasks = new ArrayList<>();
+        Executor executor = executor(hurry);
+        List<CompletableFuture<NewFiles>> tasks = new ArrayList<>();
         try {
-            if (hasKeysApart(memtable)) tasks.add(start(() -> writeKeysApart(memtable, pace), executor));
+            if (hasKeysApart(memtable))
+                tasks.add(start(() -> readBack(writeKeysApart(memtable, pace), pace), executor));
             int[] order = memtable.terms.sorted();
-            TailSealer sealing = TailSealer.empty();
-            for (var share : sealings) sealing.addAll(result(share));
+            int[] elected = TailSealer.elect(memtable, order, blockPostings, random);
+            TailSealer sealing = seal(memtable, elected, hurry ? READERS_PER_THREAD * threads : 1, executor);
             var postings = new PostingFiles(frozen, order, sealing, files, typeCodes, pace);
             int slices = hurry ? Math.clamp(1 + memtable.terms.size() / termsPerSlice, 1, threads) : 1;
-            for (int slice = 1; slice < slices; slice++) {
-                int number = slice;
-                tasks.add(start(() -> writeSlice(memtable, postings, number, slices), executor));
-            }
-            List<String> written = writeSlice(memtable, postings, 0, slices);
-            for (var task : tasks) written.addAll(result(task));
-            readBack(written, frozen, pace, executor);
-            return written;
+            IntStream.range(0, slices)
+                    .mapToObj(slice ->
+                            start(() -> readBack(writeSlice(memtable, postings, slice, slices), pace), executor))
+                    .forEach(tasks::add);
         } finally {
-            // Nothing may still be running when the caller tries again or closes the database.
-            for (var task : tasks) task.exceptionally(_ -> List.of()).join();
-            for (var share : sealings) share.exceptionally(_ -> null).join();
+            awaitAll(tasks);
         }
+        List<NewFiles> written = results(tasks);
+        check.requireEqual(
+                written.stream().mapToLong(NewFiles::added).sum(), NewFilesCheck.expectedOf(frozen, typeCodes));
+        return written.stream().flatMap(some -> some.paths().stream()).toList();
     }
 
-    private void readBack(List<String> written, ImmutableMemtable frozen, FlushRateLimiter pace, Executor executor)
-            throws RocksDBException {
-        List<CompletableFuture<Long>> reads = written.stream()
-                .map(file -> start(() -> check.addedBy(file, () -> pace.step(1)), executor))
-                .toList();
-        for (var read : reads) read.exceptionally(_ -> 0L).join();
+    private Executor executor(boolean hurry) {
+        // Unhurried, a flush takes one core. On several at once it showed in every buyer's wait.
+        return hurry && helpers != null ? helpers : Runnable::run;
+    }
+
+    /** @param added to the digest by them */
+    private record NewFiles(List<String> paths, long added) {}
+
+    private NewFiles readBack(List<String> paths, FlushRateLimiter pace) throws RocksDBException {
         long added = 0;
-        for (var read : reads) added += result(read);
-        check.requireEqual(added, NewFilesCheck.expectedOf(frozen, typeCodes));
+        for (String path : paths) added += check.addedBy(path, () -> pace.step(1));
+        return new NewFiles(paths, added);
     }
 
-    private List<CompletableFuture<TailSealer>> startSealing(
-            Memtable memtable, RandomGenerator random, int shares, Executor executor) {
-        int[] elected = TailSealer.elect(memtable, blockPostings, random);
-        return IntStream.range(0, shares)
-                .mapToObj(share -> Arrays.copyOfRange(
-                        elected, elected.length * share / shares, elected.length * (share + 1) / shares))
-                .map(terms -> start(() -> TailSealer.of(memtable, terms, files, blockPostings), executor))
-                .toList();
+    private TailSealer seal(Memtable memtable, int[] elected, int shares, Executor executor) throws RocksDBException {
+        TailSealer sealing = TailSealer.empty();
+        results(IntStream.range(0, shares)
+                        .mapToObj(share -> Arrays.copyOfRange(
+                                elected, elected.length * share / shares, elected.length * (share + 1) / shares))
+                        .map(terms -> start(() -> TailSealer.of(memtable, terms, files, blockPostings), executor))
+                        .toList())
+                .forEach(sealing::addAll);
+        return sealing;
     }
 
     private List<String> writeSlice(Memtable memtable, PostingFiles postings, int slice, int slices)
@@ -147,11 +147,16 @@ public final class MemtableWriter implements AutoCloseable {
     private static void writeKeys(Memtable memtable, SortedFile other, SortedFile timed, FlushRateLimiter pace)
             throws RocksDBException {
         var out = new Varints.Writer();
-        for (int number : memtable.keys.sorted()) {
+        var name = new ReusedBytes();
+        var value = new ReusedBytes();
+        int[] order = memtable.keys.sorted();
+        for (int i = 0; i < order.length; i++) {
+            if (i % PostingFiles.GROUP == 0)
+                memtable.touchKeys(order, i, Math.min(order.length, i + PostingFiles.GROUP));
             pace.step(1);
-            byte[] name = memtable.keys.name(number);
-            KeyState state = Objects.requireNonNull(memtable.keyState(number));
-            (name[0] == Name.TIMED_KEY ? timed : other).put(name, IndexFiles.encode(state, out));
+            memtable.keys.nameInto(order[i], name);
+            memtable.keyValueInto(order[i], value, out);
+            (name.array()[0] == Name.TIMED_KEY ? timed : other).put(name, value);
         }
     }
 
@@ -169,6 +174,18 @@ public final class MemtableWriter implements AutoCloseable {
                     }
                 },
                 executor);
+    }
+
+    /** Nothing may still be running when the caller tries again or closes the database. */
+    private static void awaitAll(List<? extends CompletableFuture<?>> tasks) {
+        for (var task : tasks) task.handle((_, _) -> true).join();
+    }
+
+    private static <T> List<T> results(List<CompletableFuture<T>> tasks) throws RocksDBException {
+        awaitAll(tasks);
+        List<T> results = new ArrayList<>();
+        for (var task : tasks) results.add(result(task));
+        return results;
     }
 
     private static <T> T result(CompletableFuture<T> task) throws RocksDBException {

@@ -6,9 +6,10 @@ import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.PostingBlock;
+import io.kestrel.index.encoding.ReusedBytes;
 import io.kestrel.index.encoding.TailCompactionMark;
 import io.kestrel.index.encoding.TypeCodes;
-import io.kestrel.index.encoding.Varints;
+import io.kestrel.index.encoding.ValueReader;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.ImmutableMemtable;
 import io.kestrel.index.rocks.IndexStore;
@@ -70,30 +71,38 @@ final class NewFilesCheck {
 
     private long sumOf(IndexStore.Entries entries, Runnable onEntry) throws RocksDBException {
         long sum = 0;
-        for (; entries.key() instanceof byte[] key; entries.next()) {
+        var key = new ReusedBytes();
+        var value = new ValueReader();
+        for (; entries.keyInto(key); entries.next()) {
             onEntry.run();
-            sum += ControlValues.isRulesKey(key) ? ofRules(entries) : addedBy(key, entries.value());
+            if (ControlValues.isRulesKey(key)) {
+                sum += ofRules(entries);
+            } else {
+                entries.valueInto(value.bytes);
+                sum += addedBy(key, value);
+            }
         }
         return sum;
     }
 
-    private long addedBy(byte[] key, byte[] value) {
-        if (key.length == 0 || value.length == 0) return ofEntry(key, value);
-        return switch (key[0]) {
-            case Name.BLOCK -> ofSealedBlock(key, PostingBlock.decode(value, true));
+    private long addedBy(ReusedBytes key, ValueReader value) {
+        byte kind = key.length() == 0 || value.bytes.length() == 0 ? 0 : key.array()[0];
+        if (kind >= Name.TEXT_KEY) return value.digestOfKey(key);
+        return switch (kind) {
+            case Name.BLOCK -> ofSealedBlock(key.toArray(), value.block(true));
             case Name.TAG, Name.TYPE -> addedToTail(key, value);
-            default -> key[0] >= Name.TEXT_KEY ? ofKey(key, value) : ofEntry(key, value);
+            default -> ofEntry(key.toArray(), value.bytes.toArray());
         };
     }
 
-    private long addedToTail(byte[] term, byte[] value) {
-        if (PostingBlock.isAddition(value)) return ofTail(term, value);
-        if (!PostingBlock.hasHeader(value)) throw new DamagedIndexException("a new tail begins in the middle");
-        return ofTail(term, value) - database.get(term, stored -> stored == null ? 0L : ofTail(term, stored));
-    }
-
-    private static long ofTail(byte[] term, byte[] value) {
-        return ofBlock(ContentDigest.ofBytes(term), PostingBlock.decode(value, false));
+    private long addedToTail(ReusedBytes term, ValueReader value) {
+        if (PostingBlock.isAddition(value.bytes.array())) return value.digestOfAddition(term);
+        if (!PostingBlock.hasHeader(value.bytes.array()))
+            throw new DamagedIndexException("a new tail begins in the middle");
+        byte[] key = term.toArray();
+        long name = ContentDigest.ofBytes(key);
+        return ofBlock(name, value.block(false))
+                - database.get(key, stored -> stored == null ? 0L : ofBlock(name, PostingBlock.decode(stored, false)));
     }
 
     private static long ofSealedBlock(byte[] key, PostingBlock block) {
@@ -111,13 +120,6 @@ final class NewFilesCheck {
         for (int i = 0; i < block.size(); i++)
             sum += ContentDigest.ofPosting(term, block.position(i), block.typeCode(i));
         return sum;
-    }
-
-    private static long ofKey(byte[] name, byte[] value) {
-        if (ControlValues.isClosedKey(value)) return ContentDigest.ofClosedKey(name, value);
-        var in = new Varints.Reader(value);
-        long first = in.next();
-        return ContentDigest.ofKey(ContentDigest.ofBytes(name), first, first + in.next());
     }
 
     private static long ofRules(IndexStore.Entries entries) {

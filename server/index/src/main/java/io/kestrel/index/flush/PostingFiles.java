@@ -3,7 +3,7 @@ package io.kestrel.index.flush;
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.IndexCheckpoint;
-import io.kestrel.index.encoding.PostingBlock;
+import io.kestrel.index.encoding.ReusedBytes;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.index.files.FlushRateLimiter;
@@ -16,7 +16,8 @@ import org.rocksdb.RocksDBException;
 
 /** What a flush writes apart from keys, in the order of the files: sealed blocks, tails, type codes, the checkpoint. */
 final class PostingFiles {
-    private static final int GROUP = 32;
+    /** So many names' memory is asked for at once, so that their misses in the processor's cache overlap. */
+    static final int GROUP = 128;
 
     private final ImmutableMemtable frozen;
     private final int[] order;
@@ -66,14 +67,19 @@ final class PostingFiles {
     private void writeTails(int from, int to, SortedFile file) throws RocksDBException {
         Memtable memtable = frozen.memtable();
         var out = new Varints.Writer();
+        var term = new ReusedBytes();
+        var addition = new ReusedBytes();
         long sum = 0;
         for (int i = from; i < to; i++) {
             if ((i - from) % GROUP == 0) sum += memtable.touchTerms(order, i, Math.min(to, i + GROUP));
             pace.step(1);
-            byte[] term = memtable.terms.name(order[i]);
-            byte[] tail = sealing.tails().get(order[i]);
-            if (tail != null) file.put(term, tail);
-            else file.append(term, PostingBlock.encodeAddition(memtable.run(order[i], Long.MAX_VALUE), out));
+            memtable.terms.nameInto(order[i], term);
+            if (sealing.tailOf(order[i]) instanceof byte[] tail) {
+                file.put(term.toArray(), tail);
+            } else {
+                memtable.writePostings(order[i], out).takeInto(addition);
+                file.append(term, addition);
+            }
         }
         touched = sum;
     }

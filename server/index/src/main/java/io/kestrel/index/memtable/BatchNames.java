@@ -1,57 +1,132 @@
 package io.kestrel.index.memtable;
 
+import io.kestrel.index.encoding.ContentDigest;
+import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.NameGroup;
+import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ControlRecord;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Cuts a batch's names into groups. */
-final class BatchNames implements Batch.Visitor {
-    private final UnaryOperator<NameGroup> exchange;
-    private NameGroup group;
+/**
+ * Spells the names of batches, a group at a time, and sums what they add to the {@link ContentDigest}. On the way it may
+ * give them to a memtable, to which the sum owes nothing. For one thread.
+ */
+public final class BatchNames implements Batch.Visitor {
+    private final TypeCodes typeCodes;
+    private final boolean assignsCodes;
 
-    private BatchNames(NameGroup empty, UnaryOperator<NameGroup> exchange) {
-        this.group = empty;
-        this.exchange = exchange;
+    private final NameGroup terms = new NameGroup();
+    private final long[] positions = new long[NameGroup.CAPACITY];
+    private final int[] codes = new int[NameGroup.CAPACITY];
+    /** An event's type comes before its tags, perhaps in the group before. */
+    private int latestCode;
+
+    private final NameGroup keys = new NameGroup();
+    private final long[] firsts = new long[NameGroup.CAPACITY];
+    private final long[] lasts = new long[NameGroup.CAPACITY];
+
+    private @Nullable Memtable memtable;
+    private long mostBytes;
+    private boolean hasRoom;
+    private final BooleanSupplier goOn = () -> hasRoom;
+    private long sum;
+
+    BatchNames(TypeCodes typeCodes, boolean assignsCodes) {
+        this.typeCodes = typeCodes;
+        this.assignsCodes = assignsCodes;
     }
 
-    /** Returns the last group. {@code exchange} takes each one before that, and gives an empty one for it. */
-    static NameGroup spell(Batch batch, NameGroup empty, UnaryOperator<NameGroup> exchange) {
-        var names = new BatchNames(empty, exchange);
-        batch.scan(names);
-        return names.group;
+    /** For batches that have been indexed, so that their types have their codes. */
+    public static BatchNames ofIndexed(TypeCodes typeCodes) {
+        return new BatchNames(typeCodes, false);
     }
 
-    /**
-     * Spells the events after a position, for as long as {@code goOn} says, and returns the last one's position.
-     *
-     * @param drain is given {@code group} whenever it is full, and at the end, and returns it empty
-     */
-    static long spellSlice(
-            Batch batch, long after, BooleanSupplier goOn, NameGroup group, UnaryOperator<NameGroup> drain) {
-        var names = new BatchNames(group, drain);
-        long through = batch.scan(names, after, goOn);
-        names.group = drain.apply(names.group);
+    /** Of its postings and keys, closed ones too. */
+    public long digestOf(Batch batch) {
+        batch.scan(this);
+        drain();
+        return finish(batch);
+    }
+
+    /** Adds the events after a position, until the memtable has that many bytes, and returns the last one's position. */
+    long addTo(Memtable target, Batch batch, long after, long targetBytes) {
+        memtable = target;
+        mostBytes = targetBytes;
+        hasRoom = true;
+        long through = batch.scan(this, after, goOn);
+        drain();
+        memtable = null;
         return through;
+    }
+
+    /** Adds the batch's closed keys to the sum of the names so far, returns that, and starts again. */
+    long finish(Batch batch) {
+        batch.forEachControlRecord(record -> {
+            if (record instanceof ControlRecord.KeyClosed closed)
+                sum += ContentDigest.ofClosedKey(Name.key(closed.key()).bytes, ControlValues.encode(closed.answer()));
+        });
+        long total = sum;
+        sum = 0;
+        return total;
     }
 
     @Override
     public void key(long firstPosition, long lastPosition, byte[] text, int offset, int length) {
-        withRoom().stageKey(firstPosition, lastPosition, text, offset, length);
+        if (keys.isFull()) drainKeys();
+        firsts[keys.size()] = firstPosition;
+        lasts[keys.size()] = lastPosition;
+        keys.addKey(text, offset, length);
     }
 
     @Override
     public void type(long position, byte[] text, int offset, int length) {
-        withRoom().stageTerm(Name.TYPE, position, text, offset, length);
+        term(Name.TYPE, position, text, offset, length);
     }
 
     @Override
     public void tag(long position, byte[] text, int offset, int length) {
-        withRoom().stageTerm(Name.TAG, position, text, offset, length);
+        term(Name.TAG, position, text, offset, length);
     }
 
-    private NameGroup withRoom() {
-        if (group.isFull()) group = exchange.apply(group);
-        return group;
+    private void term(byte kind, long position, byte[] text, int offset, int length) {
+        if (terms.isFull()) drainTerms();
+        positions[terms.size()] = position;
+        terms.addTerm(kind, text, offset, length);
+    }
+
+    private void drain() {
+        drainTerms();
+        drainKeys();
+    }
+
+    private void drainTerms() {
+        terms.hashAll();
+        long added = 0;
+        for (int i = 0; i < terms.size(); i++) {
+            if (terms.isType(i)) latestCode = terms.typeCode(i, typeCodes, assignsCodes);
+            codes[i] = latestCode;
+            added += ContentDigest.ofPosting(terms.digest(i), positions[i], latestCode);
+        }
+        if (memtable != null) memtable.addPostings(terms, positions, codes);
+        drained(terms, added);
+    }
+
+    private void drainKeys() {
+        keys.hashAll();
+        long added = 0;
+        for (int i = 0; i < keys.size(); i++) added += ContentDigest.ofKey(keys.digest(i), firsts[i], lasts[i]);
+        if (memtable != null) memtable.addKeys(keys, firsts, lasts);
+        drained(keys, added);
+    }
+
+    private void drained(NameGroup group, long added) {
+        group.clear();
+        sum += added;
+        if (memtable == null) return;
+        memtable.addToDigest(added);
+        hasRoom = memtable.usedBytes() < mostBytes;
     }
 }

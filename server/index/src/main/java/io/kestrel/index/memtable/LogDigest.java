@@ -7,28 +7,18 @@ import io.kestrel.model.RuleSet;
 
 /** The {@link ContentDigest} that an index of a log must have, computed without making one. */
 public final class LogDigest {
-    private final TypeCodes typeCodes = new TypeCodes();
-    private final BatchDigest batchDigest = new BatchDigest(typeCodes);
-    private final NameGroup names = new NameGroup();
+    private final BatchNames names = new BatchNames(new TypeCodes(), true);
 
     private RuleSet rules = RuleSet.EMPTY;
     private long sum;
 
     /** Takes the log's batches in order, from the first. */
     public void add(Batch batch) {
-        addAndClear(BatchNames.spell(batch, names, this::addAndClear));
-        sum += batchDigest.finish(batch);
+        sum += names.digestOf(batch);
         batch.forEachControlRecord(record -> rules = record.applyTo(rules));
     }
 
     public long value() {
         return sum + ContentDigest.ofRules(rules);
-    }
-
-    private NameGroup addAndClear(NameGroup group) {
-        group.assignCodes(typeCodes);
-        batchDigest.add(group);
-        group.clear();
-        return group;
     }
 }

@@ -7,13 +7,19 @@ import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.NameGroup;
 import io.kestrel.index.encoding.NameTable;
+import io.kestrel.index.encoding.PostingBlock;
+import io.kestrel.index.encoding.ReusedBytes;
+import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.encoding.TypeFilter;
+import io.kestrel.index.encoding.Varints;
 import io.kestrel.model.AppendResult.Declined;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,33 +52,62 @@ public final class Memtable {
 
     private volatile long newestKeyTime = KeyNames.NO_TIME;
 
+    /** Keeps the compiler from removing the touches. */
+    @SuppressWarnings("unused")
+    private long touched;
+
+    /** A memtable's empty arrays. */
+    record Storage(NameTable terms, PostingLists postings, NameTable keys, long[] keyRanges) {}
+
     public Memtable(long after) {
-        this(after, new NameTable(0, 0), new PostingLists(0, 0), new NameTable(0, 0), 0);
+        this(after, new Storage(new NameTable(0, 0), new PostingLists(0, 0), new NameTable(0, 0), new long[0]));
     }
 
-    private Memtable(long after, NameTable terms, PostingLists postings, NameTable keys, int expectedKeys) {
+    Memtable(long after, Storage empty) {
         this.after = after;
-        this.terms = terms;
-        this.postings = postings;
-        this.keys = keys;
-        this.keyRanges = new long[expectedKeys];
+        this.terms = empty.terms;
+        this.postings = empty.postings;
+        this.keys = empty.keys;
+        this.keyRanges = empty.keyRanges;
     }
 
-    Memtable successor(long lastPosition) {
-        return new Memtable(
-                lastPosition,
-                terms.successor(),
-                postings.successor(),
-                keys.successor(),
-                ArrayGrowth.withSlack(keys.size()));
+    /** Allocates, on any thread, room for so many times what this one holds now. */
+    Supplier<Storage> storageFor(double scale) {
+        Supplier<NameTable> nextTerms = terms.successor(scale);
+        Supplier<NameTable> nextKeys = keys.successor(scale);
+        int lists = (int) (scale * terms.size());
+        int pool = (int) (scale * postings.poolUsed());
+        int ranges = (int) (scale * keys.size());
+        return () -> new Storage(nextTerms.get(), new PostingLists(lists, pool), nextKeys.get(), new long[ranges]);
+    }
+
+    /** How near one of its large arrays is to growing, from 0 to 1. */
+    double fill() {
+        return Math.max(
+                Math.max(terms.fill(), postings.fill(terms.size())),
+                Math.max(keys.fill(), ArrayGrowth.fill(keys.size(), keyRanges.length, Long.BYTES)));
+    }
+
+    void addPostings(NameGroup names, long[] positions, int[] typeCodes) {
+        touched = terms.guessAll(names) + postings.touch(names.numbers, 0, names.size());
+        terms.addAll(names);
+        for (int i = 0; i < names.size(); i++)
+            postings.append(names.numbers[i], MemtableRun.posting(positions[i] - after, typeCodes[i]));
     }
 
     public void addPosting(byte[] name, int offset, int length, long hash, long position, int typeCode) {
         postings.append(terms.add(name, offset, length, hash), MemtableRun.posting(position - after, typeCode));
     }
 
-    void addKey(byte[] name, int offset, int length, long hash, long first, long last) {
-        addKey(name, offset, length, hash, ((first - after) << 32) | (last - after));
+    void addKeys(NameGroup names, long[] firsts, long[] lasts) {
+        touched = keys.guessAll(names);
+        keys.addAll(names);
+        long newest = newestKeyTime;
+        for (int i = 0; i < names.size(); i++) {
+            setRange(names.numbers[i], ((firsts[i] - after) << 32) | (lasts[i] - after));
+            newest = Math.max(newest, names.keyTime(i));
+        }
+        newestKeyTime = newest;
     }
 
     void addClosedKey(Name key, Declined answer) {
@@ -82,16 +117,15 @@ public final class Memtable {
         closedKeys[closedCount] = value;
         digest += ContentDigest.ofClosedKey(key.bytes, value);
         closedBytes += ARRAY_OVERHEAD_BYTES + value.length;
-        addKey(key.bytes, 0, key.bytes.length, key.hash, ~(long) closedCount++);
+        setRange(keys.add(key.bytes, 0, key.bytes.length, key.hash), ~(long) closedCount++);
+        long time = KeyNames.time(key.bytes, 0);
+        if (time > newestKeyTime) newestKeyTime = time;
     }
 
-    private void addKey(byte[] name, int offset, int length, long hash, long range) {
-        int number = keys.add(name, offset, length, hash);
+    private void setRange(int number, long range) {
         if (number >= keyRanges.length) keyRanges = Arrays.copyOf(keyRanges, ArrayGrowth.toHold(number + 1));
         if (keyRanges[number] != 0) digest -= digestOfKey(number);
         RANGE.setRelease(keyRanges, number, range);
-        long time = KeyNames.time(name, offset);
-        if (time > newestKeyTime) newestKeyTime = time;
     }
 
     /** A log may hold a key twice, and a memtable then keeps only the later. */
@@ -115,16 +149,45 @@ public final class Memtable {
     /** The postings of the term with this number, which may be absent. The caller knows where this part ends. */
     public MemtableRun run(int termNumber, long through) {
         long list = postings.list(termNumber);
-        return new MemtableRun(after, through, postings.pool(), PostingLists.start(list), PostingLists.size(list));
+        return new MemtableRun(after, through, postings.array(list), PostingLists.start(list), PostingLists.size(list));
     }
 
     /** Loads these terms into the processor's cache, so that their misses overlap. The caller must use the result. */
     public long touchTerms(int[] numbers, int from, int to) {
-        long sum = 0;
-        int[] pool = postings.pool();
-        for (int i = from; i < to; i++)
-            sum += terms.touchName(numbers[i]) + pool[PostingLists.start(postings.list(numbers[i]))];
-        return sum;
+        return terms.touch(numbers, from, to) + postings.touch(numbers, from, to);
+    }
+
+    /** Like {@link #touchTerms}. */
+    public void touchKeys(int[] numbers, int from, int to) {
+        long[] ranges = keyRanges;
+        long sum = keys.touch(numbers, from, to);
+        for (int i = from; i < to; i++) sum += ranges[numbers[i]];
+        touched = sum;
+    }
+
+    public int postingCount(int termNumber) {
+        return PostingLists.size(postings.list(termNumber));
+    }
+
+    /** Writes the term's postings as {@link PostingBlock#encodeAddition} would. */
+    public Varints.Writer writePostings(int termNumber, Varints.Writer out) {
+        long list = postings.list(termNumber);
+        int[] all = postings.array(list);
+        long previous = 0;
+        for (int at = PostingLists.start(list), end = at + PostingLists.size(list); at < end; at++)
+            previous = PostingBlock.writePosting(
+                    after + (all[at] >>> TypeCodes.BITS), all[at] & TypeCodes.MAX, previous, out);
+        return out;
+    }
+
+    /** The key's value as the files have it. Once the memtable is immutable. */
+    public void keyValueInto(int keyNumber, ReusedBytes value, Varints.Writer scratch) {
+        long range = keyRanges[keyNumber];
+        if (range < 0) value.set(closedKeys[(int) ~range], 0, closedKeys[(int) ~range].length);
+        else
+            scratch.add(after + (range >>> 32))
+                    .add((int) range - (range >>> 32))
+                    .takeInto(value);
     }
 
     public int count(Name term, TypeFilter types, long countAfter, long through) {
@@ -148,7 +211,7 @@ public final class Memtable {
         if (number == NameTable.ABSENT) return;
         long list = postings.list(number);
         listCounts.addTo(
-                into, number, postings.pool(), PostingLists.start(list), PostingLists.size(list), after, through);
+                into, number, postings.array(list), PostingLists.start(list), PostingLists.size(list), after, through);
     }
 
     public @Nullable KeyState lookUp(byte[] key, int length, long hash) {
@@ -166,7 +229,7 @@ public final class Memtable {
 
     public long usedBytes() {
         return terms.usedBytes()
-                + postings.usedBytes()
+                + postings.usedBytes(terms.size())
                 + keys.usedBytes()
                 + (long) keys.size() * Long.BYTES
                 + closedBytes;

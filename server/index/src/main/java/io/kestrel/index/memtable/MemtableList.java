@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +34,9 @@ public final class MemtableList {
     private final IndexOptions options;
     private final TypeCodes typeCodes;
     private final Runnable requireSound;
-    private final BatchDigest batchDigest;
+    private final BatchNames names;
+    private final MemtableSwap swap;
     private final RecentRuleChanges ruleChanges = new RecentRuleChanges();
-    private final NameGroup scratch = new NameGroup();
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
@@ -45,9 +46,6 @@ public final class MemtableList {
 
     private Memtable active;
     private ChainHead activeAfter;
-    private long activeSinceNanos;
-    private int latestTypeCode;
-
     private boolean activeChangesRules;
 
     private volatile IndexHead end;
@@ -56,6 +54,7 @@ public final class MemtableList {
     private volatile int toFlush;
     private volatile Layers layers;
     private volatile double activeFull;
+    private volatile DoubleSupplier phase = () -> MemtableSwap.NO_PHASE;
     private volatile boolean closed;
 
     public MemtableList(
@@ -67,7 +66,8 @@ public final class MemtableList {
             Runnable requireSound) {
         this.options = options;
         this.typeCodes = typeCodes;
-        this.batchDigest = new BatchDigest(typeCodes);
+        this.names = new BatchNames(typeCodes, true);
+        this.swap = new MemtableSwap(options);
         this.requireSound = requireSound;
         this.end = flushed;
         this.activeAfter = flushed.chain();
@@ -80,6 +80,11 @@ public final class MemtableList {
     /** Has the next flush write the rules, changed or not. Call it before the first batch. */
     public void storeRulesAgain() {
         activeChangesRules = true;
+    }
+
+    /** See {@link Stagger}. Only the flusher asks it, and outside the lock. */
+    public void staggerBy(DoubleSupplier ownPhase) {
+        phase = ownPhase;
     }
 
     public ChainHead head() {
@@ -113,15 +118,14 @@ public final class MemtableList {
      * Adds the batch, or its next slice if it is too large for one memtable. Returns whether that was all of it. Only then
      * does the head move, so no view sees a part.
      */
-    public boolean addSlice(PreparedBatch prepared) {
-        Batch batch = prepared.batch;
+    public boolean addSlice(Batch batch) {
         lock.lock();
         try {
             awaitRoom();
             requireNext(batch);
             if (batch.lastPosition() - active.after > MemtableRun.MAX_DISTANCE) freeze();
-            if (isActiveEmpty()) activeSinceNanos = System.nanoTime();
-            long through = addEvents(prepared);
+            if (isActiveEmpty()) swap.onFirstBatch();
+            long through = addEvents(batch);
             if (through < batch.lastPosition()) {
                 begun = new BegunBatch(batch.head(), through);
                 startNextMemtable();
@@ -130,7 +134,7 @@ public final class MemtableList {
             boolean wasSliced = begun != null;
             end = finish(batch, wasSliced);
             begun = null;
-            activeFull = (double) active.usedBytes() / options.memtableBytes();
+            activeFull = swap.onBatch(active, through);
             // Files that end within a batch cannot be copied, so they do not stay that way for long.
             if (activeFull >= 1 || wasSliced) freeze();
             return true;
@@ -155,16 +159,11 @@ public final class MemtableList {
     }
 
     /** Returns the position that it has reached. */
-    private long addEvents(PreparedBatch prepared) {
-        Batch batch = prepared.batch;
-        if (begun == null && !prepared.names.isEmpty()) {
-            prepared.names.forEach(this::addNames);
-            return batch.lastPosition();
-        }
+    private long addEvents(Batch batch) {
         // The batch that happens to fill a memtable is not sliced for that, unless it is large too.
         long mostBytes = Math.max(options.memtableBytes(), active.usedBytes() + options.sliceBytes());
         long after = begun instanceof BegunBatch part ? part.through() : head().position();
-        return BatchNames.spellSlice(batch, after, () -> active.usedBytes() < mostBytes, scratch, this::addNames);
+        return names.addTo(active, batch, after, mostBytes);
     }
 
     /** What the batch that ends there added to the digest by changing rules. Empty if that is no longer known. */
@@ -180,23 +179,15 @@ public final class MemtableList {
             activeChangesRules = true;
             ruleChanges.add(batch.head(), changes.digestOfRules);
         }
-        long added = batchDigest.finish(batch);
+        long added = names.finish(batch);
         // An earlier process may have added the first slices.
-        if (wasSliced) added = BatchDigest.of(batch, typeCodes);
+        if (wasSliced) added = names.digestOf(batch);
         OptionalLong before = end.digest();
         return new IndexHead(
                 batch.head(),
                 changes.closedKeys,
                 changes.rules,
                 before.isEmpty() ? before : OptionalLong.of(before.getAsLong() + added + changes.digestOfRules));
-    }
-
-    /** Returns the group, emptied. */
-    private NameGroup addNames(NameGroup names) {
-        latestTypeCode = names.addTo(active, typeCodes, latestTypeCode);
-        active.addToDigest(batchDigest.add(names));
-        names.clear();
-        return names;
     }
 
     private void awaitRoom() {
@@ -234,9 +225,7 @@ public final class MemtableList {
         toFlush = unflushed.size();
         activeAfter = head();
         activeChangesRules = false;
-        // A memtable that one batch has swollen says nothing about what the next will need.
-        boolean isTypical = !closed && active.usedBytes() <= options.memtableBytes() + options.sliceBytes();
-        active = isTypical ? active.successor(checkpoint.through()) : new Memtable(checkpoint.through());
+        active = swap.successor(active, checkpoint.through(), !closed);
         activeFull = 0;
         layers = layers.withNewMemtable(active);
         dropFlushedMemtables();
@@ -245,12 +234,12 @@ public final class MemtableList {
 
     /** The oldest memtable that is not in the files, waiting a while for one. The active memtable counts once it is old. */
     public @Nullable ImmutableMemtable nextToFlush(Duration patience) {
+        double ownPhase = phase.getAsDouble();
         lock.lock();
         try {
+            swap.setPhase(ownPhase);
             if (unflushed.isEmpty() && !closed) await(patience);
-            if (unflushed.isEmpty()
-                    && System.nanoTime() - activeSinceNanos
-                            >= options.flushAge().toNanos()) freeze();
+            if (unflushed.isEmpty() && !isActiveEmpty() && swap.isOld(active)) freeze();
             return unflushed.peek();
         } finally {
             lock.unlock();
@@ -274,9 +263,7 @@ public final class MemtableList {
 
     private void dropFlushedMemtables() {
         while (!horizons.isEmpty()
-                && (layers.memtables().size() > MAX_MEMTABLES
-                        || heapBytes()
-                                > options.memoryBytes() - options.termBloomFilterBytes() - options.tailCacheBytes())) {
+                && (layers.memtables().size() > MAX_MEMTABLES || heapBytes() > options.allMemtablesBytes())) {
             layers = layers.withoutOldestMemtable(horizons.remove());
         }
     }

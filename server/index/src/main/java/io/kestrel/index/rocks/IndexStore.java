@@ -1,6 +1,7 @@
 package io.kestrel.index.rocks;
 
 import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.encoding.ReusedBytes;
 import io.kestrel.log.io.PendingReads;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -27,6 +28,18 @@ public interface IndexStore extends AutoCloseable {
         byte @Nullable [] key() throws RocksDBException;
 
         byte[] value();
+
+        /** Like {@link #key}, and false beyond the last. */
+        default boolean keyInto(ReusedBytes target) throws RocksDBException {
+            byte[] key = key();
+            if (key != null) target.set(key, 0, key.length);
+            return key != null;
+        }
+
+        default void valueInto(ReusedBytes target) {
+            byte[] value = value();
+            target.set(value, 0, value.length);
+        }
 
         /** For a value that the heap may have no room for. */
         default MemorySegment largeValue(Arena arena) {

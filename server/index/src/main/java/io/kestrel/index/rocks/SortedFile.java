@@ -1,5 +1,6 @@
 package io.kestrel.index.rocks;
 
+import io.kestrel.index.encoding.ReusedBytes;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
@@ -10,6 +11,10 @@ public interface SortedFile extends AutoCloseable {
     /** Replaces the key's value. */
     void put(byte[] key, byte[] value) throws RocksDBException;
 
+    default void put(ReusedBytes key, ReusedBytes value) throws RocksDBException {
+        put(key.toArray(), value.toArray());
+    }
+
     /** The same for a value that lies outside the heap, which may have no room for it. */
     default void putLarge(byte[] key, MemorySegment value) throws RocksDBException {
         put(key, value.toArray(ValueLayout.JAVA_BYTE));
@@ -17,6 +22,10 @@ public interface SortedFile extends AutoCloseable {
 
     /** Joins the bytes to the end of the key's value. */
     void append(byte[] key, byte[] value) throws RocksDBException;
+
+    default void append(ReusedBytes key, ReusedBytes value) throws RocksDBException {
+        append(key.toArray(), value.toArray());
+    }
 
     /** Syncs the file and adds it to the list, unless it is empty. */
     void finish(List<String> finished) throws RocksDBException;

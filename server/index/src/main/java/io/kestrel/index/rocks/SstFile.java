@@ -1,11 +1,14 @@
 package io.kestrel.index.rocks;
 
+import io.kestrel.index.encoding.ReusedBytes;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.DirectSlice;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -17,6 +20,8 @@ import org.rocksdb.SstFileWriter;
 final class SstFile implements SortedFile {
     private final Path path;
     private final SstFileWriter writer;
+    private final NativeBytes nativeKey = new NativeBytes();
+    private final NativeBytes nativeValue = new NativeBytes();
     private boolean opened;
 
     SstFile(Path path, EnvOptions writing, Options format) {
@@ -24,8 +29,13 @@ final class SstFile implements SortedFile {
         this.writer = new SstFileWriter(writing, format);
     }
 
+    /** Reads all of it. */
     static <T> T read(String file, RocksSettings settings, IndexStore.Scan<T> scan) throws RocksDBException {
-        return read(file, settings, new byte[0], scan);
+        try (var reader = new SstFileReader(settings.readingBack)) {
+            reader.open(file);
+            reader.verifyChecksum();
+        }
+        return TableFile.read(Path.of(file), table -> scan.over(new TableEntries(table)));
     }
 
     static <T> T read(String file, RocksSettings settings, byte[] firstKey, IndexStore.Scan<T> scan)
@@ -84,6 +94,38 @@ final class SstFile implements SortedFile {
         opened().merge(key, value);
     }
 
+    @Override
+    public void put(ReusedBytes key, ReusedBytes value) throws RocksDBException {
+        if (NativeBytes.fit(key, value)) opened().put(nativeKey.of(key), nativeValue.of(value));
+        else SortedFile.super.put(key, value);
+    }
+
+    @Override
+    public void append(ReusedBytes key, ReusedBytes value) throws RocksDBException {
+        if (NativeBytes.fit(key, value)) opened().merge(nativeKey.of(key), nativeValue.of(value));
+        else SortedFile.super.append(key, value);
+    }
+
+    /** For an array, RocksDB calls back into the JVM three times, and allocates a copy. */
+    private static final class NativeBytes {
+        private static final int CAPACITY = 2048;
+
+        private final ByteBuffer buffer = ByteBuffer.allocateDirect(CAPACITY);
+        private final DirectSlice slice = new DirectSlice(buffer, 0);
+        private int length;
+
+        static boolean fit(ReusedBytes key, ReusedBytes value) {
+            return key.length() <= CAPACITY && value.length() <= CAPACITY;
+        }
+
+        DirectSlice of(ReusedBytes bytes) {
+            if (length != bytes.length()) slice.setLength(bytes.length());
+            length = bytes.length();
+            buffer.put(0, bytes.array(), 0, length);
+            return slice;
+        }
+    }
+
     private SstFileWriter opened() throws RocksDBException {
         if (!opened) writer.open(path.toString());
         opened = true;
@@ -100,5 +142,7 @@ final class SstFile implements SortedFile {
     @Override
     public void close() {
         writer.close();
+        nativeKey.slice.close();
+        nativeValue.slice.close();
     }
 }

@@ -39,8 +39,8 @@ class MemtableTest {
         for (int n = 0; n < 100; n++)
             assertThat(table.add(new byte[] {(byte) n}, 0, 1, sameHash)).isEqualTo(n);
 
-        assertThat(table.find(new byte[] {57}, 0, 1, sameHash)).isEqualTo(57);
-        assertThat(table.find(new byte[] {57, 0}, 0, 2, sameHash)).isEqualTo(NameTable.ABSENT);
+        assertThat(table.lookUp(new byte[] {57}, 0, 1, sameHash)).isEqualTo(57);
+        assertThat(table.lookUp(new byte[] {57, 0}, 0, 2, sameHash)).isEqualTo(NameTable.ABSENT);
     }
 
     @Test
