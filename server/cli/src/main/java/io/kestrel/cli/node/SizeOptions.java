@@ -55,6 +55,14 @@ final class SizeOptions {
     Integer indexCacheMib;
 
     @Option(
+            names = "--key-filter-mib",
+            paramLabel = "MIB",
+            description =
+                    "The most memory outside the heap for the filter of all keys, which needs up to 1.8 bytes for each.")
+    @Nullable
+    Integer keyFilterMib;
+
+    @Option(
             names = "--tag-filter-mib",
             paramLabel = "MIB",
             description = "The most of the index's heap that goes to a filter of all tags. 0 for none.")
@@ -109,6 +117,10 @@ final class SizeOptions {
         if (indexCacheMib != null)
             size = size.withIndex(
                     size.index().withCacheBytes((long) atLeast(1, "--index-cache-mib", indexCacheMib) << 20));
+        if (keyFilterMib != null)
+            size = size.withIndex(
+                    size.index().withKeyFilterBytes((long) atLeast(1, "--key-filter-mib", keyFilterMib) << 20));
+        else if (preset == Preset.AUTO) size = size.withRoomForKeys();
         if (tagFilterMib != null)
             size = size.withIndex(
                     size.index().withMostTagFilterBytes((long) atLeast(0, "--tag-filter-mib", tagFilterMib) << 20));

@@ -13,6 +13,7 @@ import java.time.Duration;
  *     quiet, or compaction is behind
  * @param blockPostings the size of the blocks that a long posting list is cut into
  * @param mostFileBytes the size of the files that compaction writes, if the cache is large enough for that
+ * @param keyFilterBytes the most native memory for the filter of all keys, which takes about 1.5 bytes for each as the log grows
  */
 public record IndexOptions(
         long memoryBytes,
@@ -22,20 +23,21 @@ public record IndexOptions(
         long compactionBytesPerSecond,
         int blockPostings,
         long mostFileBytes,
-        TagOptions tags) {
+        TagOptions tags,
+        long keyFilterBytes) {
     private static final long MIB = 1 << 20;
 
     /** For a node that takes hundreds of thousands of events a second. */
     public static final IndexOptions DEFAULT = new IndexOptions(
-            384 * MIB, 512 * MIB, Duration.ofSeconds(30), 3, 8 * MIB, 256, 128 * MIB, TagOptions.DEFAULT);
+            384 * MIB, 512 * MIB, Duration.ofSeconds(30), 3, 8 * MIB, 256, 128 * MIB, TagOptions.DEFAULT, 1024 * MIB);
 
     /** For a node that must fit in 200 MiB. */
-    public static final IndexOptions SMALL =
-            new IndexOptions(12 * MIB, 8 * MIB, Duration.ofSeconds(30), 1, 4 * MIB, 256, 128 * MIB, TagOptions.DEFAULT);
+    public static final IndexOptions SMALL = new IndexOptions(
+            12 * MIB, 8 * MIB, Duration.ofSeconds(30), 1, 4 * MIB, 256, 128 * MIB, TagOptions.DEFAULT, 4 * MIB);
 
     /** For tests: a few hundred events fill the memory and reach the files. */
-    public static final IndexOptions TINY =
-            new IndexOptions(64 << 10, MIB, Duration.ofSeconds(1), 1, 96 * MIB, 8, 128 * MIB, TagOptions.DEFAULT);
+    public static final IndexOptions TINY = new IndexOptions(
+            64 << 10, MIB, Duration.ofSeconds(1), 1, 96 * MIB, 8, 128 * MIB, TagOptions.DEFAULT, 4 * MIB);
 
     public IndexOptions {
         if (memoryBytes < 1
@@ -44,43 +46,93 @@ public record IndexOptions(
                 || threads < 1
                 || compactionBytesPerSecond < 1
                 || blockPostings < 1
-                || mostFileBytes < 1) {
+                || mostFileBytes < 1
+                || keyFilterBytes < 1) {
             throw new IllegalArgumentException("every index option must be positive");
         }
     }
 
     public IndexOptions withMemoryBytes(long bytes) {
         return new IndexOptions(
-                bytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, tags);
+                bytes,
+                cacheBytes,
+                flushAge,
+                threads,
+                compactionBytesPerSecond,
+                blockPostings,
+                mostFileBytes,
+                tags,
+                keyFilterBytes);
     }
 
     public IndexOptions withCacheBytes(long bytes) {
         return new IndexOptions(
-                memoryBytes, bytes, flushAge, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, tags);
+                memoryBytes,
+                bytes,
+                flushAge,
+                threads,
+                compactionBytesPerSecond,
+                blockPostings,
+                mostFileBytes,
+                tags,
+                keyFilterBytes);
     }
 
     public IndexOptions withFlushAge(Duration age) {
         return new IndexOptions(
-                memoryBytes, cacheBytes, age, threads, compactionBytesPerSecond, blockPostings, mostFileBytes, tags);
+                memoryBytes,
+                cacheBytes,
+                age,
+                threads,
+                compactionBytesPerSecond,
+                blockPostings,
+                mostFileBytes,
+                tags,
+                keyFilterBytes);
     }
 
     public IndexOptions withThreads(int count) {
         return new IndexOptions(
-                memoryBytes, cacheBytes, flushAge, count, compactionBytesPerSecond, blockPostings, mostFileBytes, tags);
+                memoryBytes,
+                cacheBytes,
+                flushAge,
+                count,
+                compactionBytesPerSecond,
+                blockPostings,
+                mostFileBytes,
+                tags,
+                keyFilterBytes);
     }
 
     public IndexOptions withCompactionBytesPerSecond(long rate) {
-        return new IndexOptions(memoryBytes, cacheBytes, flushAge, threads, rate, blockPostings, mostFileBytes, tags);
+        return new IndexOptions(
+                memoryBytes, cacheBytes, flushAge, threads, rate, blockPostings, mostFileBytes, tags, keyFilterBytes);
     }
 
     public IndexOptions withBlockPostings(int count) {
         return new IndexOptions(
-                memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, count, mostFileBytes, tags);
+                memoryBytes,
+                cacheBytes,
+                flushAge,
+                threads,
+                compactionBytesPerSecond,
+                count,
+                mostFileBytes,
+                tags,
+                keyFilterBytes);
     }
 
     public IndexOptions withMostFileBytes(long bytes) {
         return new IndexOptions(
-                memoryBytes, cacheBytes, flushAge, threads, compactionBytesPerSecond, blockPostings, bytes, tags);
+                memoryBytes,
+                cacheBytes,
+                flushAge,
+                threads,
+                compactionBytesPerSecond,
+                blockPostings,
+                bytes,
+                tags,
+                keyFilterBytes);
     }
 
     public IndexOptions withMostTagFilterBytes(long bytes) {
@@ -96,7 +148,26 @@ public record IndexOptions(
                 compactionBytesPerSecond,
                 blockPostings,
                 mostFileBytes,
-                options);
+                options,
+                keyFilterBytes);
+    }
+
+    public IndexOptions withKeyFilterBytes(long bytes) {
+        return new IndexOptions(
+                memoryBytes,
+                cacheBytes,
+                flushAge,
+                threads,
+                compactionBytesPerSecond,
+                blockPostings,
+                mostFileBytes,
+                tags,
+                bytes);
+    }
+
+    /** The filter of keys grows, and is saved, by pages of this size. One must have room for the keys of several flushes. */
+    public long keyFilterPageBytes() {
+        return Math.max(4096, Math.min(memtableBytes() / 8, keyFilterBytes / 16));
     }
 
     /** A merge keeps the filters and block indexes of the file that it is writing in memory. */

@@ -14,7 +14,12 @@ public final class Hashing {
     private Hashing() {}
 
     public static long of(byte[] bytes, int offset, int length) {
-        long hash = SEED + length * ODD;
+        return seeded(SEED, bytes, offset, length);
+    }
+
+    /** The saved filter of keys depends on this function. If it changes, so must the kinds of that filter's files. */
+    public static long seeded(long seed, byte[] bytes, int offset, int length) {
+        long hash = seed + length * ODD;
         int end = offset + length;
         long last = 0;
         if (length >= Long.BYTES) {

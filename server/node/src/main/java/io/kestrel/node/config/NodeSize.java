@@ -1,13 +1,15 @@
 package io.kestrel.node.config;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.node.commit.CommitTuning;
 import io.kestrel.sequencer.WindowSize;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
- * How much memory and how many threads a node uses. None of it grows with the log, and none of it changes an answer.
+ * How much memory and how many threads a node uses. Only the filter of keys grows with the log, up to its cap, and none of it changes an answer.
  *
  * @param recentBytes the newest batches are kept in memory up to this size
  * @param workerThreads for reads, and as many again for appends that have to look at the disk. Those that
@@ -36,6 +38,7 @@ public record NodeSize(
                         heapBytes < 256 * MIB
                                 ? heapBytes / 12
                                 : Math.min(heapBytes / 5, Math.max(800L * MIB, heapBytes / 8)))
+                .withKeyFilterBytes(heapBytes / 24)
                 .withThreads(Math.clamp(cores / 4, 1, 3));
         // A small node shares its machine with many others, and must cost next to nothing when idle.
         LogOptions log = heapBytes < 128 * MIB
@@ -63,6 +66,23 @@ public record NodeSize(
     private static long indexHeapBytes(long heapBytes) {
         if (heapBytes < 2048L * MIB) return heapBytes / 8;
         return Math.clamp(heapBytes - 3200L * MIB, heapBytes / 4, heapBytes / 5 * 3);
+    }
+
+    /**
+     * Lets the filter of keys grow into half of the memory that the heap, the runtime and the index's cache leave of this machine or
+     * container. The other half is for the page cache. A small node shares its machine with many others, and stays as it is.
+     */
+    public NodeSize withRoomForKeys() {
+        return withRoomForKeys(
+                Runtime.getRuntime().maxMemory(),
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    }
+
+    NodeSize withRoomForKeys(long heapBytes, long machineBytes) {
+        if (heapBytes < 256 * MIB) return this;
+        long runtimeBytes = heapBytes / 2 + 256 * MIB;
+        long left = machineBytes - heapBytes - runtimeBytes - index.cacheBytes();
+        return withIndex(index.withKeyFilterBytes(Math.max(index.keyFilterBytes(), left / 2)));
     }
 
     /** So small that a few hundred appends cross every boundary: of segments, of the window, and of the index's memory. */

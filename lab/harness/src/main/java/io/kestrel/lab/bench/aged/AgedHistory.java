@@ -68,10 +68,11 @@ final class AgedHistory {
         Set<Path> shared = Set.copyOf(sharedFiles());
         try {
             for (String part : List.of("log", "index")) {
-                Path target = Files.createDirectories(data.resolve(part));
                 for (Path file : filesOf(part)) {
-                    if (shared.contains(file)) Files.createLink(target.resolve(file.getFileName()), file);
-                    else Files.copy(file, target.resolve(file.getFileName()));
+                    Path target = data.resolve(folder.relativize(file));
+                    Files.createDirectories(target.getParent());
+                    if (shared.contains(file)) Files.createLink(target, file);
+                    else Files.copy(file, target);
                 }
             }
         } catch (IOException e) {
@@ -83,7 +84,7 @@ final class AgedHistory {
         past.assign(data, node);
     }
 
-    /** The index's tables, and the log's finished segments with their offset indexes. */
+    /** The index's tables and what is derived from them, and the log's finished segments with their offset indexes. */
     List<Path> sharedFiles() {
         List<Path> log = filesOf("log");
         String last = log.stream()
@@ -96,7 +97,7 @@ final class AgedHistory {
                         log.stream()
                                 .filter(file -> Character.isDigit(name(file).charAt(0))
                                         && !name(file).startsWith(lastNumber)),
-                        filesOf("index").stream().filter(file -> name(file).endsWith(".sst")))
+                        filesOf("index").stream().filter(file -> name(file).matches(".*[.](sst|tags|page|journal)")))
                 .toList();
     }
 
@@ -145,7 +146,7 @@ final class AgedHistory {
     }
 
     private List<Path> filesOf(String part) {
-        try (Stream<Path> files = Files.list(folder.resolve(part))) {
+        try (Stream<Path> files = Files.walk(folder.resolve(part))) {
             return files.filter(Files::isRegularFile).toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -23,7 +23,9 @@ record AgedModel(long events) {
 
     private static final long REAL_SEGMENTS = 94_000;
     /** What docs/capacity.md advises for random keys. */
-    private static final long REAL_CACHE_BYTES = 48L << 30;
+    private static final long REAL_CACHE_BYTES = 12L << 30;
+
+    private static final long REAL_KEY_FILTER_BYTES = 36L << 30;
 
     private static final long LEAST_CACHE_BYTES = 8 << 20;
     private static final long LEAST_INDEX_FILE_BYTES = 256 << 10;
@@ -62,6 +64,7 @@ record AgedModel(long events) {
     /** Files are smaller, so there are as many. A real store has too many tags for the filter of all tags. */
     IndexOptions applyTo(IndexOptions usual) {
         return usual.withCacheBytes(cacheBytes())
+                .withKeyFilterBytes(Math.max(1, shrink(REAL_KEY_FILTER_BYTES)))
                 .withMostFileBytes(Math.max(LEAST_INDEX_FILE_BYTES, shrink(usual.mostFileBytes())))
                 .withMostTagFilterBytes(0);
     }
