@@ -32,6 +32,7 @@ import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Administration.DiskSpace;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
+import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -54,6 +56,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A list of events behind a lock, with tiny pages and a few levers for the tests of the servers. */
 public final class MemoryStore implements EventStore, Administration {
+    /** Null unless a test gives it one. */
+    volatile @Nullable IndexAccess index;
+
     static final int PAGE_EVENTS = 3;
     static final Member SELF = new Member("n1", "peer:1", "grpc:1", "http:1", true);
 
@@ -173,6 +178,23 @@ public final class MemoryStore implements EventStore, Administration {
     @Override
     public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
         return snapshot(consistency, caller).thenApply(snapshot -> new RuleList(snapshot.head(), rules, false));
+    }
+
+    @Override
+    public CompletableFuture<RuleList> rulesCovering(
+            Set<String> tags, int mostCoverings, Consistency consistency, Caller caller) {
+        return rules("", consistency, caller)
+                .thenApply(all -> new RuleList(
+                        all.head(),
+                        all.rules().stream()
+                                .filter(rule -> tags.stream().anyMatch(rule::covers))
+                                .toList(),
+                        false));
+    }
+
+    @Override
+    public @Nullable IndexAccess index() {
+        return index;
     }
 
     @Override

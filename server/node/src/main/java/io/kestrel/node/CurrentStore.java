@@ -14,10 +14,12 @@ import io.kestrel.model.RuleList;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
+import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -48,6 +50,17 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     @Override
     public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
         return current.get().rules(afterName, consistency, caller);
+    }
+
+    @Override
+    public CompletableFuture<RuleList> rulesCovering(
+            Set<String> tags, int mostCoverings, Consistency consistency, Caller caller) {
+        return current.get().rulesCovering(tags, mostCoverings, consistency, caller);
+    }
+
+    @Override
+    public @Nullable IndexAccess index() {
+        return current.get().index();
     }
 
     @Override

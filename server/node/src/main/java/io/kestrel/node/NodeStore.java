@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.index.api.IndexView;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
@@ -15,6 +16,7 @@ import io.kestrel.model.RuleList;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
+import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
@@ -23,6 +25,7 @@ import io.kestrel.node.read.Reads;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.watch.CallCounters;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +39,7 @@ record NodeStore(
         StatusReport report,
         CallCounters traffic,
         MemoryAccount memory)
-        implements EventStore {
+        implements EventStore, IndexAccess {
     @Override
     public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
         return traffic.append(appends.append(group, caller));
@@ -60,6 +63,37 @@ record NodeStore(
     @Override
     public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
         return reads.rules(afterName, consistency, caller);
+    }
+
+    @Override
+    public CompletableFuture<RuleList> rulesCovering(
+            Set<String> tags, int mostCoverings, Consistency consistency, Caller caller) {
+        return reads.rulesCovering(tags, mostCoverings, consistency, caller);
+    }
+
+    @Override
+    public IndexAccess index() {
+        return this;
+    }
+
+    @Override
+    public @Nullable IndexView view() {
+        return reads.viewInMemory();
+    }
+
+    @Override
+    public CompletableFuture<? extends Goal> freshGoal() {
+        return reads.freshHead();
+    }
+
+    @Override
+    public void onNextView(Runnable signal) {
+        reads.onNextView(signal);
+    }
+
+    @Override
+    public void answered(long arrivalNanos) {
+        traffic.readAnswered(arrivalNanos);
     }
 
     @Override

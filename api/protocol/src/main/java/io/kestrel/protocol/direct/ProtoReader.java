@@ -11,13 +11,20 @@ final class ProtoReader {
     static final int VARINT = WireFormat.WIRETYPE_VARINT;
     static final int SIZED = WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-    private final byte[] bytes;
+    private byte[] bytes;
     private int offset;
     private int limit;
 
     ProtoReader(byte[] bytes, int length) {
         this.bytes = bytes;
         limit = length;
+    }
+
+    /** Moves on to another message. */
+    void open(byte[] array, int from, int length) {
+        bytes = array;
+        offset = from;
+        limit = from + length;
     }
 
     int offset() {

@@ -32,6 +32,14 @@ public final class RepliesMessage {
         out.end(reply);
     }
 
+    public void add(TagRead answered, long head) {
+        int reply = begin(answered.id());
+        int result = out.begin(Wire.Reply.READ_FIELD_NUMBER);
+        answered.writeAnswer(out, head);
+        out.end(result);
+        out.end(reply);
+    }
+
     /** @param answer a {@code Reply} with no id, encoded once for many requests */
     public void add(long id, byte[] answer) {
         int reply = begin(id);

@@ -170,6 +170,15 @@ public final class AdmissionControl {
         unanswered.increment();
     }
 
+    public boolean isClosing() {
+        return closing;
+    }
+
+    /** Like {@link #admit}, for a caller that has asked {@link #isClosing}. */
+    public void admitted() {
+        unanswered.increment();
+    }
+
     public void markAnswered() {
         unanswered.decrement();
     }

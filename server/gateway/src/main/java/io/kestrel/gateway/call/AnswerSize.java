@@ -3,6 +3,7 @@ package io.kestrel.gateway.call;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Newest;
 import io.kestrel.model.PackedEvents;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Rule;
@@ -33,7 +34,10 @@ public final class AnswerSize {
 
     public static long of(ReadResult read) {
         long bytes = 0;
-        for (Matches matches : read.matches()) bytes += of(matches.events());
+        for (Matches matches : read.matches()) {
+            bytes += of(matches.events());
+            if (matches.newest() instanceof Newest newest) bytes += Limits.utf8Bytes("type", newest.type());
+        }
         return bytes;
     }
 

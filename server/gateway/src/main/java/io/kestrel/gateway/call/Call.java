@@ -27,10 +27,12 @@ import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -208,8 +210,17 @@ public final class Call {
     }
 
     public RuleList rules(String afterName, Consistency consistency) {
-        RuleList page = permit.stillHoldsFor(consistency, admission.store().rules(afterName, consistency, caller))
-                .join();
+        return charged(permit.stillHoldsFor(consistency, admission.store().rules(afterName, consistency, caller))
+                .join());
+    }
+
+    /** See {@link EventStore#rulesCovering}. */
+    public RuleList rulesCovering(Set<String> tags, int mostCoverings, Consistency consistency) {
+        var found = admission.store().rulesCovering(tags, mostCoverings, consistency, caller);
+        return charged(permit.stillHoldsFor(consistency, found).join());
+    }
+
+    private RuleList charged(RuleList page) {
         // A call holds one page at a time, so it pays for its largest.
         long bytes = AnswerSize.of(page);
         if (!AnswerSize.tryCharge(caller.charge(), bytes - largestRulePageBytes)) throw AdmissionControl.overloaded();

@@ -48,6 +48,7 @@ final class Exchange implements GrpcStream.Listener {
     private final LoadShedder shedder;
     private final Permit permit;
     private final ReplyBuffer replies;
+    private final TagReads tagReads;
     private final Queue<Message> backlog = new ArrayDeque<>(4);
     private final Queue<PendingRequest> finished = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean replyScheduled = new AtomicBoolean();
@@ -73,6 +74,7 @@ final class Exchange implements GrpcStream.Listener {
         this.permit = permit;
         this.pinned = pinned;
         this.replies = new ReplyBuffer(stream, admission.store(), news, share.open());
+        this.tagReads = new TagReads(stream, permit, admission, replies, this::scheduleReply, this::takePassedOn);
         stream.sendHeaders(null);
     }
 
@@ -123,13 +125,14 @@ final class Exchange implements GrpcStream.Listener {
 
     @Override
     public boolean awaitsAnswer() {
-        return inFlight > 0;
+        return inFlight > 0 || tagReads.hasWaiters();
     }
 
     @Override
     public void onEnd() {
         ended = true;
         while (backlog.poll() instanceof Message message) message.charge().release();
+        tagReads.close();
         replies.close();
     }
 
@@ -172,6 +175,8 @@ final class Exchange implements GrpcStream.Listener {
     }
 
     private void take(RequestsReader.Slice request, Message message) {
+        if (tagReads.take(
+                request.bytes(), request.offset(), request.length(), message.pinned(), message.arrivalNanos())) return;
         boolean large = request.length() > AdmissionControl.LARGE_REQUEST_BYTES;
         // A large one is decoded later, from its message, and may need the overdraft that the message has.
         var pending = new PendingRequest(
@@ -191,6 +196,13 @@ final class Exchange implements GrpcStream.Listener {
             // Encoding an answer from memory now lets a run of large ones meet backpressure.
             answer(pending);
         }
+    }
+
+    private void takePassedOn(byte[] read, @Nullable UUID history, long arrivalNanos) {
+        var pending = new PendingRequest(stream.client().idFor(permit.token()), share.open(), admission, onDone);
+        inFlight++;
+        if (pending.submit(new RequestsReader.Slice(read, 0, read.length), history, permit, arrivalNanos))
+            answer(pending);
     }
 
     private void refuseUnpaid(long id) {
@@ -218,7 +230,7 @@ final class Exchange implements GrpcStream.Listener {
         while (finished.poll() instanceof PendingRequest pending) answer(pending);
         if (ended) return;
         replies.flush();
-        if (ending != null && backlog.isEmpty() && inFlight == 0) stream.close(ending);
+        if (ending != null && backlog.isEmpty() && !awaitsAnswer()) stream.close(ending);
     }
 
     private void answer(PendingRequest pending) {

@@ -8,6 +8,7 @@ import io.kestrel.node.work.Unavailable;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.RepliesMessage;
+import io.kestrel.protocol.direct.TagRead;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.List;
 import java.util.UUID;
@@ -52,6 +53,11 @@ final class ReplyBuffer {
         // A large reply travels alone, so that no message is much larger than the largest reply.
         if (pending.answerBytes() > MESSAGE_BYTES / 2) flush();
         pending.writeReply(message());
+        if (message().sizeBytes() >= MESSAGE_BYTES) flush();
+    }
+
+    void add(TagRead answered, long head) {
+        message().add(answered, head);
         if (message().sizeBytes() >= MESSAGE_BYTES) flush();
     }
 

@@ -21,11 +21,11 @@ import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleSet;
 import io.kestrel.model.Selection;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -121,7 +121,7 @@ final class Explainer {
         for (Event event : append.events()) {
             for (String tag : event.tags()) {
                 for (Rule rule : rules.covering(tag)) {
-                    requireFew(++coverings);
+                    if (++coverings > MOST_COVERINGS) throw tooManyCoverings();
                     int change = rule.change(event.type());
                     if (change != 0) changes.merge(new RuleOnTag(rule, tag), change, Integer::sum);
                 }
@@ -131,24 +131,17 @@ final class Explainer {
     }
 
     private RuleSet coveringRules() {
-        NavigableSet<String> tags = new TreeSet<>();
+        Set<String> tags = new HashSet<>();
         append.events().forEach(event -> tags.addAll(event.tags()));
+        RuleList found = call.rulesCovering(tags, MOST_COVERINGS, Consistency.atLeast(head));
+        if (found.truncated()) throw tooManyCoverings();
         RuleSet covering = RuleSet.EMPTY;
-        for (String afterName = ""; ; ) {
-            RuleList page = call.rules(afterName, Consistency.atLeast(head));
-            for (Rule rule : page.rules()) {
-                // If any tag has the rule's prefix, the first that sorts at or after the prefix does.
-                if (tags.ceiling(rule.tag()) instanceof String tag && rule.covers(tag)) covering = covering.with(rule);
-                requireFew(covering.size());
-            }
-            if (!page.truncated()) return covering;
-            afterName = page.rules().getLast().name();
-        }
+        for (Rule rule : found.rules()) covering = covering.with(rule);
+        return covering;
     }
 
-    private static void requireFew(int coverings) {
-        if (coverings <= MOST_COVERINGS) return;
-        throw InvalidRequestException.tooLarge(
+    private static InvalidRequestException tooManyCoverings() {
+        return InvalidRequestException.tooLarge(
                 "events",
                 "have tags that rules cover more than %d times, which is too many to explain; try fewer events"
                         .formatted(MOST_COVERINGS));

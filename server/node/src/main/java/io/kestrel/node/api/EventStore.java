@@ -13,6 +13,7 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.RuleList;
 import io.kestrel.node.admission.MemoryAccount;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ public interface EventStore {
      */
     CompletableFuture<ReadResult> read(Read read, Caller caller);
 
+    /** Null if there is no index, and every read must go through {@link #read}. The node has a new one each time that it starts over. */
+    default @Nullable IndexAccess index() {
+        return null;
+    }
+
     /** Fixes a head from which reads of any length can be drawn a page at a time. */
     CompletableFuture<Snapshot> snapshot(Consistency consistency, Caller caller);
 
@@ -41,6 +47,10 @@ public interface EventStore {
 
     /** The rules whose names come after {@code afterName}, as many as fit in one answer. */
     CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller);
+
+    /** The rules that cover any of these tags, in no order. The list is truncated if they do so more than {@code mostCoverings} times. */
+    CompletableFuture<RuleList> rulesCovering(
+            Set<String> tags, int mostCoverings, Consistency consistency, Caller caller);
 
     /** Completes once this node has reached {@code after}. The caller's deadline bounds only that wait. */
     CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller);

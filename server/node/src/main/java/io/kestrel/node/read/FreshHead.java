@@ -1,5 +1,7 @@
 package io.kestrel.node.read;
 
+import io.kestrel.index.api.IndexView;
+import io.kestrel.node.api.IndexAccess;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
@@ -10,7 +12,12 @@ import java.util.Set;
  * @param timestampMillis of its last batch, which tells it from other heads at that position
  * @param queuedContests hashes of the names of the contests whose losers were queueing on the leader
  */
-public record FreshHead(long position, long timestampMillis, Set<Integer> queuedContests) {
+public record FreshHead(long position, long timestampMillis, Set<Integer> queuedContests) implements IndexAccess.Goal {
+    @Override
+    public boolean isReachedBy(IndexView view) {
+        return !view.end().chain().isBefore(position, timestampMillis);
+    }
+
     byte[] encode() {
         ByteBuffer out = ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES * queuedContests.size())
                 .putLong(position)

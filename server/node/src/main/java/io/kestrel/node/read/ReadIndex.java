@@ -77,7 +77,8 @@ public final class ReadIndex {
                 .thenApply(FreshHead::decode);
     }
 
-    private CompletableFuture<FreshHead> shared() {
+    /** Without a deadline. Others may have the same future. */
+    CompletableFuture<FreshHead> shared() {
         return isLeader() ? confirmHere() : joinNextQuestion();
     }
 

@@ -26,7 +26,10 @@ import io.kestrel.node.state.Readiness;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,7 @@ public final class Reads {
     private final ReadIndex readIndex;
     private final FairPool pool;
     private final Failures failures;
+    private final Queue<Runnable> awaitingNextView = new ConcurrentLinkedQueue<>();
 
     public Reads(
             Readiness readiness,
@@ -57,6 +61,26 @@ public final class Reads {
         this.readIndex = readIndex;
         this.pool = pool;
         this.failures = failures;
+        indexed.onAdvance(this::signalNextView);
+    }
+
+    /** Null while this node may not answer reads. */
+    public @Nullable IndexView viewInMemory() {
+        return readiness.isReady() && indexed.current() instanceof IndexView view ? view.withoutFileReads() : null;
+    }
+
+    public CompletableFuture<FreshHead> freshHead() {
+        return readIndex.shared();
+    }
+
+    public void onNextView(Runnable signal) {
+        awaitingNextView.add(signal);
+    }
+
+    /** Those who sign up again meanwhile wait for the next view. There is one for each event loop, so counting them is cheap. */
+    private void signalNextView() {
+        for (int left = awaitingNextView.size(); left > 0 && awaitingNextView.poll() instanceof Runnable signal; left--)
+            signal.run();
     }
 
     public CompletableFuture<ReadResult> read(Read read, Caller caller) {
@@ -112,6 +136,11 @@ public final class Reads {
 
     public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
         return inPool(consistency, caller, view -> RuleReads.list(view, afterName));
+    }
+
+    public CompletableFuture<RuleList> rulesCovering(
+            Set<String> tags, int mostCoverings, Consistency consistency, Caller caller) {
+        return inPool(consistency, caller, view -> RuleReads.covering(view, tags, mostCoverings));
     }
 
     public CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller) {

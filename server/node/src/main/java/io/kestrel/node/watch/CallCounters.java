@@ -32,6 +32,11 @@ public final class CallCounters {
         return answer;
     }
 
+    public void readAnswered(long arrivalNanos) {
+        readWaits.ended(arrivalNanos);
+        readsAnswered.increment();
+    }
+
     public Map<String, Object> details() {
         return Map.of(
                 "appends",

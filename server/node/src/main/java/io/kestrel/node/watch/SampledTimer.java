@@ -43,11 +43,26 @@ final class SampledTimer {
 
     /** Times {@code call} from now, if it is picked. */
     void watch(CompletableFuture<?> call) {
-        int weight = stride;
-        if (weight > 1 && ThreadLocalRandom.current().nextInt(weight) != 0) return;
+        int weight = pick();
+        if (weight == 0) return;
         long startNanos = nanos.getAsLong();
         adaptStride(startNanos, weight);
         call.whenComplete((_, _) -> record((nanos.getAsLong() - startNanos) / 1000, weight));
+    }
+
+    /** Times a call that has just ended, if it is picked. */
+    void ended(long startNanos) {
+        int weight = pick();
+        if (weight == 0) return;
+        long nowNanos = nanos.getAsLong();
+        adaptStride(nowNanos, weight);
+        record((nowNanos - startNanos) / 1000, weight);
+    }
+
+    /** How many calls this one stands for, or 0. */
+    private int pick() {
+        int weight = stride;
+        return weight > 1 && ThreadLocalRandom.current().nextInt(weight) != 0 ? 0 : weight;
     }
 
     /** The last count is of the waits beyond the last bound. */
