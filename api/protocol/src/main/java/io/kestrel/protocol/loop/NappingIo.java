@@ -5,27 +5,30 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
+import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 
 /**
- * Makes a busy event loop nap and poll, instead of being woken by its sockets. Linux tends to run a woken thread on its
- * waker's core, and to leave one that never sleeps where it is. So loops that talk to each other end up sharing one core, for
- * a tenth of a second at a time, while other cores are idle. A thread that a timer wakes gets an idle core.
+ * Makes a busy event loop work in ticks: it naps, and then takes all that has arrived in one pass. Nobody pays to wake it, and
+ * what one connection sent or is sent in a tick shares a system call. Linux also gives a thread that a timer wakes an idle core,
+ * whereas loops that wake each other end up sharing one.
  *
- * <p>A loop with little to do is woken as usual, so a lone call never waits for a nap. See journal/tail-latency.md.
+ * <p>A loop naps only while its passes find several things to do. Otherwise it blocks and is woken at once, so a lone caller never
+ * waits for a tick, however fast it calls. See journal/ticks.md.
  */
 public final class NappingIo implements IoHandler {
-    /** A busy loop looks at its sockets this often, if it has nothing else to do. */
-    private static final long BEAT_NANOS = 700_000;
+    /** A purchase waits half a tick at each of six hand-overs. The kernel's timer slack adds 50 µs. */
+    private static final long TICK_NANOS = 400_000;
 
-    /** Having run for this long, it takes the shortest nap that there is, even if it has work. */
-    private static final long STINT_NANOS = 500_000;
+    /** A lone call can cause so many: a task, and the event that wakes the loop for it. */
+    private static final int EVENTS_OF_ONE_CALL = 2;
 
-    /** It is busy if a socket is ready, or another thread has a task for it, this often, on average. */
-    private static final long BUSY_GAP_NANOS = 250_000;
+    /** So that a chance meeting of two calls starts no naps, and a few empty ticks end them. */
+    private static final int SURPLUS_TO_NAP = 4;
 
-    private static final long REVIEW_NANOS = 10_000_000;
+    private static final int MOST_SURPLUS = 16;
 
     private static final IoHandlerContext WITHOUT_WAITING = new IoHandlerContext() {
         @Override
@@ -44,40 +47,43 @@ public final class NappingIo implements IoHandler {
         }
     };
 
+    private final ThreadAwareExecutor loop;
     private final IoHandler io;
+    private final LongConsumer nap;
+    private final AtomicInteger tasksFromOutside = new AtomicInteger();
     private long wokeNanos = System.nanoTime();
-    private long reviewedNanos = wokeNanos;
-    private long readySinceReview;
-    private final AtomicInteger tasksSinceReview = new AtomicInteger();
-    private boolean busy;
+    /** How many more events the latest passes found than lone calls would have caused. */
+    private int surplus;
 
-    private NappingIo(IoHandler io) {
-        this.io = io;
+    NappingIo(ThreadAwareExecutor loop, IoHandlerFactory factory, LongConsumer nap) {
+        this.loop = loop;
+        this.io = factory.newHandler(loop);
+        this.nap = nap;
     }
 
     public static IoHandlerFactory around(IoHandlerFactory factory) {
-        return executor -> new NappingIo(factory.newHandler(executor));
+        return executor -> new NappingIo(executor, factory, LockSupport::parkNanos);
     }
 
     @Override
     public int run(IoHandlerContext context) {
-        long nowNanos = System.nanoTime();
-        review(nowNanos);
-        long awakeNanos = nowNanos - wokeNanos;
-        if (busy && (context.canBlock() || awakeNanos > STINT_NANOS)) {
-            LockSupport.parkNanos(Math.max(1, BEAT_NANOS - awakeNanos));
-            wokeNanos = System.nanoTime();
+        boolean busy = surplus >= SURPLUS_TO_NAP;
+        boolean waits = context.canBlock();
+        if (busy) {
+            long leftNanos = TICK_NANOS - (System.nanoTime() - wokeNanos);
+            // Even a loop that has work takes the shortest nap now and then, or Linux would never move it to a free
+            // core.
+            waits |= leftNanos < -TICK_NANOS;
+            if (waits) {
+                nap.accept(Math.max(1, leftNanos));
+                wokeNanos = System.nanoTime();
+            }
         }
         int ready = io.run(busy ? WITHOUT_WAITING : context);
-        readySinceReview += ready;
+        int events = ready + tasksFromOutside.getAndSet(0);
+        int expected = waits || !busy ? EVENTS_OF_ONE_CALL : 0;
+        surplus = Math.max(0, Math.min(MOST_SURPLUS, surplus + events - expected));
         return ready;
-    }
-
-    private void review(long nowNanos) {
-        if (nowNanos - reviewedNanos < REVIEW_NANOS) return;
-        busy = (readySinceReview + tasksSinceReview.getAndSet(0)) * BUSY_GAP_NANOS > nowNanos - reviewedNanos;
-        readySinceReview = 0;
-        reviewedNanos = nowNanos;
     }
 
     @Override
@@ -102,7 +108,8 @@ public final class NappingIo implements IoHandler {
 
     @Override
     public void wakeup() {
-        tasksSinceReview.incrementAndGet();
+        if (loop.isExecutorThread(Thread.currentThread())) return;
+        tasksFromOutside.incrementAndGet();
         io.wakeup();
     }
 
