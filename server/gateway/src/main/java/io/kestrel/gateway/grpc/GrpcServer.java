@@ -37,6 +37,9 @@ public final class GrpcServer implements AutoCloseable {
     /** A call that never sends its message costs memory too. */
     private static final int CALL_BYTES = 2 << 10;
 
+    /** With less, a few small reads would shrink the buffer, and the next append would take several system calls. */
+    private static final int LEAST_READ_BYTES = 2 << 10;
+
     private static final long LAST_WRITES_MILLIS = 100;
 
     private final AdmissionControl admission;
@@ -91,7 +94,8 @@ public final class GrpcServer implements AutoCloseable {
     private void initChannel(Channel channel, @Nullable ServerTls tls) {
         // A frame that is not yet whole keeps the entire buffer that it came in, and each connection may have one.
         channel.config()
-                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2 << 10, HeapLimits.PAGE_BYTES / 32));
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(
+                        LEAST_READ_BYTES, LEAST_READ_BYTES, HeapLimits.PAGE_BYTES / 32));
         Client client = admission.newClient();
         if (tls != null) client.secure(channel, tls.grpc());
         channel.pipeline().addLast(client, new Http2Connection(channel, client, this::onCall));

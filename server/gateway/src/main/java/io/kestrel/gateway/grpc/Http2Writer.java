@@ -6,6 +6,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
@@ -17,7 +19,7 @@ import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2Settings;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers a connection's outgoing frames in one buffer, which leaves when the loop has run the tasks that it has now. */
+/** Gathers a connection's outgoing frames in one buffer, which leaves after the last task of the loop's pass. */
 final class Http2Writer {
     /** Every peer takes frames of this size. */
     private static final int FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
@@ -143,11 +145,19 @@ final class Http2Writer {
         return exact;
     }
 
+    /** A packet costs more than all else here, so the answers, reads and deliveries of one pass share one. */
+    private void flushAfterPass() {
+        EventLoop loop = channel.eventLoop();
+        if (loop.isShuttingDown()) return;
+        if (loop instanceof SingleThreadEventLoop threaded) threaded.executeAfterEventLoopIteration(flush);
+        else loop.execute(flush);
+    }
+
     private ByteBuf frame(byte type, int flags, int stream, int length) {
         if (out != null && out.readableBytes() + FRAME_HEADER_LENGTH + length > FULL_BUFFER_BYTES) flush();
         if (out == null) {
             out = channel.alloc().ioBuffer(length < FIRST_BUFFER_BYTES / 2 ? FIRST_BUFFER_BYTES : 4 * length);
-            if (!channel.eventLoop().isShuttingDown()) channel.eventLoop().execute(flush);
+            flushAfterPass();
         }
         return out.writeInt(length << 8 | type).writeByte(flags).writeInt(stream);
     }

@@ -26,7 +26,9 @@ final class MessageReader {
 
     private static final int LARGEST_MESSAGE_BYTES =
             Math.min(CallErrors.MAX_MESSAGE_BYTES, HeapLimits.LARGEST_MESSAGE_BYTES);
-    private static final int MESSAGE_OVERHEAD_BYTES = 256;
+    /** Its objects, and what a spare array may have beyond its end. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 256 + SpareArrays.STEP_BYTES;
+
     private static final int FIRST_ARRAY_BYTES = 16 << 10;
     /** So steep that a message is seldom copied, and what is copied is small. */
     private static final int GROWTH = 32;
@@ -38,7 +40,7 @@ final class MessageReader {
         void skip(ByteBuf piece, boolean last);
     }
 
-    private record Message(byte[] bytes, boolean compressed, Charge charge) {}
+    private record Message(byte[] bytes, int length, boolean compressed, Charge charge) {}
 
     private final GrpcStream stream;
     private final GrpcStream.Listener listener;
@@ -50,7 +52,10 @@ final class MessageReader {
     private int prefixBytes;
     private int keptBytes;
     private int missingBytes;
-    private @Nullable Message arriving;
+    /** Null if it is not kept. */
+    private byte @Nullable [] arriving;
+
+    private Charge arrivingCharge = Charge.NONE;
     private Skipper skipper = Skipper.IGNORE;
 
     /** Whole messages, of which the first is compressed. The others must not overtake it. */
@@ -71,15 +76,16 @@ final class MessageReader {
     void read(ByteBuf data) {
         while (!closed && (prefixBytes == GrpcStream.PREFIX_BYTES || readPrefix(data))) {
             int count = Math.min(data.readableBytes(), missingBytes);
-            Message message = arriving;
-            if (message == null) skipper.skip(data.readSlice(count), count == missingBytes);
-            else message = keep(message, data, count);
+            if (arriving == null) skipper.skip(data.readSlice(count), count == missingBytes);
+            else arriving = keep(arriving, data, count);
             missingBytes -= count;
             if (missingBytes > 0) return;
+            byte[] whole = arriving;
+            boolean compressed = prefix >>> Integer.SIZE != 0;
             prefix = 0;
             prefixBytes = 0;
             arriving = null;
-            if (message != null) onWhole(message);
+            if (whole != null) onWhole(whole, compressed);
         }
     }
 
@@ -92,7 +98,7 @@ final class MessageReader {
 
     void close() {
         closed = true;
-        if (arriving != null) arriving.charge().release();
+        if (arriving != null) arrivingCharge.release();
         arriving = null;
         if (inflation != null) inflation.close();
         inflation = null;
@@ -112,31 +118,34 @@ final class MessageReader {
         missingBytes = (int) length;
         Charge charge = share.tryCharge(length + MESSAGE_OVERHEAD_BYTES);
         keptBytes = 0;
-        if (charge != null)
-            arriving = new Message(new byte[Math.min(missingBytes, FIRST_ARRAY_BYTES)], flag == 1, charge);
-        else if (flag == 0 && waiting.isEmpty()) skipper = listener.onNoRoom(missingBytes);
-        else stream.close(NO_ROOM);
+        if (charge != null) {
+            int firstBytes = Math.min(missingBytes, FIRST_ARRAY_BYTES);
+            arriving = flag == 0 ? listener.arrayFor(firstBytes) : new byte[firstBytes];
+            arrivingCharge = charge;
+        } else if (flag == 0 && waiting.isEmpty()) {
+            skipper = listener.onNoRoom(missingBytes);
+        } else {
+            stream.close(NO_ROOM);
+        }
         return !closed;
     }
 
     /** The array grows as the bytes come, or five bytes could make the event loop clear megabytes. */
-    private Message keep(Message message, ByteBuf data, int count) {
-        if (keptBytes + count > message.bytes().length) {
-            int length = (int) Math.min(keptBytes + missingBytes, (long) GROWTH * (keptBytes + count));
-            message = new Message(Arrays.copyOf(message.bytes(), length), message.compressed(), message.charge());
-            arriving = message;
-        }
-        data.readBytes(message.bytes(), keptBytes, count);
+    private byte[] keep(byte[] before, ByteBuf data, int count) {
+        byte[] bytes = keptBytes + count <= before.length
+                ? before
+                : Arrays.copyOf(before, (int) Math.min(keptBytes + missingBytes, (long) GROWTH * (keptBytes + count)));
+        data.readBytes(bytes, keptBytes, count);
         keptBytes += count;
-        return message;
+        return bytes;
     }
 
-    private void onWhole(Message message) {
-        if (waiting.isEmpty() && !message.compressed()) {
-            listener.onMessage(message.bytes(), message.charge());
+    private void onWhole(byte[] bytes, boolean compressed) {
+        if (waiting.isEmpty() && !compressed) {
+            listener.onMessage(bytes, keptBytes, arrivingCharge);
             return;
         }
-        waiting.add(message);
+        waiting.add(new Message(bytes, keptBytes, compressed, arrivingCharge));
         if (waiting.size() == 1) stream.lane().add(this::takeTurn);
     }
 
@@ -146,8 +155,9 @@ final class MessageReader {
         byte[] whole = message.compressed() ? inflateSome(message) : message.bytes();
         if (whole == null) return !closed;
         waiting.remove();
-        message.charge().resize(whole.length + MESSAGE_OVERHEAD_BYTES);
-        listener.onMessage(whole, message.charge());
+        int length = message.compressed() ? whole.length : message.length();
+        message.charge().resize(length + MESSAGE_OVERHEAD_BYTES);
+        listener.onMessage(whole, length, message.charge());
         if (halfClosed && waiting.isEmpty()) onHalfClose();
         return !waiting.isEmpty();
     }
