@@ -59,6 +59,13 @@ public final class JvmFlags {
     private static final List<String> QUICK_COMPILER_FIRST =
             List.of("-XX:CICompilerCount=12", "-XX:-UseDynamicNumberOfCompilerThreads", "-D" + NICE_COMPILER + "=true");
 
+    /** Two of its threads would otherwise wake every millisecond, only to see whether a collection is due. */
+    private static final List<String> SHENANDOAH = List.of(
+            "-XX:+UseShenandoahGC",
+            "-XX:ShenandoahGCMode=generational",
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:ShenandoahControlIntervalMin=10");
+
     private JvmFlags() {}
 
     /** What every Kestrel process needs, whatever its size. */
@@ -221,10 +228,7 @@ public final class JvmFlags {
 
     /** See journal/tail-latency.md for what each of these was worth. */
     private static List<String> withoutPauses() {
-        List<String> flags = new ArrayList<>(
-                hasShenandoah()
-                        ? List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational")
-                        : List.of("-XX:+UseZGC"));
+        List<String> flags = new ArrayList<>(hasShenandoah() ? SHENANDOAH : List.of("-XX:+UseZGC"));
         flags.add("-XX:+UseCompactObjectHeaders");
         // A change in the traffic can set every compiler thread going at once, just when the cores are needed.
         flags.add("-XX:CICompilerCount=3");
