@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class ContentScan implements AutoCloseable {
     /** Every flush and every step of a sweep changes it. A merge changes no entry. */
     private final long stateOfFiles;
 
+    private Consumer<byte[]> onName = _ -> {};
     private long bytesRead;
     /** Null once all has been read. */
     private byte @Nullable [] nextKey = {};
@@ -73,6 +75,11 @@ public final class ContentScan implements AutoCloseable {
 
     private static byte[] read(IndexStore.Snapshot snapshot, byte[] key) {
         return snapshot.get(key, value -> value == null ? new byte[0] : value);
+    }
+
+    /** Before the first step. The visitor is shown the name of each entry, and may throw {@link DamagedIndexException}. */
+    void showNamesTo(Consumer<byte[]> visitor) {
+        onName = visitor;
     }
 
     /** Where the files ended. */
@@ -120,6 +127,7 @@ public final class ContentScan implements AutoCloseable {
             long read = 0;
             for (nextKey = entries.key(); nextKey != null && read < STEP_BYTES; nextKey = entries.key()) {
                 read += nextKey.length + contents.add(nextKey, entries, lookUps);
+                onName.accept(nextKey);
                 entries.next();
             }
             return read;
