@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.flow.Receiver;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
@@ -11,6 +12,7 @@ import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Group;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.protocol.direct.Answer;
@@ -18,6 +20,7 @@ import io.kestrel.protocol.direct.RequestsMessage;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,28 +32,46 @@ final class AppendCall extends Call<List<AppendResult>> {
     private static final Set<Invalid.Kind> ABOUT_THIS_ATTEMPT_ONLY = Set.of(
             Invalid.Kind.OTHER_HISTORY, Invalid.Kind.BEYOND_HEAD, Invalid.Kind.UNAUTHENTICATED, Invalid.Kind.FORBIDDEN);
 
+    /** The future of an append that is not a group. */
+    static final class OnlyAnswer extends CompletableFuture<AppendResult> implements Receiver<List<AppendResult>> {
+        @Override
+        public void onAnswer(List<AppendResult> answers) {
+            complete(answers.get(0));
+        }
+    }
+
     private final Group request;
+    private final boolean abandons;
     private final @Nullable AppendResult[] settled;
 
     /** Attempts that were sent and not refused. While there is one, no refusal of another proves anything. */
     private int mayHaveApplied;
 
-    private AppendCall(Route route, Group request, long deadlineNanos) {
-        super(route, Kind.APPEND, deadlineNanos);
+    /** @param abandons unless it is set, an append with no events is Invalid */
+    AppendCall(
+            Route route, Group request, boolean abandons, long deadlineNanos, Receiver<List<AppendResult>> receiver) {
+        super(route, Kind.APPEND, deadlineNanos, receiver);
         this.request = request;
+        this.abandons = abandons;
         this.settled = new AppendResult[request.members().size()];
     }
 
-    /** Checked here as well as in the node, since one oversized message would end the stream for every call on it. */
-    static AppendCall of(Route route, Group request, long deadlineNanos) {
-        if (isLone(request)) Limits.validate(request.members().get(0));
+    @Override
+    void validate() {
+        if (abandons) Limits.validateKey(request.members().get(0).key());
+        else if (isLone(request)) Limits.validate(request.members().get(0));
         else Limits.validate(request);
-        return new AppendCall(route, request, deadlineNanos);
     }
 
-    static AppendCall abandoning(Route route, String key, long deadlineNanos) {
-        Limits.validateKey(key);
-        return new AppendCall(route, Group.abandoning(key), deadlineNanos);
+    @Override
+    void reject(InvalidRequestException invalid) {
+        if (settled.length == 0) receiver.onFailure(invalid);
+        else receiver.onAnswer(request.answerAll(invalid.answer()));
+    }
+
+    @Override
+    protected void answerInDoubt(Unknown why) {
+        receiver.onAnswer(request.answerAll(why));
     }
 
     private static boolean isLone(Group request) {
@@ -62,7 +83,7 @@ final class AppendCall extends Call<List<AppendResult>> {
         mayHaveApplied++;
         Append first = request.members().get(0);
         if (!isLone(request)) message.addGroup(id, timeoutMillis, request);
-        else if (first.isAbandon()) message.addAbandon(id, timeoutMillis, first.key());
+        else if (abandons) message.addAbandon(id, timeoutMillis, first.key());
         else message.addAppend(id, timeoutMillis, attempt == 1 ? first : first.withNeverSent(false));
     }
 
@@ -99,7 +120,7 @@ final class AppendCall extends Call<List<AppendResult>> {
                 unknown = true;
                 setBack(doubt.reason());
             } else if (settled[i] == null && !isOutdated(result, attempt)) {
-                settled[i] = settle(result);
+                settled[i] = unlessInDoubt(result);
             }
             open |= settled[i] == null;
         }
@@ -117,7 +138,7 @@ final class AppendCall extends Call<List<AppendResult>> {
     }
 
     /** Most kinds of Invalid hold for every copy of a request. These say nothing about an earlier one. */
-    private AppendResult settle(AppendResult result) {
+    private AppendResult unlessInDoubt(AppendResult result) {
         if (mayHaveApplied > 1
                 && result instanceof Invalid invalid
                 && ABOUT_THIS_ATTEMPT_ONLY.contains(invalid.kind())) {
@@ -159,11 +180,10 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     @Override
     void answerAnyway() {
-        answer.complete(answers());
+        receiver.onAnswer(answers());
     }
 
     private List<AppendResult> answers() {
-        if (settled.length == 1) return List.of(answerFor(0));
         return IntStream.range(0, settled.length).mapToObj(this::answerFor).toList();
     }
 

@@ -32,46 +32,41 @@ import java.util.concurrent.ScheduledExecutorService;
  */
 public final class AsyncClient {
     private final ClusterRoute route;
-    private final WholeReads reads;
     private final Duration timeout;
 
     AsyncClient(ClusterRoute route, Duration timeout) {
         this.route = route;
-        this.reads = new WholeReads(route, false);
         this.timeout = timeout;
     }
 
     /** This future never fails. */
     public CompletableFuture<AppendResult> append(Append append) {
-        return append(Group.of(append)).thenApply(answers -> answers.get(0));
+        if (route.refusesNewCalls()) return CompletableFuture.completedFuture(OVERLOADED);
+        return route.append(unmarked(append), timeout);
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group) {
         if (route.refusesNewCalls()) return CompletableFuture.completedFuture(group.answerAll(OVERLOADED));
-        return backed(
-                route.append(unmarked(group), false, deadlineNanos()),
-                group.members().size());
+        if (group.members().size() != 1) return route.append(group, timeout);
+        return route.append(
+                new Group(group.shared(), List.of(unmarked(group.members().get(0)))), timeout);
     }
 
     /** This future never fails. */
     public CompletableFuture<AppendResult> abandon(String key) {
-        return backed(route.abandon(key, false, deadlineNanos()), 1).thenApply(answers -> answers.get(0));
+        return route.abandon(key, timeout);
     }
 
     /** This future fails only if the decision's own code throws. */
     public <R> CompletableFuture<Outcome<R>> decide(Decision<R> decision) {
-        PendingDecision<R> call = new PendingDecision<>(route.decider, decision, deadlineNanos());
-        if (route.refusesNewCalls()) {
-            call.giveUp(OVERLOADED);
-            return call.outcome;
-        }
-        route.submit(call);
-        if (route.loop.eventLoop.inEventLoop()) return call.outcome;
-        return Backstop.limit(call.outcome, timeout, () -> call.inDoubt(Backstop.UNKNOWN));
+        PendingDecision<R> call = new PendingDecision<>(route.decider, decision, Route.deadline(timeout));
+        if (!route.refusesNewCalls()) return route.loop.submit(call, call.outcome);
+        call.giveUp(OVERLOADED);
+        return call.outcome;
     }
 
     public CompletableFuture<ReadResult> read(Read read) {
-        if (!route.refusesNewCalls()) return backed(reads.read(read, deadlineNanos()));
+        if (!route.refusesNewCalls()) return route.read(read, timeout);
         return CompletableFuture.failedFuture(new UnavailableException(OVERLOADED.reason(), OVERLOADED.retryAfter()));
     }
 
@@ -85,7 +80,7 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency) {
-        return backed(route.lookUp(key, consistency, false, deadlineNanos()));
+        return route.lookUp(key, consistency, timeout);
     }
 
     public Subscription subscribe(Query query, Position after) {
@@ -133,20 +128,7 @@ public final class AsyncClient {
     }
 
     /** The caller knows the key and may send it again, so it cannot count as never sent. */
-    private static Group unmarked(Group group) {
-        if (group.members().size() != 1 || !group.members().get(0).neverSent()) return group;
-        return new Group(group.shared(), List.of(group.members().get(0).withNeverSent(false)));
-    }
-
-    private CompletableFuture<List<AppendResult>> backed(CompletableFuture<List<AppendResult>> answers, int members) {
-        return route.loop.eventLoop.inEventLoop() ? answers : Backstop.limitAppend(answers, members, timeout);
-    }
-
-    private <T> CompletableFuture<T> backed(CompletableFuture<T> read) {
-        return route.loop.eventLoop.inEventLoop() ? read : Backstop.limitRead(read, timeout);
-    }
-
-    private long deadlineNanos() {
-        return System.nanoTime() + timeout.toNanos();
+    private static Append unmarked(Append append) {
+        return append.neverSent() ? append.withNeverSent(false) : append;
     }
 }

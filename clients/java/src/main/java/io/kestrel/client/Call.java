@@ -1,13 +1,14 @@
 package io.kestrel.client;
 
+import io.kestrel.client.flow.Receiver;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestsMessage;
 import java.time.Duration;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its caller's deadline. The request is immutable, and each attempt encodes it straight into a message. */
@@ -19,9 +20,9 @@ abstract class Call<T> extends Task {
 
     private static final Refused NO_ANSWER = new Refused("no node answered in time", Duration.ZERO);
 
-    final CompletableFuture<T> answer = new CompletableFuture<>();
+    final Receiver<T> receiver;
     final Kind kind;
-    private final Route route;
+    final Route route;
 
     /** The history that its positions belong to; null if the client had none yet. */
     final @Nullable UUID madeIn;
@@ -40,12 +41,16 @@ abstract class Call<T> extends Task {
     /** Why the last attempt failed, and how long its node asked us to wait. */
     Refused setback = NO_ANSWER;
 
-    Call(Route route, Kind kind, long deadlineNanos) {
-        super(deadlineNanos);
+    Call(Route route, Kind kind, long deadlineNanos, Receiver<T> receiver) {
+        super(route, deadlineNanos);
+        this.receiver = receiver;
         this.route = route;
         this.kind = kind;
         this.madeIn = route.pin.historyOfACall();
     }
+
+    /** Checked here as well as in the node, since one oversized message would end the stream for every call on it. */
+    abstract void validate();
 
     /** Hands an attempt to the network. Until it is answered it may have arrived. */
     abstract void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt);
@@ -65,9 +70,39 @@ abstract class Call<T> extends Task {
     /** An attempt counts as sent, although it never left. */
     void countAsSent() {}
 
-    @Override
-    public final boolean isDone() {
-        return answer.isDone();
+    void reject(InvalidRequestException invalid) {
+        receiver.onFailure(invalid);
+    }
+
+    void answer(T value) {
+        receiver.onAnswer(value);
+    }
+
+    /** If not, it has been answered. */
+    final boolean isValid() {
+        try {
+            validate();
+            return true;
+        } catch (InvalidRequestException invalid) {
+            reject(invalid);
+            return false;
+        }
+    }
+
+    /** Returns false if the reply is not final. The first final reply to any attempt is the answer. */
+    final boolean settle(Answer reply, int attempt) {
+        if (isDone()) return true;
+        T value;
+        try {
+            value = interpret(reply, attempt);
+        } catch (InvalidRequestException invalid) {
+            if (end()) reject(invalid);
+            return true;
+        }
+        if (value == null) return false;
+        route.succeeded(this, reach(value));
+        if (end()) answer(value);
+        return true;
     }
 
     @Override
@@ -80,8 +115,7 @@ abstract class Call<T> extends Task {
     @Override
     public final void giveUp(@Nullable Refused why) {
         if (why != null) setback = why;
-        end();
-        answerAnyway();
+        if (end()) answerAnyway();
     }
 
     final void setBack(String reason) {

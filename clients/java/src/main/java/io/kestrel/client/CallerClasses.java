@@ -6,6 +6,8 @@ import io.kestrel.client.decision.Facts;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.PendingDecision;
 import io.kestrel.client.decision.Verdict;
+import io.kestrel.client.flow.Backstop;
+import io.kestrel.client.flow.Promise;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
@@ -50,6 +52,7 @@ final class CallerClasses {
                 Call.class,
                 Failures.class,
                 Feed.class,
+                Promise.class,
                 ReadCall.class,
                 Scan.class,
                 Subscription.class,

@@ -1,7 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.protocol.loop.NappingIo;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -53,7 +52,8 @@ public final class ClientRuntime implements AutoCloseable {
                     }
                 };
         for (EventExecutor loop : group) {
-            loops.add(new Loop((EventLoop) loop, epoll ? EpollSocketChannel.class : NioSocketChannel.class));
+            loops.add(new Loop(
+                    (SingleThreadIoEventLoop) loop, epoll ? EpollSocketChannel.class : NioSocketChannel.class));
         }
     }
 

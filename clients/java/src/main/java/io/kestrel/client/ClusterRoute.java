@@ -1,23 +1,31 @@
 package io.kestrel.client;
 
 import io.kestrel.client.decision.Decider;
+import io.kestrel.client.decision.Store;
 import io.kestrel.client.flow.ConcurrencyLimit;
+import io.kestrel.client.flow.Promise;
+import io.kestrel.client.flow.Receiver;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AddressList;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.Causes;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.KeyLookup;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.protocol.Wire;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +33,11 @@ import org.jspecify.annotations.Nullable;
  * Sends each call to the best node and tries again until its deadline. An attempt that looks stuck is not withdrawn but
  * joined by another elsewhere, so a wrong suspicion costs one more request and no time.
  */
-final class ClusterRoute extends Route {
+final class ClusterRoute extends Route implements Store {
     private static final int READ_PATIENCE_TICKS = Loop.ticksIn(150);
     private static final int LONE_READ_PATIENCE_TICKS = Loop.ticksIn(1_000);
-    private static final int APPEND_PATIENCE_TICKS = Loop.ticksIn(100);
-    private static final int REVIEW_EVERY_TICKS = Loop.ticksIn(50);
     private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
-    private static final int FIND_HEAD_MILLIS = 900;
+    private static final Duration FIND_HEAD = Duration.ofMillis(900);
     private static final int REPLICA_PATIENCE_MILLIS = 5;
     private static final int MOST_SLACK_MILLIS = 1_000;
 
@@ -45,8 +51,7 @@ final class ClusterRoute extends Route {
     private final Retries readRetries = new Retries(this::resend);
     private final ConcurrencyLimit limit;
     private final SlowHome slowHome = new SlowHome(new SplittableRandom());
-    // Clients on one loop take their turns to review, so that their probes do not arrive together.
-    private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
+    private final int mostCalls;
     private long leaderSinceTick;
     private long appendAnsweredTick;
     private long findHeadAtTick;
@@ -71,11 +76,12 @@ final class ClusterRoute extends Route {
             @Nullable UUID history,
             int mostCalls,
             boolean shedsExcess) {
-        super(loop, credentials, new Pin(history), mostCalls);
+        super(loop, credentials, new Pin(history));
+        this.mostCalls = mostCalls;
         this.limit = new ConcurrencyLimit(shedsExcess, System::nanoTime);
         this.members = new Members(this, seeds.addresses());
         this.discovery = new Discovery(this, members, seeds, history);
-        this.decider = new Decider(new WholeReads(this, true), loop::later);
+        this.decider = new Decider(this, loop::later);
     }
 
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */
@@ -90,7 +96,27 @@ final class ClusterRoute extends Route {
 
     @Override
     void begin(Task task) {
-        limit.offer(task);
+        if (limit.underWay() < mostCalls) {
+            limit.offer(task);
+        } else {
+            String why = "this client already has " + mostCalls + " calls under way";
+            task.giveUp(new Refused(why, ConcurrencyLimit.OVERLOADED.retryAfter()));
+        }
+    }
+
+    @Override
+    public void append(Group group, boolean abandons, long deadlineNanos, Receiver<List<AppendResult>> receiver) {
+        startAtOnce(new AppendCall(this, group, abandons, deadlineNanos, receiver));
+    }
+
+    @Override
+    public void read(Read read, long deadlineNanos, Receiver<ReadResult> receiver) {
+        startAtOnce(new ReadCall.OfEvents(this, read, true, true, deadlineNanos, receiver));
+    }
+
+    @Override
+    public void lookUp(String key, long deadlineNanos, Receiver<KeyLookup> receiver) {
+        startAtOnce(new ReadCall.OfAKey(this, key, Consistency.FRESH, deadlineNanos, receiver));
     }
 
     @Override
@@ -125,7 +151,7 @@ final class ClusterRoute extends Route {
 
     /** A buyer should not sit out a read replica's pause, or its lag. The first answer counts. */
     private void askAVoterToo(Call<?> call) {
-        if (call.answer.isDone() || call.attempts != 1) return;
+        if (call.isDone() || call.attempts != 1) return;
         Node other = members.home();
         if (other != null && other.voter) other.exchange().send(call);
     }
@@ -138,6 +164,7 @@ final class ClusterRoute extends Route {
     private void retry(Call<?> call) {
         // From here on, no attempt that is still out is the latest.
         call.attempts++;
+        alert = true;
         retries(call.kind).add(call, System.nanoTime());
     }
 
@@ -175,26 +202,26 @@ final class ClusterRoute extends Route {
     void tick(long nowNanos) {
         if (discovery.isDone()) members.refreshIfDue();
         else discovery.tick();
-        boolean reviewing = loop.ticks() % REVIEW_EVERY_TICKS == reviewPhase;
-        if (reviewing) {
-            seenLongAgo = seenLately;
-            seenLately = lastSeen();
-        }
-        boolean appendsStuck = !appendRetries.isEmpty() && loop.ticks() - appendAnsweredTick >= slackTicks();
-        for (Node node : members.all()) {
-            Exchange exchange = node.openExchange();
-            if (exchange == null) continue;
-            exchange.tick();
-            if (!reviewing) continue;
-            appendsStuck |= reviewAppends(node, exchange);
-            reviewReads(node, exchange);
-            if (exchange.silentTicks() >= RECONNECT_AFTER_TICKS) exchange.end("it has gone silent");
-        }
-        if (reviewing && appendsStuck) members.probe();
+        if (isReviewing()) review();
         appendRetries.tick(nowNanos);
         readRetries.tick(nowNanos);
         super.tick(nowNanos);
         if (limit.reviewIfDue() && slowHome.shouldLeave(limit.latencyNanos())) members.tryAnotherHome();
+    }
+
+    private void review() {
+        alert = !discovery.isDone() || !appendRetries.isEmpty() || !readRetries.isEmpty() || limit.hasWaiting();
+        seenLongAgo = seenLately;
+        seenLately = lastSeen();
+        boolean appendsStuck = !appendRetries.isEmpty() && loop.ticks() - appendAnsweredTick >= slackTicks();
+        for (Node node : members.all()) {
+            Exchange exchange = node.openExchange();
+            if (exchange == null) continue;
+            appendsStuck |= reviewAppends(node, exchange);
+            reviewReads(node, exchange);
+            exchange.review(RECONNECT_AFTER_TICKS);
+        }
+        if (appendsStuck) members.probe();
     }
 
     /**
@@ -202,11 +229,11 @@ final class ClusterRoute extends Route {
      * Returns whether to ask who leads.
      */
     private boolean reviewAppends(Node node, Exchange exchange) {
-        int stalledTicks = exchange.stalledTicks(Call.Kind.APPEND) - slackTicks();
+        long stalledTicks = exchange.stalledTicks(Call.Kind.APPEND) - slackTicks();
         if (stalledTicks < REVIEW_EVERY_TICKS || members.all().size() == 1) return false;
         boolean lost = exchange.isSilent() || isCutOff(node, exchange);
-        if (stalledTicks < APPEND_PATIENCE_TICKS) return false;
-        int sinceNewLeader = (int) Math.min(loop.ticks() - leaderSinceTick + 1, Integer.MAX_VALUE);
+        if (stalledTicks < Exchange.PATIENCE_TICKS) return false;
+        long sinceNewLeader = loop.ticks() - leaderSinceTick + 1;
         List<Call<?>> moved = exchange.overdue(Call.Kind.APPEND, call -> lost ? 0 : sinceNewLeader);
         if (lost && !moved.isEmpty()) avoid(node);
         Node better = members.forAppends();
@@ -222,23 +249,11 @@ final class ClusterRoute extends Route {
         if (leader == null || leader.equals(node)) return false;
         Call<?> probe = exchange.probe;
         if (probe != null && !probe.isDone() && probe.attempts == 1 && probe.attemptTick >= leaderSinceTick)
-            return loop.ticks() - probe.attemptTick >= APPEND_PATIENCE_TICKS + slackTicks()
+            return loop.ticks() - probe.attemptTick >= Exchange.PATIENCE_TICKS + slackTicks()
                     && leader.exchange().silentTicks() < REVIEW_EVERY_TICKS;
-        probe = emptyRead();
-        exchange.probe = probe;
-        deadlines.add(probe);
-        exchange.send(probe);
+        exchange.probe = exchange.sendProbe(Consistency.FRESH, deadline(FIND_HEAD));
         leader.exchange().ping();
         return false;
-    }
-
-    private ReadCall<ReadResult> emptyRead() {
-        long nowNanos = System.nanoTime();
-        ReadCall<ReadResult> call =
-                ReadCall.of(this, Read.of(), false, nowNanos + TimeUnit.MILLISECONDS.toNanos(FIND_HEAD_MILLIS));
-        call.internal = true;
-        call.startedNanos = nowNanos;
-        return call;
     }
 
     /** A node that is cut off still answers pings, but cannot reach the head that a read asks for. */
@@ -248,7 +263,7 @@ final class ClusterRoute extends Route {
         int patience = stalled ? READ_PATIENCE_TICKS : LONE_READ_PATIENCE_TICKS;
         if (!stalled && !exchange.hasBeenOvertakenBy(patience)) return;
         for (Call<?> call : exchange.overdue(Call.Kind.READ, read -> patience * read.attempts)) {
-            if (!exchange.isSilent() && ((ReadCall<?>) call).isLikelyAtWork(this, exchange)) continue;
+            if (!exchange.isSilent() && ((ReadCall<?>) call).isLikelyAtWork(exchange)) continue;
             call.setBack(node.address + " did not answer in time");
             attemptFailed(call, node);
         }
@@ -321,11 +336,11 @@ final class ClusterRoute extends Route {
     @Override
     void findHead() {
         if (loop.ticks() < findHeadAtTick) return;
-        findHeadAtTick = loop.ticks() + Loop.ticksIn(FIND_HEAD_MILLIS);
+        findHeadAtTick = loop.ticks() + Loop.ticksIn((int) FIND_HEAD.toMillis());
         long soughtAtTick = loop.ticks();
-        ReadCall<ReadResult> call = emptyRead();
-        submit(call);
-        call.answer.whenComplete((fresh, failure) -> {
+        Promise<ReadResult> found = new Promise<>();
+        admit(ReadCall.empty(this, Consistency.FRESH, deadline(FIND_HEAD), found));
+        found.whenComplete((fresh, failure) -> {
             if (failure == null) {
                 headFound = fresh.head();
                 headSoughtAtTick = soughtAtTick;

@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * is ready settles that. Otherwise every address is heard, and all must be of one cluster.
  */
 final class Discovery {
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
-    private static final int ASK_EVERY_TICKS = Loop.ticksIn(100);
+    static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
     /** How long a silent address holds up a client whose addresses do not name their cluster. */
     private static final int SILENCE_TICKS = Loop.ticksIn(1_000);
@@ -86,7 +85,7 @@ final class Discovery {
 
     void tick() {
         if (done || route.loop.ticks() < askAtTick) return;
-        askAtTick = route.loop.ticks() + ASK_EVERY_TICKS;
+        askAtTick = route.loop.ticks() + Exchange.PATIENCE_TICKS;
         waiting.removeIf(Call::isDone);
         members.all().forEach(this::ask);
         if (route.loop.ticks() >= waitUntilTick) judge();
@@ -222,7 +221,7 @@ final class Discovery {
         for (Node node : members.all()) {
             NodeStatus status = answers.get(node.address);
             if (status == null || !status.ready() || !Objects.equals(status.history(), ready.history()))
-                node.shun(status == null ? ASK_EVERY_TICKS : Node.SHUN_TICKS);
+                node.shun(status == null ? Exchange.PATIENCE_TICKS : Node.SHUN_TICKS);
         }
         members.adopt(ready);
         answers.clear();

@@ -2,8 +2,11 @@ package io.kestrel.client;
 
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.kestrel.client.Attempts.Attempt;
+import io.kestrel.client.flow.Promise;
 import io.kestrel.client.transport.Stream;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.CallErrors;
@@ -14,16 +17,11 @@ import io.kestrel.protocol.direct.Encoded;
 import io.kestrel.protocol.direct.RepliesReader;
 import io.kestrel.protocol.direct.RequestsMessage;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,37 +30,33 @@ import org.jspecify.annotations.Nullable;
  */
 final class Exchange implements Stream.Listener {
     private static final int MESSAGE_BYTES = 32 << 10;
-    private static final int PING_AFTER_TICKS = Loop.ticksIn(100);
+
+    /** How long a node may take before the client asks questions, of it or of the others. */
+    static final int PATIENCE_TICKS = Loop.ticksIn(100);
+
     private static final int SILENT_AFTER_TICKS = Loop.ticksIn(600);
     private static final long REPLY_MARGIN_MILLIS = 200;
-
-    private record Attempt(Call<?> call, int number, long startTick) {
-        /** False once the call is answered or another attempt has taken over. */
-        boolean isCurrent() {
-            return number == call.attempts && !call.isDone();
-        }
-    }
 
     private final Node node;
     private final Route route;
     private final Stream stream;
     private final RepliesReader reader = new RepliesReader();
-    private final Queue<Attempt> unsent = new ArrayDeque<>();
-    private final Map<Long, Attempt> unanswered = new LinkedHashMap<>();
-    private final Runnable flush = this::flush;
+    private final Attempts attempts = new Attempts();
     private final RepliesReader.Handler onReply = this::onReply;
 
-    // By kind of call: how many are under way, and for how many ticks none of them has been answered.
+    // By kind of call: how many are under way, and since when none of them has been answered.
     private final int[] underWay = new int[Call.Kind.values().length];
-    private final int[] stalledTicks = new int[Call.Kind.values().length];
+    private final long[] stalledSinceTick = new long[Call.Kind.values().length];
 
     /** An empty fresh read that was sent because no append is answered here. */
     @Nullable
     Call<?> probe;
 
-    private long lastId;
+    /** Attempts with later ids have not left. */
+    private long sentId;
+
     private long newestAnsweredTick;
-    private int silentTicks;
+    private long silentSinceTick;
     private boolean flushDue;
     private boolean pingDue;
     private boolean awaitingPong;
@@ -84,14 +78,24 @@ final class Exchange implements Stream.Listener {
 
     void send(Call<?> call) {
         call.attemptTick = route.loop.ticks();
-        unsent.add(new Attempt(call, ++call.attempts, route.loop.ticks()));
-        underWay[call.kind.ordinal()]++;
+        if (isIdle()) silentSinceTick = call.attemptTick;
+        if (underWay[call.kind.ordinal()]++ == 0) stalledSinceTick[call.kind.ordinal()] = call.attemptTick;
+        attempts.add(call);
         flushSoon();
+    }
+
+    /** An empty read, whose answer shows that the node is not stuck. */
+    Call<?> sendProbe(Consistency consistency, long deadlineNanos) {
+        Call<?> empty = ReadCall.empty(route, consistency, deadlineNanos, new Promise<>());
+        route.loop.deadlines.add(empty);
+        send(empty);
+        return empty;
     }
 
     /** The answer says who leads, and proves that the node is alive. */
     void ping() {
         if (awaitingPong) return;
+        if (isIdle()) silentSinceTick = route.loop.ticks();
         awaitingPong = true;
         pingDue = true;
         flushSoon();
@@ -99,42 +103,42 @@ final class Exchange implements Stream.Listener {
 
     /** Not even a ping is answered. A slow append alone proves nothing: the leader holds losers until their turn. */
     boolean isSilent() {
-        return silentTicks >= SILENT_AFTER_TICKS + route.slackTicks();
+        return silentTicks() >= SILENT_AFTER_TICKS && silentTicks() >= SILENT_AFTER_TICKS + route.slackTicks();
     }
 
-    int silentTicks() {
-        return silentTicks;
+    long silentTicks() {
+        return isIdle() ? 0 : route.loop.ticks() - silentSinceTick;
     }
 
-    int stalledTicks(Call.Kind kind) {
-        return stalledTicks[kind.ordinal()];
+    long stalledTicks(Call.Kind kind) {
+        return underWay[kind.ordinal()] == 0 ? 0 : route.loop.ticks() - stalledSinceTick[kind.ordinal()];
     }
 
-    void tick() {
-        for (int kind = 0; kind < underWay.length; kind++) {
-            stalledTicks[kind] = underWay[kind] == 0 ? 0 : stalledTicks[kind] + 1;
-        }
-        if (!awaitingPong && unanswered.isEmpty()) return;
-        if (++silentTicks >= PING_AFTER_TICKS) ping();
+    private boolean isIdle() {
+        return !awaitingPong && attempts.isEmpty();
+    }
+
+    /** Pings a node that says nothing, and gives the stream up if that goes on for so long. */
+    void review(int mostSilentTicks) {
+        if (silentTicks() >= mostSilentTicks) end("it has gone silent");
+        else if (silentTicks() >= PATIENCE_TICKS) ping();
     }
 
     /** Whether a call still waits although one sent this much later has been answered. In a mere queue none does. */
     boolean hasBeenOvertakenBy(int ticks) {
-        Attempt oldest = unanswered.isEmpty()
-                ? unsent.peek()
-                : unanswered.values().iterator().next();
-        return oldest != null && newestAnsweredTick - oldest.startTick >= ticks;
+        Attempt oldest = attempts.oldestCurrent();
+        return oldest != null && newestAnsweredTick - oldest.call().attemptTick >= ticks;
     }
 
     /** The calls of this kind that have waited here for longer than {@code patienceTicks} allows them. */
-    List<Call<?>> overdue(Call.Kind kind, ToIntFunction<Call<?>> patienceTicks) {
+    List<Call<?>> overdue(Call.Kind kind, ToLongFunction<Call<?>> patienceTicks) {
         if (underWay[kind.ordinal()] == 0) return List.of();
         long now = route.loop.ticks();
-        return List.of(unanswered.values(), unsent).stream()
-                .flatMap(Collection::stream)
-                .filter(attempt -> attempt.call.kind == kind && attempt.isCurrent())
-                .filter(attempt -> now - attempt.startTick >= patienceTicks.applyAsInt(attempt.call))
-                .<Call<?>>map(attempt -> attempt.call)
+        return attempts.stream()
+                .filter(attempt -> attempt.call().kind == kind && attempt.isCurrent())
+                .filter(attempt -> now - attempt.call().attemptTick >= patienceTicks.applyAsLong(attempt.call()))
+                .sorted(Comparator.comparingLong(Attempt::id))
+                .<Call<?>>map(Attempt::call)
                 .toList();
     }
 
@@ -148,28 +152,37 @@ final class Exchange implements Stream.Listener {
         ended = true;
         stream.cancel();
         node.exchangeEnded();
-        // The verdict takes back one sending of each call, so those that never left must count as sent.
-        if (verdict != null) unsent.stream().filter(Attempt::isCurrent).forEach(attempt -> attempt.call.countAsSent());
-        List<Attempt> lost = new ArrayList<>(unanswered.values());
-        unanswered.clear();
-        lost.addAll(unsent);
-        unsent.clear();
-        for (Attempt attempt : lost) {
+        for (Attempt attempt :
+                attempts.stream().sorted(Comparator.comparingLong(Attempt::id)).toList()) {
+            forget(attempt);
             if (!attempt.isCurrent()) continue;
-            if (verdict != null && route.settle(attempt.call, verdict, attempt.number)) continue;
-            attempt.call.setBack(node.address + ": " + why);
-            route.attemptFailed(attempt.call, node);
+            Call<?> call = attempt.call();
+            // The verdict takes back one sending of each call, so one that never left must count as sent.
+            if (verdict != null && attempt.id() > sentId) call.countAsSent();
+            if (verdict != null && call.settle(verdict, attempt.number())) continue;
+            call.setBack(node.address + ": " + why);
+            route.attemptFailed(call, node);
         }
     }
 
+    private void forget(Attempt attempt) {
+        attempts.remove(attempt);
+        underWay[attempt.call().kind.ordinal()]--;
+    }
+
     private void flushSoon() {
-        if (!flushDue) flushDue = route.loop.later(flush);
+        if (!flushDue) route.loop.flushAfterThisTurn(this);
+        flushDue = true;
+    }
+
+    private boolean hasUnsent() {
+        return pingDue || sentId < attempts.lastId;
     }
 
     /** Nothing is handed to the stream before it can be written, so a call that is still here has certainly not arrived. */
-    private void flush() {
+    void flush() {
         flushDue = false;
-        while (!ended && (pingDue || !unsent.isEmpty()) && stream.isReady()) {
+        while (!ended && hasUnsent() && stream.isReady()) {
             RequestsMessage message = route.loop.scratch;
             message.clear();
             if (pingDue) pingDue = false;
@@ -184,15 +197,12 @@ final class Exchange implements Stream.Listener {
 
     private boolean fill(RequestsMessage message) {
         long nowNanos = System.nanoTime();
-        while (message.sizeBytes() < MESSAGE_BYTES && !unsent.isEmpty()) {
-            Attempt attempt = unsent.remove();
-            Call<?> call = attempt.call;
-            if (!attempt.isCurrent()) {
-                underWay[call.kind.ordinal()]--;
-                continue;
-            }
-            unanswered.put(++lastId, attempt);
-            call.writeTo(message, lastId, timeoutMillis(call.deadlineNanos - nowNanos), attempt.number);
+        while (message.sizeBytes() < MESSAGE_BYTES && sentId < attempts.lastId) {
+            Attempt attempt = attempts.get(++sentId);
+            if (attempt == null) continue;
+            Call<?> call = attempt.call();
+            if (!attempt.isCurrent()) forget(attempt);
+            else call.writeTo(message, sentId, timeoutMillis(call.deadlineNanos - nowNanos), attempt.number());
         }
         return message.sizeBytes() > 0;
     }
@@ -206,7 +216,7 @@ final class Exchange implements Stream.Listener {
     @Override
     public void onMessage(byte[] bytes, int length) throws IOException {
         Wire.Replies news = reader.news(bytes, length);
-        silentTicks = 0;
+        silentSinceTick = route.loop.ticks();
         node.answered();
         if (news.hasPong()) awaitingPong = false;
         if (!news.getHistory().isEmpty()) foreign = !route.pin.accepts(news.getHistory());
@@ -215,11 +225,11 @@ final class Exchange implements Stream.Listener {
     }
 
     private void onReply(long id, Answer answer) {
-        Attempt attempt = unanswered.remove(id);
+        Attempt attempt = id <= sentId ? attempts.get(id) : null;
         if (attempt == null) return;
-        newestAnsweredTick = Math.max(newestAnsweredTick, attempt.startTick);
-        underWay[attempt.call.kind.ordinal()]--;
-        stalledTicks[attempt.call.kind.ordinal()] = 0;
+        forget(attempt);
+        if (attempt.isCurrent()) newestAnsweredTick = Math.max(newestAnsweredTick, attempt.call().attemptTick);
+        stalledSinceTick[attempt.call().kind.ordinal()] = route.loop.ticks();
         if (answer instanceof Answer.ToAnyCall any
                 && any.result() instanceof AppendResult.Invalid invalid
                 && invalid.kind() == AppendResult.Invalid.Kind.OTHER_HISTORY) {
@@ -229,13 +239,13 @@ final class Exchange implements Stream.Listener {
     }
 
     private void settle(Attempt attempt, Answer answer) {
-        if (!route.settle(attempt.call, answer, attempt.number) && attempt.isCurrent())
-            route.attemptFailed(attempt.call, node);
+        if (!attempt.call().settle(answer, attempt.number()) && attempt.isCurrent())
+            route.attemptFailed(attempt.call(), node);
     }
 
     @Override
     public void onReady() {
-        if (pingDue || !unsent.isEmpty()) flushSoon();
+        if (hasUnsent()) flushSoon();
     }
 
     @Override

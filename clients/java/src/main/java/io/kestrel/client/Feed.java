@@ -177,8 +177,9 @@ final class Feed<T> {
             route.warnOfStuckSubscription(String.valueOf(problem));
         if (leg == null) {
             if (route.loop.ticks() >= resumeAtTick) connect();
-        } else if (arrivedBytes < AHEAD_BYTES
-                && ++leg.quietTicks > (long) idleTimeoutTicks << Math.min(failuresInARow, 3)) {
+        } else if (arrivedBytes >= AHEAD_BYTES) {
+            leg.quietSinceTick = route.loop.ticks();
+        } else if (route.loop.ticks() - leg.quietSinceTick > (long) idleTimeoutTicks << Math.min(failuresInARow, 3)) {
             lose(leg.node, Failures.unavailable(leg.node.address + " has gone silent or fallen behind"));
         }
     }
@@ -245,7 +246,7 @@ final class Feed<T> {
         }
         if (route.lastSeen() > seenBefore) from.node.reached = route.lastSeen();
         if (source.keepsUp()) {
-            from.quietTicks = 0;
+            from.quietSinceTick = route.loop.ticks();
             failuresInARow = 0;
             if (problem != null) problem = null;
         }
@@ -325,7 +326,7 @@ final class Feed<T> {
         @Nullable
         Stream stream;
 
-        int quietTicks;
+        long quietSinceTick = route.loop.ticks();
 
         Leg(Node node) {
             this.node = node;

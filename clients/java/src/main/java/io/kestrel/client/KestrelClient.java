@@ -58,7 +58,7 @@ public final class KestrelClient implements AutoCloseable {
 
     /** Refused means that no attempt was applied, and Unknown that the timeout passed with one still in doubt. */
     public AppendResult append(Append append) {
-        return append(Group.of(append)).get(0);
+        return Loop.await(() -> async.append(append));
     }
 
     /** One answer for each member. */

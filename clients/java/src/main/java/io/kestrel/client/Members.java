@@ -3,7 +3,6 @@ package io.kestrel.client;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.protocol.Wire;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,13 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Members {
     private static final int REFRESH_TICKS = Loop.ticksIn(10_000);
-    private static final int INCOMPLETE_REFRESH_TICKS = Loop.ticksIn(500);
     private static final int REPLICAS_KEPT = 2;
     /** With more, the followers can carry all clients, and the leader has more of them to feed. */
     private static final int MOST_VOTERS_WITH_A_SERVING_LEADER = 3;
 
     private static final int FOLLOWERS_THAT_NEED_NO_HELP = 2;
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
 
     /** The clients of one process take the voters in turn, and processes start at random. */
     private static final AtomicInteger CLIENTS =
@@ -53,6 +50,7 @@ final class Members {
     boolean returning;
 
     private boolean sparesLeader;
+    private boolean hasMetReplicas;
     private @Nullable Node replicaReader;
     private long term;
     private long refreshAtTick;
@@ -105,7 +103,7 @@ final class Members {
     /** The read replica that this client stays with, or null if it knows none that serves well. */
     @Nullable
     Node replicaReader() {
-        if (replicaReader == null || !servesWell(replicaReader)) replicaReader = chooseReplica();
+        if (hasMetReplicas && (replicaReader == null || !servesWell(replicaReader))) replicaReader = chooseReplica();
         return replicaReader;
     }
 
@@ -193,12 +191,12 @@ final class Members {
             // It has won an election, or it has lost the leader. Then it would answer reads that may lag, and lag for
             // ever.
             if (!replies.hasPong()) ping(node);
-            else if (leader() != null) avoid(node, INCOMPLETE_REFRESH_TICKS);
+            else if (leader() != null) avoid(node, Node.LONGEST_REST_TICKS);
         }
         if (!replies.hasPong()) return false;
         Wire.Pong pong = replies.getPong();
         if (!pong.getReady()) {
-            avoid(node, INCOMPLETE_REFRESH_TICKS);
+            avoid(node, Node.LONGEST_REST_TICKS);
         } else if (returning
                 && node.equals(assigned)
                 && pong.getTerm() >= term
@@ -242,11 +240,11 @@ final class Members {
 
     void refreshIfDue() {
         if (route.loop.ticks() < refreshAtTick) return;
-        refreshIn(INCOMPLETE_REFRESH_TICKS);
+        refreshIn(Node.LONGEST_REST_TICKS);
         Node source = home();
         if (source == null) return;
         ping(source);
-        Unary.status(route, source, STATUS_TIMEOUT).thenAccept(this::adopt);
+        Unary.status(route, source, Discovery.STATUS_TIMEOUT).thenAccept(this::adopt);
     }
 
     /** The client has moved to a later history, whose terms and positions say nothing of the one before. */
@@ -340,6 +338,7 @@ final class Members {
         }
         for (String address : offered.subList(0, Math.max(0, Math.min(offered.size(), REPLICAS_KEPT - kept)))) {
             Node node = at(address);
+            hasMetReplicas = true;
             node.voter = false;
             node.member = true;
             ping(node);

@@ -95,6 +95,7 @@ final class Node {
     /** It answers, but not usefully, so others come first for a while. */
     void shun(int ticks) {
         shunnedUntilTick = route.loop.ticks() + ticks;
+        route.alert = true;
     }
 
     boolean isDown() {

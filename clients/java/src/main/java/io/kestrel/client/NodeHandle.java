@@ -53,28 +53,24 @@ public final class NodeHandle implements AutoCloseable {
     }
 
     public CompletableFuture<AppendResult> append(Append append, Duration timeout) {
-        return append(Group.of(append), timeout).thenApply(answers -> answers.get(0));
+        return route.append(append, timeout);
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group, Duration timeout) {
-        return Backstop.limitAppend(
-                route.append(group, false, deadlineNanos(timeout)),
-                group.members().size(),
-                timeout);
+        return route.append(group, timeout);
     }
 
     public CompletableFuture<AppendResult> abandon(String key, Duration timeout) {
-        return Backstop.limitAppend(route.abandon(key, false, deadlineNanos(timeout)), 1, timeout)
-                .thenApply(answers -> answers.get(0));
+        return route.abandon(key, timeout);
     }
 
     /** The node's one answer, which it may cut short for its size. */
     public CompletableFuture<ReadResult> read(Read read, Duration timeout) {
-        return route.read(read, false, deadlineNanos(timeout));
+        return route.read(read, timeout);
     }
 
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Duration timeout) {
-        return route.lookUp(key, consistency, false, deadlineNanos(timeout));
+        return route.lookUp(key, consistency, timeout);
     }
 
     public Scan scan(Selection selection, Consistency consistency) {
@@ -97,9 +93,5 @@ public final class NodeHandle implements AutoCloseable {
     @Override
     public void close() {
         route.close();
-    }
-
-    private static long deadlineNanos(Duration timeout) {
-        return System.nanoTime() + timeout.toNanos();
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.flow.Receiver;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
@@ -25,79 +26,126 @@ abstract class ReadCall<T> extends Call<T> {
     final boolean ofADecision;
 
     /** An empty read that followed attempt {@code probedAttempt} to its node. */
-    private @Nullable ReadCall<?> probe;
+    private @Nullable Call<?> probe;
 
     private int probedAttempt;
 
-    private ReadCall(Route route, Consistency wanted, boolean ofADecision, long deadlineNanos) {
-        super(route, Kind.READ, deadlineNanos);
+    private ReadCall(Route route, Consistency wanted, boolean ofADecision, long deadlineNanos, Receiver<T> receiver) {
+        super(route, Kind.READ, deadlineNanos, receiver);
         this.consistency = route.notGoingBack(wanted);
         this.ofADecision = ofADecision;
     }
 
-    static ReadCall<ReadResult> of(Route route, Read read, boolean ofADecision, long deadlineNanos) {
-        Limits.validate(read);
-        return new ReadCall<>(route, read.consistency(), ofADecision, deadlineNanos) {
-            @Override
-            void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt) {
-                message.addRead(id, timeoutMillis, read.selections(), consistency);
-            }
+    static final class OfEvents extends ReadCall<ReadResult> {
+        final Read read;
+        private final boolean whole;
 
-            @Override
-            @Nullable
-            ReadResult interpret(Answer reply, int attempt) {
-                return reply instanceof Answer.ToRead found ? found.result() : failed(reply);
-            }
+        /** @param whole whether to fetch the rest of an answer that its node has cut short for its size */
+        OfEvents(
+                Route route,
+                Read read,
+                boolean ofADecision,
+                boolean whole,
+                long deadlineNanos,
+                Receiver<ReadResult> receiver) {
+            super(route, read.consistency(), ofADecision, deadlineNanos, receiver);
+            this.read = read;
+            this.whole = whole;
+        }
 
-            @Override
-            Position furthestGiven() {
-                return furthestIn(read.selections(), read.consistency());
-            }
+        @Override
+        void validate() {
+            Limits.validate(read);
+        }
 
-            @Override
-            boolean mayBeCostly() {
-                return read.selections().stream()
-                        .map(selection -> selection.query().items())
-                        .anyMatch(items -> items.size() > 1
-                                || items.stream().anyMatch(item -> item.tags().size() > 1));
-            }
+        @Override
+        void answer(ReadResult result) {
+            if (whole) WholeReads.finish(this, result, 0);
+            else receiver.onAnswer(result);
+        }
 
-            @Override
-            protected void addTagsTo(List<String> tags) {
-                read.selections().forEach(selection -> addTags(selection.query(), tags));
-            }
+        @Override
+        void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt) {
+            message.addRead(id, timeoutMillis, read.selections(), consistency);
+        }
 
-            @Override
-            long reach(ReadResult result) {
-                return result.head().value();
-            }
-        };
+        @Override
+        @Nullable
+        ReadResult interpret(Answer reply, int attempt) {
+            return reply instanceof Answer.ToRead found
+                            && found.result().matches().size()
+                                    == read.selections().size()
+                    ? found.result()
+                    : failed(reply);
+        }
+
+        @Override
+        Position furthestGiven() {
+            return furthestIn(read.selections(), read.consistency());
+        }
+
+        @Override
+        boolean mayBeCostly() {
+            return read.selections().stream()
+                    .map(selection -> selection.query().items())
+                    .anyMatch(items -> items.size() > 1
+                            || items.stream().anyMatch(item -> item.tags().size() > 1));
+        }
+
+        @Override
+        protected void addTagsTo(List<String> tags) {
+            read.selections().forEach(selection -> addTags(selection.query(), tags));
+        }
+
+        @Override
+        long reach(ReadResult result) {
+            return result.head().value();
+        }
     }
 
-    static ReadCall<KeyLookup> of(Route route, String key, Consistency wanted, long deadlineNanos) {
-        Limits.validateKey(key);
-        return new ReadCall<>(route, wanted, false, deadlineNanos) {
-            @Override
-            void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt) {
-                message.addLookUp(id, timeoutMillis, key, consistency);
-            }
+    static final class OfAKey extends ReadCall<KeyLookup> {
+        private final String key;
+        private final Consistency wanted;
 
-            @Override
-            @Nullable
-            KeyLookup interpret(Answer reply, int attempt) {
-                return reply instanceof Answer.ToLookUp found ? found.found() : failed(reply);
-            }
+        OfAKey(Route route, String key, Consistency wanted, long deadlineNanos, Receiver<KeyLookup> receiver) {
+            super(route, wanted, false, deadlineNanos, receiver);
+            this.key = key;
+            this.wanted = wanted;
+        }
 
-            @Override
-            Position furthestGiven() {
-                return furthestIn(List.of(), wanted);
-            }
+        @Override
+        void validate() {
+            Limits.validateKey(key);
+        }
 
-            @Override
-            long reach(KeyLookup found) {
-                return found.head().value();
-            }
-        };
+        @Override
+        void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt) {
+            message.addLookUp(id, timeoutMillis, key, consistency);
+        }
+
+        @Override
+        @Nullable
+        KeyLookup interpret(Answer reply, int attempt) {
+            return reply instanceof Answer.ToLookUp found ? found.found() : failed(reply);
+        }
+
+        @Override
+        Position furthestGiven() {
+            return furthestIn(List.of(), wanted);
+        }
+
+        @Override
+        long reach(KeyLookup found) {
+            return found.head().value();
+        }
+    }
+
+    /** A read of nothing but the head, which the client makes for itself. */
+    static ReadCall<ReadResult> empty(
+            Route route, Consistency consistency, long deadlineNanos, Receiver<ReadResult> receiver) {
+        var call = new OfEvents(route, Read.of().with(consistency), false, false, deadlineNanos, receiver);
+        call.internal = true;
+        return call;
     }
 
     static Position furthestIn(List<Selection> selections, Consistency consistency) {
@@ -114,16 +162,11 @@ abstract class ReadCall<T> extends Call<T> {
      * For an overdue attempt. Another node would take as long over a costly read, so it stays where an empty read is
      * answered. That proves nothing of the node's disk, so it stays for only half of its time.
      */
-    final boolean isLikelyAtWork(Route route, Exchange exchange) {
+    final boolean isLikelyAtWork(Exchange exchange) {
         long nowNanos = System.nanoTime();
         if (!mayBeCostly() || nowNanos - startedNanos > deadlineNanos - nowNanos) return false;
         if (probe == null || probedAttempt != attempts) {
-            ReadCall<?> empty = of(route, Read.of().with(consistency), false, deadlineNanos);
-            empty.internal = true;
-            empty.startedNanos = nowNanos;
-            answer.whenComplete((value, failure) -> empty.answer.cancel(false));
-            exchange.send(empty);
-            probe = empty;
+            probe = exchange.sendProbe(consistency, deadlineNanos);
             probedAttempt = attempts;
         }
         return probe.attempts == 1;
@@ -144,6 +187,11 @@ abstract class ReadCall<T> extends Call<T> {
 
     @Override
     final void answerAnyway() {
-        answer.completeExceptionally(new UnavailableException(setback.reason(), setback.retryAfter()));
+        receiver.onFailure(new UnavailableException(setback.reason(), setback.retryAfter()));
+    }
+
+    @Override
+    protected final void answerInDoubt(AppendResult.Unknown why) {
+        receiver.onFailure(Failures.unavailable(why.reason()));
     }
 }

@@ -33,7 +33,7 @@ final class Retries {
                 call, nowNanos + waitNanos + ThreadLocalRandom.current().nextLong(waitNanos / 2 + 1)));
         allowance /= 2;
         if (queue.size() >= sweepAtSize) {
-            queue.removeIf(waiting -> waiting.call.answer.isDone());
+            queue.removeIf(waiting -> waiting.call.isDone());
             sweepAtSize = Math.max(1024, 2 * queue.size());
         }
     }
@@ -66,7 +66,7 @@ final class Retries {
     private void release(long nowNanos) {
         while (allowance > 0 && !queue.isEmpty() && nowNanos - queue.element().dueNanos >= 0) {
             Call<?> call = queue.remove().call;
-            if (call.answer.isDone()) continue;
+            if (call.isDone()) continue;
             allowance--;
             resend.accept(call);
         }

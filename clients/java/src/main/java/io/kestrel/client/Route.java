@@ -1,8 +1,8 @@
 package io.kestrel.client;
 
-import io.kestrel.client.flow.ConcurrencyLimit;
-import io.kestrel.client.flow.Deadlines;
+import io.kestrel.client.flow.Promise;
 import io.kestrel.client.flow.Task;
+import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
@@ -20,12 +20,10 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,16 +31,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Where a client's calls go, and what happens when an attempt fails. This half is common to a whole cluster and a single
- * node: it bounds the calls under way, and answers each by its deadline.
+ * node: it makes the calls, and has each answered by its deadline.
  *
  * <p>Only the methods that make a call, and {@code close}, may be called off the loop.
  */
-abstract class Route {
+abstract class Route implements Task.Owner {
     static final String CLOSED = "the client is closed";
 
     private static final Logger LOG = LoggerFactory.getLogger(KestrelClient.class);
     private static final int WARN_EVERY_TICKS = Loop.ticksIn(30_000);
-    private static final Refused CLOSING = new Refused(CLOSED, Duration.ZERO);
+    static final int REVIEW_EVERY_TICKS = Loop.ticksIn(50);
+    static final Refused CLOSING = new Refused(CLOSED, Duration.ZERO);
 
     final Loop loop;
     final Credentials credentials;
@@ -50,21 +49,19 @@ abstract class Route {
     final Counters counters = new Counters();
     final Set<Feed<?>> feeds = new HashSet<>();
 
-    private final int mostCalls;
-    final Deadlines deadlines = new Deadlines();
+    // Clients on one loop take their turns to review, so that their probes do not arrive together.
+    private final int reviewPhase = ThreadLocalRandom.current().nextInt(REVIEW_EVERY_TICKS);
 
-    /** What other threads have submitted. */
-    private final Queue<Task> inbox = new ConcurrentLinkedQueue<>();
+    /** Something waits to be tried again, so it gets every tick. Otherwise its reviews are enough. */
+    boolean alert = true;
 
-    private final AtomicBoolean inboxIsDue = new AtomicBoolean();
     private boolean closed;
     private long warnAtTick;
 
-    Route(Loop loop, Credentials credentials, Pin pin, int mostCalls) {
+    Route(Loop loop, Credentials credentials, Pin pin) {
         this.pin = pin;
         this.loop = loop;
         this.credentials = credentials;
-        this.mostCalls = mostCalls;
     }
 
     abstract void dispatch(Call<?> call);
@@ -119,7 +116,7 @@ abstract class Route {
     /** Answers as a node would that turns this attempt away. An earlier one stays in doubt. */
     final void turnAway(Call<?> call, Invalid why) {
         call.countAsSent();
-        settle(call, new Answer.ToAnyCall(why), ++call.attempts);
+        call.settle(new Answer.ToAnyCall(why), ++call.attempts);
     }
 
     /** Whether a node that has another history is merely to be passed over. It completes on the loop. */
@@ -163,39 +160,33 @@ abstract class Route {
         return pin.lastSeen();
     }
 
-    /** @param ofADecision the decision has had its wait, and its read would go stale in another */
-    final CompletableFuture<List<AppendResult>> append(Group group, boolean ofADecision, long deadlineNanos) {
-        try {
-            return submit(AppendCall.of(this, group, deadlineNanos), ofADecision);
-        } catch (InvalidRequestException invalid) {
-            if (group.members().isEmpty()) return CompletableFuture.failedFuture(invalid);
-            return CompletableFuture.completedFuture(group.answerAll(invalid.answer()));
-        }
+    final CompletableFuture<AppendResult> append(Append append, Duration timeout) {
+        var answer = new AppendCall.OnlyAnswer();
+        return submit(new AppendCall(this, Group.of(append), false, deadline(timeout), answer), answer);
     }
 
-    final CompletableFuture<List<AppendResult>> abandon(String key, boolean ofADecision, long deadlineNanos) {
-        try {
-            return submit(AppendCall.abandoning(this, key, deadlineNanos), ofADecision);
-        } catch (InvalidRequestException invalid) {
-            return CompletableFuture.completedFuture(List.of(invalid.answer()));
-        }
+    final CompletableFuture<List<AppendResult>> append(Group group, Duration timeout) {
+        Promise<List<AppendResult>> answers = new Promise<>();
+        return submit(new AppendCall(this, group, false, deadline(timeout), answers), answers);
     }
 
-    final CompletableFuture<ReadResult> read(Read read, boolean ofADecision, long deadlineNanos) {
-        try {
-            return submit(ReadCall.of(this, read, ofADecision, deadlineNanos), ofADecision);
-        } catch (InvalidRequestException invalid) {
-            return CompletableFuture.failedFuture(invalid);
-        }
+    final CompletableFuture<AppendResult> abandon(String key, Duration timeout) {
+        var answer = new AppendCall.OnlyAnswer();
+        return submit(new AppendCall(this, Group.abandoning(key), true, deadline(timeout), answer), answer);
     }
 
-    final CompletableFuture<KeyLookup> lookUp(
-            String key, Consistency consistency, boolean ofADecision, long deadlineNanos) {
-        try {
-            return submit(ReadCall.of(this, key, consistency, deadlineNanos), ofADecision);
-        } catch (InvalidRequestException invalid) {
-            return CompletableFuture.failedFuture(invalid);
-        }
+    final CompletableFuture<ReadResult> read(Read read, Duration timeout) {
+        Promise<ReadResult> answer = new Promise<>();
+        return submit(new ReadCall.OfEvents(this, read, false, triesAgain(), deadline(timeout), answer), answer);
+    }
+
+    final CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Duration timeout) {
+        Promise<KeyLookup> answer = new Promise<>();
+        return submit(new ReadCall.OfAKey(this, key, consistency, deadline(timeout), answer), answer);
+    }
+
+    static long deadline(Duration timeout) {
+        return System.nanoTime() + timeout.toNanos();
     }
 
     final Consistency notGoingBack(Consistency wanted) {
@@ -205,69 +196,36 @@ abstract class Route {
         return behind ? Consistency.atLeast(Position.of(seen)) : wanted;
     }
 
-    final void submit(Task task) {
-        if (loop.eventLoop.inEventLoop()) {
-            admit(task, false);
-            return;
-        }
-        inbox.add(task);
-        if (inboxIsDue.getAndSet(true) || loop.later(this::admitInbox)) return;
-        inboxIsDue.set(false);
-        for (Task left = inbox.poll(); left != null; left = inbox.poll()) left.giveUp(CLOSING);
+    private <T> CompletableFuture<T> submit(Call<?> call, CompletableFuture<T> answer) {
+        return call.isValid() ? loop.submit(call, answer) : answer;
     }
 
-    /** All in one go. As tasks of the loop they would queue where no limit sees them, and ahead of its timer. */
-    private void admitInbox() {
-        inboxIsDue.set(false);
-        for (int due = inbox.size(); due > 0; due--) {
-            Task task = inbox.poll();
-            if (task != null) admit(task, false);
-        }
+    @Override
+    public final void admit(Task task) {
+        if (watch(task)) begin(task);
     }
 
-    private <T> CompletableFuture<T> submit(Call<T> call, boolean ofADecision) {
-        if (ofADecision) admit(call, true);
-        else submit(call);
-        return call.answer;
+    /** Past the limit on calls. Its decision has had its wait, and what that has read would go stale in another. */
+    final void startAtOnce(Call<?> call) {
+        if (call.isValid() && watch(call)) call.start();
     }
 
-    private void admit(Task task, boolean ofADecision) {
-        if (closed) {
-            task.giveUp(CLOSING);
-        } else if (!ofADecision && deadlines.size() >= mostCalls) {
-            String why = "this client already has " + mostCalls + " calls under way";
-            task.giveUp(new Refused(why, ConcurrencyLimit.OVERLOADED.retryAfter()));
-        } else {
-            deadlines.add(task);
-            if (ofADecision) task.start();
-            else begin(task);
-        }
+    private boolean watch(Task task) {
+        if (closed) task.giveUp(CLOSING);
+        else loop.deadlines.add(task);
+        return !closed;
     }
 
-    /** Returns false if the reply is not final. The first final reply to any attempt is the answer. */
-    final <T> boolean settle(Call<T> call, Answer reply, int attempt) {
-        if (call.isDone()) {
-            call.end();
-            return true;
-        }
-        T value;
-        try {
-            value = call.interpret(reply, attempt);
-        } catch (InvalidRequestException invalid) {
-            call.end();
-            call.answer.completeExceptionally(invalid);
-            return true;
-        }
-        if (value == null) return false;
-        succeeded(call, call.reach(value));
-        call.end();
-        call.answer.complete(value);
-        return true;
+    final boolean isReviewing() {
+        return loop.ticks() % REVIEW_EVERY_TICKS == reviewPhase;
+    }
+
+    final boolean wantsTick() {
+        return alert || isReviewing();
     }
 
     void tick(long nowNanos) {
         if (!feeds.isEmpty()) List.copyOf(feeds).forEach(Feed::tick);
-        deadlines.expire(nowNanos);
     }
 
     final boolean isClosed() {
@@ -283,7 +241,7 @@ abstract class Route {
             if (closed) return;
             closed = true;
             loop.remove(this);
-            deadlines.giveUpAll(CLOSING);
+            loop.deadlines.giveUpAll(this, CLOSING);
             Discovery unfinished = discovery();
             if (unfinished != null) unfinished.close();
             List.copyOf(feeds).forEach(Feed::close);

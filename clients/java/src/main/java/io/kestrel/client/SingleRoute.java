@@ -16,7 +16,7 @@ final class SingleRoute extends Route {
     }
 
     SingleRoute(Loop loop, String address, Credentials credentials, @Nullable UUID history) {
-        super(loop, credentials, new Pin(history), Integer.MAX_VALUE);
+        super(loop, credentials, new Pin(history));
         this.node = new Node(address, this);
     }
 
@@ -53,10 +53,7 @@ final class SingleRoute extends Route {
     @Override
     void tick(long nowNanos) {
         Exchange exchange = node.openExchange();
-        if (exchange != null) {
-            exchange.tick();
-            if (exchange.silentTicks() >= RECONNECT_AFTER_TICKS) exchange.end("it has gone silent");
-        }
+        if (exchange != null) exchange.review(RECONNECT_AFTER_TICKS);
         super.tick(nowNanos);
     }
 }

@@ -1,10 +1,7 @@
 package io.kestrel.client;
 
-import io.kestrel.client.decision.Store;
-import io.kestrel.model.AppendResult;
+import io.kestrel.client.flow.Receiver;
 import io.kestrel.model.Consistency;
-import io.kestrel.model.Group;
-import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
@@ -13,63 +10,58 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** Finishes reads that a node cut short for their size, all as of the head of the first answer. */
-final class WholeReads implements Store {
-    private final Route route;
+final class WholeReads implements Receiver<ReadResult> {
+    private final ReadCall.OfEvents call;
+    private final ReadResult result;
 
-    private final boolean ofDecisions;
+    // The selection that is being finished: which it is, what is left of it, and what it has found.
+    private final int index;
+    private Selection left;
+    private final List<StoredEvent> events = new ArrayList<>();
 
-    /** @param ofDecisions whether these are the reads of decisions */
-    WholeReads(Route route, boolean ofDecisions) {
-        this.route = route;
-        this.ofDecisions = ofDecisions;
+    private WholeReads(ReadCall.OfEvents call, ReadResult result, int index) {
+        this.call = call;
+        this.result = result;
+        this.index = index;
+        this.left = call.read.selections().get(index);
     }
 
-    @Override
-    public CompletableFuture<List<AppendResult>> append(Group group, long deadlineNanos) {
-        return route.append(group, ofDecisions, deadlineNanos);
-    }
-
-    @Override
-    public CompletableFuture<AppendResult> abandon(String key, long deadlineNanos) {
-        return route.abandon(key, ofDecisions, deadlineNanos).thenApply(answers -> answers.get(0));
-    }
-
-    @Override
-    public CompletableFuture<KeyLookup> lookUp(String key, long deadlineNanos) {
-        return route.lookUp(key, Consistency.FRESH, ofDecisions, deadlineNanos);
-    }
-
-    @Override
-    public CompletableFuture<ReadResult> read(Read read, long deadlineNanos) {
-        return route.read(read, ofDecisions, deadlineNanos).thenCompose(first -> finish(read, first, 0, deadlineNanos));
-    }
-
-    private CompletableFuture<ReadResult> finish(Read read, ReadResult result, int from, long deadlineNanos) {
-        for (int i = from; i < result.matches().size(); i++) {
-            Selection selection = read.selections().get(i);
-            Matches page = result.matches().get(i);
-            if (!hasMore(selection, page)) continue;
-            int index = i;
-            return follow(selection, page, result.head(), new ArrayList<>(), deadlineNanos)
-                    .thenCompose(whole -> {
-                        List<Matches> matches = new ArrayList<>(result.matches());
-                        matches.set(index, whole);
-                        return finish(read, new ReadResult(result.head(), matches), index + 1, deadlineNanos);
-                    });
+    /** Answers the call's receiver once the selections from this one on are whole, as they nearly always are. */
+    static void finish(ReadCall.OfEvents call, ReadResult result, int from) {
+        List<Matches> matches = result.matches();
+        for (int i = from; i < matches.size(); i++) {
+            if (!hasMore(call.read.selections().get(i), matches.get(i))) continue;
+            new WholeReads(call, result, i).add(matches.get(i));
+            return;
         }
-        return CompletableFuture.completedFuture(result);
+        call.receiver.onAnswer(result);
     }
 
-    private CompletableFuture<Matches> follow(
-            Selection selection, Matches page, Position head, List<StoredEvent> events, long deadlineNanos) {
+    @Override
+    public void onAnswer(ReadResult next) {
+        add(next.first());
+    }
+
+    @Override
+    public void onFailure(Throwable why) {
+        call.receiver.onFailure(why);
+    }
+
+    private void add(Matches page) {
         events.addAll(page.events());
-        if (!hasMore(selection, page)) return CompletableFuture.completedFuture(Matches.of(events, page.truncated()));
-        Selection rest = rest(selection, page.events(), head);
-        return route.read(Read.of(rest).with(Consistency.atLeast(head)), ofDecisions, deadlineNanos)
-                .thenCompose(next -> follow(rest, next.first(), head, events, deadlineNanos));
+        if (hasMore(left, page)) {
+            left = rest(left, page.events(), result.head());
+            Read more = Read.of(left).with(Consistency.atLeast(result.head()));
+            var next = new ReadCall.OfEvents(call.route, more, call.ofADecision, false, call.deadlineNanos, this);
+            if (call.ofADecision) call.route.startAtOnce(next);
+            else call.route.admit(next);
+        } else {
+            List<Matches> matches = new ArrayList<>(result.matches());
+            matches.set(index, Matches.of(events, page.truncated()));
+            finish(call, new ReadResult(result.head(), matches), index + 1);
+        }
     }
 
     private static boolean hasMore(Selection selection, Matches page) {

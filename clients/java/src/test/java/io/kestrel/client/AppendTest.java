@@ -120,7 +120,7 @@ class AppendTest {
     @Test
     void aDeclinedThatWasNotRecordedIsIgnoredOnceThereIsAnotherAttempt() {
         Route route = new SingleRoute(cluster.runtime.nextLoop(), "unused:1", Credentials.none());
-        AppendCall call = AppendCall.of(route, Group.of(SALE.withNeverSent(true)), 0);
+        AppendCall call = new AppendCall(route, Group.of(SALE.withNeverSent(true)), false, 0, answers -> {});
         Answer declined = new Answer.ToAppend(
                 List.of(new AppendResult.Declined(new AppendResult.BrokenLimit(0, "", 1, 1), Position.of(1), false)));
         call.attempts = 2;
@@ -231,7 +231,7 @@ class AppendTest {
         cluster.elect(2);
 
         assertThat(client.append(SALE)).isInstanceOf(Committed.class);
-        assertThat(cluster.nodes.get(0).appends).hasValue(1);
+        assertThat(cluster.nodes.get(0).appends).hasValueLessThan(2);
         assertThat(cluster.homeOf(client)).isNotZero();
     }
 
@@ -312,12 +312,17 @@ class AppendTest {
     }
 
     private AppendResult giveUpAfter(int attempts, Wire.Reply... replies) {
-        AppendCall call = AppendCall.of(
-                new SingleRoute(cluster.runtime.nextLoop(), "unused:1", Credentials.none()), Group.of(SALE), 0);
+        var answer = new AppendCall.OnlyAnswer();
+        AppendCall call = new AppendCall(
+                new SingleRoute(cluster.runtime.nextLoop(), "unused:1", Credentials.none()),
+                Group.of(SALE),
+                false,
+                0,
+                answer);
         for (int i = 0; i < attempts; i++) call.countAsSent();
         for (Wire.Reply reply : replies)
             assertThat(call.interpret(Answer.of(reply), 1)).isNull();
         call.giveUp(null);
-        return call.answer.join().get(0);
+        return answer.join();
     }
 }

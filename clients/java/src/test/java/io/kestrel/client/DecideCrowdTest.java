@@ -56,21 +56,21 @@ class DecideCrowdTest extends DecideFixture {
         };
         KestrelClient own = cluster.connect(0);
 
-        var crowd = start(own, Collections.nCopies(500, serial ? nextInvoice() : use(CODE, 1)));
+        var crowd = start(own, Collections.nCopies(4_000, serial ? nextInvoice() : use(CODE, 1)));
         assertThat(sent.join().members()).hasSize(1);
         own.close();
 
         assertThat(crowd).map(CompletableFuture::join).allMatch(Failed.class::isInstance);
-        assertThat(members.get()).isLessThan(50);
+        assertThat(members.get()).isLessThan(serial ? 50 : 400);
     }
 
     @Test
     void aDecisionsAppendDoesNotWaitBehindDecisionsThatHaveNotBegun() {
         together(
                 client,
-                IntStream.range(0, 200).mapToObj(page -> edit("page:" + page)).toList());
+                IntStream.range(0, 1_600).mapToObj(page -> edit("page:" + page)).toList());
 
-        assertThat(cluster.received(request -> true).subList(0, 50)).anyMatch(Wire.Request::hasAppend);
+        assertThat(cluster.received(request -> true).subList(0, 400)).anyMatch(Wire.Request::hasAppend);
     }
 
     @Test

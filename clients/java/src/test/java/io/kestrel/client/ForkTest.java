@@ -181,7 +181,7 @@ class ForkTest {
 
     @Test
     void aNodeThatHasNotHeardOfTheVouchIsPassedOver() {
-        KestrelClient client = cluster.connectAndSettle();
+        KestrelClient client = cluster.connectAt(0);
         client.count(Query.ALL);
         FakeNode behind = cluster.nodes.get(2);
         behind.oldHistory = old;

@@ -1,5 +1,6 @@
 package io.kestrel.client.decision;
 
+import io.kestrel.client.flow.Receiver;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Conflict;
@@ -7,7 +8,6 @@ import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Missed;
 import io.kestrel.model.AppendResult.Refused;
-import io.kestrel.model.Causes;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
@@ -15,6 +15,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,22 +79,22 @@ final class Lane {
     }
 
     void startRound() {
-        step(this::readOrDecide);
+        try {
+            readOrDecide();
+        } catch (Throwable bug) {
+            fail(bug);
+        }
     }
 
     /** Nobody else would start the next round, so a lane that has failed must not keep its decisions, or its facts. */
-    private void step(Runnable work) {
-        try {
-            work.run();
-        } catch (Throwable bug) {
-            dropClaims();
-            Refused why = new Refused("the client failed: " + bug, Duration.ZERO);
-            for (PendingDecision<?> call : List.copyOf(queue)) {
-                if (call.needsARound()) call.giveUp(why);
-            }
-            queue.clear();
-            LOG.error("A round of decisions failed", bug);
+    private void fail(Throwable bug) {
+        dropClaims();
+        Refused why = new Refused("the client failed: " + bug, Duration.ZERO);
+        for (PendingDecision<?> call : List.copyOf(queue)) {
+            if (call.needsARound()) call.giveUp(why);
         }
+        queue.clear();
+        LOG.error("A round of decisions failed", bug);
     }
 
     private void readOrDecide() {
@@ -148,23 +149,26 @@ final class Lane {
 
     private void read(List<PendingDecision<?>> round, List<Selection> selections, boolean fresh) {
         Read read = new Read(selections, fresh ? Consistency.FRESH : Consistency.ANY);
-        decider.store
-                .read(read, lastDeadline(round))
-                .whenComplete((result, failure) -> step(() -> {
-                    if (failure != null) {
-                        onFailedRead(round, Causes.unwrap(failure));
-                        return;
-                    }
+        decider.store.read(read, lastDeadline(round), new Receiver<>() {
+            @Override
+            public void onAnswer(ReadResult result) {
+                try {
                     readings = Readings.of(selections, result);
                     decideAndAppend(round, fresh ? result.head() : null);
-                }));
-    }
+                } catch (Throwable bug) {
+                    fail(bug);
+                }
+            }
 
-    /** An invalid read does not say whose fact is at fault, so each then reads for itself. */
-    private void onFailedRead(List<PendingDecision<?>> round, Throwable failure) {
-        if (failure instanceof InvalidRequestException && round.size() > 1) round.forEach(call -> call.alone = true);
-        else round.forEach(call -> call.fail(failure));
-        endRound();
+            /** An invalid read does not say whose fact is at fault, so each then reads for itself. */
+            @Override
+            public void onFailure(Throwable why) {
+                if (why instanceof InvalidRequestException && round.size() > 1)
+                    round.forEach(call -> call.alone = true);
+                else round.forEach(call -> call.fail(why));
+                endRound();
+            }
+        });
     }
 
     /** @param freshHead set if every reading comes from one fresh read, begun after all of these calls */
@@ -191,9 +195,13 @@ final class Lane {
             members.get(i).keyIsKnown = true;
             members.get(i).appending = true;
         }
-        decider.store
-                .append(group, lastDeadline(members))
-                .thenAccept(answers -> step(() -> settle(group, members, answers, freshHead != null)));
+        decider.store.append(group, false, lastDeadline(members), answers -> {
+            try {
+                settle(group, members, answers, freshHead != null);
+            } catch (Throwable bug) {
+                fail(bug);
+            }
+        });
     }
 
     /** Returns whether the call became a member of the group. */

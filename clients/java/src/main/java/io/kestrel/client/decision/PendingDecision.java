@@ -1,5 +1,6 @@
 package io.kestrel.client.decision;
 
+import io.kestrel.client.flow.Promise;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -8,7 +9,9 @@ import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Causes;
+import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
@@ -22,7 +25,7 @@ public final class PendingDecision<R> extends Task {
     private static final Refused TOO_LATE =
             new Refused("the deadline passed before the decision was settled", Duration.ZERO);
 
-    public final CompletableFuture<Outcome<R>> outcome = new CompletableFuture<>();
+    public final Promise<Outcome<R>> outcome = new Promise<>();
 
     final Decision<R> decision;
 
@@ -45,21 +48,16 @@ public final class PendingDecision<R> extends Task {
     private boolean settlingItsKey;
 
     public PendingDecision(Decider decider, Decision<R> decision, long deadlineNanos) {
-        super(deadlineNanos);
+        super(decider.store, deadlineNanos);
         this.decider = decider;
         this.decision = decision;
         this.key = decision.key;
         this.keyIsKnown = key != null;
     }
 
-    /** What to answer from another thread, which cannot know what was sent. */
-    public Outcome<R> inDoubt(Unknown why) {
-        return new Outcome.Failed<>(why, key(), 0);
-    }
-
     @Override
-    public boolean isDone() {
-        return outcome.isDone();
+    protected void answerInDoubt(Unknown why) {
+        outcome.complete(new Outcome.Failed<>(why, key(), 0));
     }
 
     @Override
@@ -98,7 +96,8 @@ public final class PendingDecision<R> extends Task {
             return;
         }
         settlingItsKey = true;
-        decider.store.abandon(decision.key, deadlineNanos).thenAccept(answer -> {
+        decider.store.append(Group.abandoning(decision.key), true, deadlineNanos, answers -> {
+            AppendResult answer = answers.get(0);
             if (answer instanceof Declined) finish(new Outcome.Declined<>(reason, head, conflicts));
             else if (answer instanceof Committed earlier) finishAs(Replay.of(this, earlier, decider.store));
             else fail(answer);
@@ -130,7 +129,7 @@ public final class PendingDecision<R> extends Task {
             return;
         }
         settlingItsKey = true;
-        decider.store.lookUp(decision.key, deadlineNanos).whenComplete((found, unanswered) -> {
+        lookUp().whenComplete((found, unanswered) -> {
             if (unanswered != null) fail(unanswered);
             else if (found.committed() == null) failure.run();
             else finishAs(Replay.of(this, found.committed(), decider.store));
@@ -146,8 +145,7 @@ public final class PendingDecision<R> extends Task {
     }
 
     private void rethrow(Throwable fromItsCode) {
-        end();
-        outcome.completeExceptionally(fromItsCode);
+        if (end()) outcome.onFailure(fromItsCode);
     }
 
     private void onDeclined(Declined declined) {
@@ -165,10 +163,16 @@ public final class PendingDecision<R> extends Task {
     /** Its events may differ only because the facts do now, as the next invoice number does. */
     private void onKeyReused(Invalid invalid) {
         settlingItsKey = true;
-        finishAs(decider.store.lookUp(key(), deadlineNanos).thenCompose(found -> {
+        finishAs(lookUp().thenCompose(found -> {
             if (found.committed() == null) throw new InvalidRequestException(invalid);
             return Replay.of(this, found.committed(), decider.store);
         }));
+    }
+
+    private CompletableFuture<KeyLookup> lookUp() {
+        Promise<KeyLookup> found = new Promise<>();
+        decider.store.lookUp(key(), deadlineNanos, found);
+        return found;
     }
 
     private void finishAs(CompletableFuture<Outcome<R>> result) {
@@ -185,7 +189,6 @@ public final class PendingDecision<R> extends Task {
     }
 
     private void finish(Outcome<R> result) {
-        end();
-        outcome.complete(result);
+        if (end()) outcome.complete(result);
     }
 }

@@ -1,11 +1,13 @@
 package io.kestrel.client.decision;
 
+import io.kestrel.client.flow.Promise;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayList;
@@ -30,16 +32,15 @@ final class Replay {
                 .startingAt(earlier.first())
                 .before(Position.of(earlier.last().value() + 1)));
 
-        return store.read(new Read(then, Consistency.atLeast(earlier.last())), call.deadlineNanos)
-                .thenApply(result -> {
-                    List<StoredEvent> committed =
-                            result.matches().get(now.size()).events();
-                    Verdict<R> verdict = new GroupDraft(Readings.of(now, result)).verdictOf(call.decision);
-                    return verdict instanceof Verdict.Yes<R> yes && same(yes.events(), committed)
-                            ? new Outcome.Accepted<>(
-                                    new Committed(earlier.first(), earlier.last(), true), call.conflicts)
-                            : new Outcome.KeyReused<>(committed, call.conflicts);
-                });
+        Promise<ReadResult> found = new Promise<>();
+        store.read(new Read(then, Consistency.atLeast(earlier.last())), call.deadlineNanos, found);
+        return found.thenApply(result -> {
+            List<StoredEvent> committed = result.matches().get(now.size()).events();
+            Verdict<R> verdict = new GroupDraft(Readings.of(now, result)).verdictOf(call.decision);
+            return verdict instanceof Verdict.Yes<R> yes && same(yes.events(), committed)
+                    ? new Outcome.Accepted<>(new Committed(earlier.first(), earlier.last(), true), call.conflicts)
+                    : new Outcome.KeyReused<>(committed, call.conflicts);
+        });
     }
 
     private static boolean same(List<Event> events, List<StoredEvent> committed) {

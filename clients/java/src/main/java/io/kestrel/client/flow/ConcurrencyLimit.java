@@ -16,8 +16,8 @@ public final class ConcurrencyLimit {
     public static final Refused OVERLOADED =
             new Refused("the cluster is overloaded, so the call was not sent", Duration.ofMillis(100));
 
-    /** Where it starts, and returns to when it is not used. Hundreds of clients may meet the same crowd at the same moment. */
-    static final int INITIAL = 8;
+    /** Where it starts, and returns to when it is not used. From less, a crowd would wait for it to grow. */
+    static final int INITIAL = 64;
 
     /** Slow answers do not push it below this, since they may be slow for another reason than load. */
     static final int LEAST = 32;
@@ -43,7 +43,10 @@ public final class ConcurrencyLimit {
     /** Those in flight that have started since the last review. */
     private int startedLately;
 
-    private long reviews;
+    /** Tasks that were offered and have not ended, with a place or without. */
+    int underWay;
+
+    private int reviews;
     private int inFlight;
     private long queueNanos;
     private long reviewedNanos;
@@ -84,14 +87,23 @@ public final class ConcurrencyLimit {
         return Math.max(appends.meanNanos, reads.meanNanos);
     }
 
+    public boolean hasWaiting() {
+        return !waiting.isEmpty();
+    }
+
+    public int underWay() {
+        return underWay;
+    }
+
     /** Starts the task now or in its turn, or gives it up. */
     public void offer(Task task) {
+        task.limit = this;
+        underWay++;
         if (inFlight < limit && waiting.isEmpty()) {
             start(task);
             return;
         }
-        task.queuedNanos = clock.getAsLong();
-        waiting.add(task);
+        waiting.add(task, clock.getAsLong());
         noteIfFull();
     }
 
@@ -161,7 +173,7 @@ public final class ConcurrencyLimit {
         calmPeriods = overloaded ? 0 : calmPeriods + 1;
         refusedLately = false;
         // Serving the oldest would keep every later call waiting for seconds after the load has eased.
-        while (overloaded && waiting.size() > limit) waiting.remove().giveUp(OVERLOADED);
+        while (overloaded && waiting.size() > limit) waiting.remove().task().giveUp(OVERLOADED);
         waitingBefore = waiting.size();
         served = 0;
         periodBeganNanos = reviewedNanos;
@@ -173,9 +185,9 @@ public final class ConcurrencyLimit {
         starting = true;
         try {
             while (inFlight < limit && !waiting.isEmpty()) {
-                Task task = waiting.remove();
-                if (task.isDone() || isTooLate(task)) task.giveUp(OVERLOADED);
-                else start(task);
+                FairQueue.Waiting next = waiting.remove();
+                if (next.task().isDone() || isTooLate(next)) next.task().giveUp(OVERLOADED);
+                else start(next.task());
             }
         } finally {
             starting = false;
@@ -184,17 +196,17 @@ public final class ConcurrencyLimit {
     }
 
     /** Sent with its time nearly up, it would cost the cluster as much as any other, and end as Unknown. */
-    private boolean isTooLate(Task task) {
+    private boolean isTooLate(FairQueue.Waiting next) {
         long nowNanos = clock.getAsLong();
-        long leftNanos = task.deadlineNanos - nowNanos;
-        return leftNanos < nowNanos - task.queuedNanos && leftNanos < 3 * queueNanos + TOLERATED_NANOS;
+        long leftNanos = next.task().deadlineNanos - nowNanos;
+        return leftNanos < nowNanos - next.sinceNanos() && leftNanos < 3 * queueNanos + TOLERATED_NANOS;
     }
 
     private void start(Task task) {
         mostInFlight = Math.max(mostInFlight, ++inFlight);
         startedLately++;
         task.startedAfterReview = reviews;
-        task.limit = this;
+        task.hasPlace = true;
         task.start();
     }
 

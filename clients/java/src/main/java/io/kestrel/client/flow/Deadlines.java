@@ -2,43 +2,43 @@ package io.kestrel.client.flow;
 
 import io.kestrel.model.AppendResult.Refused;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The tasks that are under way, waiting or not, so that each is ended when its time is up. */
+/**
+ * The tasks of one loop, waiting or not, so that each is ended when its time is up. A task is never looked for here: the sweep
+ * that finds the late ones drops those that are over, and most are by their first.
+ */
 public final class Deadlines {
-    /** Under a backlog some deadline is always due, and the walks must not take the time that would clear it. */
-    private static final long REST_NANOS_A_TASK = 1_000;
+    /** Under a backlog the sweeps must not take the time that would clear it. */
+    private static final long REST_NANOS_A_TASK = 250;
 
-    final Set<Task> tasks = new LinkedHashSet<>();
+    private List<Task> tasks = new ArrayList<>();
     private long dueNanos;
 
-    public int size() {
+    int size() {
         return tasks.size();
     }
 
     public void add(Task task) {
-        if (tasks.isEmpty() || task.deadlineNanos - dueNanos < 0) dueNanos = task.deadlineNanos;
-        task.deadlines = this;
         tasks.add(task);
     }
 
     public void expire(long nowNanos) {
-        if (tasks.isEmpty() || nowNanos - dueNanos < 0) return;
+        if (tasks.isEmpty() || (dueNanos != 0 && nowNanos - dueNanos < 0)) return;
+        List<Task> swept = tasks;
+        tasks = new ArrayList<>(swept.size());
         List<Task> late = new ArrayList<>();
-        long leftNanos = Long.MAX_VALUE / 2;
-        for (Task task : tasks) {
+        for (Task task : swept) {
             if (nowNanos - task.deadlineNanos >= 0) late.add(task);
-            else leftNanos = Math.min(leftNanos, task.deadlineNanos - nowNanos);
+            else if (!task.done || task.limit != null) tasks.add(task);
         }
-        dueNanos = nowNanos + Math.max(leftNanos, REST_NANOS_A_TASK * tasks.size());
+        dueNanos = nowNanos + REST_NANOS_A_TASK * tasks.size();
         giveUp(late, null);
     }
 
-    public void giveUpAll(Refused why) {
-        giveUp(List.copyOf(tasks), why);
+    public void giveUpAll(Task.Owner owner, Refused why) {
+        giveUp(tasks.stream().filter(task -> task.owner.equals(owner)).toList(), why);
     }
 
     /** Newest first: a decision's own call knows better than the decision what became of it. */

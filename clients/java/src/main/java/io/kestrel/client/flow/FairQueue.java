@@ -11,9 +11,11 @@ import java.util.PriorityQueue;
  * otherwise comes next. So a crowd on one tag keeps its order of arrival, and nobody else waits behind it.
  */
 final class FairQueue {
-    private final PriorityQueue<Task> tasks = new PriorityQueue<>(
+    record Waiting(Task task, long sinceNanos, long rank, long arrival) {}
+
+    private final PriorityQueue<Waiting> tasks = new PriorityQueue<>(
             (a, b) -> a.rank != b.rank ? Long.compare(a.rank, b.rank) : Long.compare(a.arrival, b.arrival));
-    private final Map<String, Long> lastRankOfTag = new HashMap<>();
+    private Map<String, Long> lastRankOfTag = new HashMap<>();
     private final List<String> tags = new ArrayList<>();
     private long servedRank;
     private long arrivals;
@@ -26,25 +28,25 @@ final class FairQueue {
         return tasks.isEmpty();
     }
 
-    void add(Task task) {
+    void add(Task task, long nowNanos) {
         tags.clear();
         task.addTagsTo(tags);
         long behind = servedRank;
         for (String tag : tags) behind = Math.max(behind, lastRankOfTag.getOrDefault(tag, 0L));
         Long rank = behind + 1;
         for (String tag : tags) lastRankOfTag.put(tag, rank);
-        task.rank = rank;
-        task.arrival = arrivals++;
-        tasks.add(task);
+        tasks.add(new Waiting(task, nowNanos, rank, arrivals++));
     }
 
-    Task remove() {
-        Task next = tasks.remove();
+    Waiting remove() {
+        Waiting next = tasks.remove();
         servedRank = next.rank;
         return next;
     }
 
     void forgetServedTags() {
-        lastRankOfTag.values().removeIf(rank -> rank <= servedRank);
+        // A map keeps the table of its largest crowd, and walks all of it.
+        if (tasks.isEmpty() && !lastRankOfTag.isEmpty()) lastRankOfTag = new HashMap<>();
+        else lastRankOfTag.values().removeIf(rank -> rank <= servedRank);
     }
 }

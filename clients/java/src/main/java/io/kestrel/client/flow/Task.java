@@ -1,33 +1,42 @@
 package io.kestrel.client.flow;
 
 import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Query;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A call or a decision: something that may have to wait for a place, and is answered by its deadline. */
 public abstract class Task {
+    /** The client that a task was given to. */
+    public interface Owner {
+        void admit(Task task);
+    }
+
+    public final Owner owner;
+
     /** On the scale of {@link System#nanoTime()}. */
     public final long deadlineNanos;
 
-    @Nullable
-    Deadlines deadlines;
-
-    /** Set while it has a place there. */
+    /** Set from when it is offered there until it ends. */
     @Nullable
     ConcurrencyLimit limit;
 
-    long queuedNanos;
-    long startedAfterReview;
-    long rank;
-    long arrival;
+    boolean hasPlace;
+    int startedAfterReview;
 
-    protected Task(long deadlineNanos) {
+    /** The {@link Backstop} may set it too, but only the loop gives its place back. */
+    volatile boolean done;
+
+    protected Task(Owner owner, long deadlineNanos) {
+        this.owner = owner;
         this.deadlineNanos = deadlineNanos;
     }
 
     /** Whether its caller has an answer, which another thread may have given. */
-    public abstract boolean isDone();
+    public final boolean isDone() {
+        return done;
+    }
 
     public abstract void start();
 
@@ -45,16 +54,25 @@ public abstract class Task {
      */
     public abstract void giveUp(@Nullable Refused why);
 
+    /** Answers from another thread, which cannot know what was sent. */
+    protected abstract void answerInDoubt(Unknown why);
+
     /** Lets another task have its place. It goes on without one. */
     public final void releasePlace() {
-        ConcurrencyLimit held = limit;
-        limit = null;
-        if (held != null) held.onReleased(this);
+        if (!hasPlace || limit == null) return;
+        hasPlace = false;
+        limit.onReleased(this);
     }
 
-    /** It is over. */
-    public final void end() {
-        if (deadlines != null) deadlines.tasks.remove(this);
-        releasePlace();
+    /** It is over. Returns false if it was already, and so has been answered. */
+    public final boolean end() {
+        boolean first = !done;
+        if (first) done = true;
+        ConcurrencyLimit offeredTo = limit;
+        if (offeredTo == null) return first;
+        limit = null;
+        offeredTo.underWay--;
+        if (hasPlace) offeredTo.onReleased(this);
+        return first;
     }
 }

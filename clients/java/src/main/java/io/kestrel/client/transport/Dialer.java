@@ -1,12 +1,14 @@
 package io.kestrel.client.transport;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
@@ -26,10 +28,22 @@ public final class Dialer {
     private static final Executor LOOK_UPS =
             Executors.newCachedThreadPool(new DefaultThreadFactory("kestrel-names", true));
 
-    /** With less than the usual message, each would take a second read. */
-    private static final int LEAST_READ_BYTES = 4 << 10;
+    private static final class ReadBuffers extends DefaultMaxMessagesRecvByteBufAllocator {
+        @Override
+        public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+                @Override
+                public ByteBuf allocate(ByteBufAllocator pool) {
+                    return SpareBuffer.FOR_READING.take(pool, guess());
+                }
 
-    private static final int MOST_READ_BYTES = 128 << 10;
+                @Override
+                public int guess() {
+                    return SpareBuffer.BYTES;
+                }
+            };
+        }
+    }
 
     private final EventLoop loop;
     private final Class<? extends Channel> socketType;
@@ -98,9 +112,7 @@ public final class Dialer {
                 .channel(socketType)
                 .disableResolver()
                 .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new AdaptiveRecvByteBufAllocator(LEAST_READ_BYTES, LEAST_READ_BYTES, MOST_READ_BYTES))
+                .option(ChannelOption.RECVBUF_ALLOCATOR, new ReadBuffers())
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 // Our end may be given the port of a node on this machine that is down, and must not keep it out.
                 .option(ChannelOption.SO_REUSEADDR, true)

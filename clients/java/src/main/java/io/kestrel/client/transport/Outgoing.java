@@ -30,6 +30,10 @@ final class Outgoing {
 
     void moveTo(ByteBuf out, int count) {
         int end = offset + count;
+        if (offset == -PREFIX_BYTES && end >= 0) {
+            out.writeByte(0).writeInt(length);
+            offset = 0;
+        }
         for (; offset < Math.min(0, end); offset++) out.writeByte((int) ((long) length >>> (-8 * (offset + 1))));
         if (end > offset) out.writeBytes(bytes, offset, end - offset);
         offset = end;

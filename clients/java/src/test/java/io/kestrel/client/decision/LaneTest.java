@@ -2,6 +2,8 @@ package io.kestrel.client.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.flow.Receiver;
+import io.kestrel.client.flow.Task;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
@@ -46,22 +48,22 @@ class LaneTest implements Store {
     }
 
     @Override
-    public CompletableFuture<List<AppendResult>> append(Group group, long deadlineNanos) {
-        return answers;
+    public void append(Group group, boolean abandons, long deadlineNanos, Receiver<List<AppendResult>> receiver) {
+        answers.thenAccept(receiver::onAnswer);
     }
 
     @Override
-    public CompletableFuture<ReadResult> read(Read read, long deadlineNanos) {
-        return CompletableFuture.completedFuture(new ReadResult(Position.START, List.of(Matches.counted(0))));
+    public void read(Read read, long deadlineNanos, Receiver<ReadResult> receiver) {
+        receiver.onAnswer(new ReadResult(Position.START, List.of(Matches.counted(0))));
     }
 
     @Override
-    public CompletableFuture<AppendResult> abandon(String key, long deadlineNanos) {
+    public void lookUp(String key, long deadlineNanos, Receiver<KeyLookup> receiver) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public CompletableFuture<KeyLookup> lookUp(String key, long deadlineNanos) {
+    public void admit(Task task) {
         throw new UnsupportedOperationException();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.AppendResult.Unknown;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,7 @@ class ConcurrencyLimitTest {
         assertThat(sent).hasSize(ConcurrencyLimit.INITIAL);
 
         int answered = 0;
-        for (int roundTrip = 0; roundTrip < 13; roundTrip++) answered += answerAll(1, 1);
+        for (int roundTrip = 0; roundTrip < 10; roundTrip++) answered += answerAll(1, 1);
 
         assertThat(answered).isEqualTo(50_000);
     }
@@ -47,7 +48,7 @@ class ConcurrencyLimitTest {
     @Test
     void aCrowdKeepsItsOrderAndNobodyElseWaitsBehindIt() {
         List<Task> crowd = new ArrayList<>();
-        for (int i = 0; i < 100; i++) crowd.add(new Plain(TIMEOUT.toNanos(), "fan:" + i, "promo:VIP"));
+        for (int i = 0; i < 800; i++) crowd.add(new Plain(TIMEOUT.toNanos(), "fan:" + i, "promo:VIP"));
         crowd.forEach(limit::offer);
         Task bystander = new Plain(TIMEOUT.toNanos(), "fan:other");
         limit.offer(bystander);
@@ -82,14 +83,14 @@ class ConcurrencyLimitTest {
 
     @Test
     void callsThatAreHeldForTheirTurnGiveUpTheirPlacesWhileOthersAreAnswered() {
-        offer(125);
+        offer(1_000);
 
         for (int review = 0; review < 5; review++) {
             limit.onAnswer(true, MILLI);
             pass(100);
         }
 
-        assertThat(sent).hasSize(125);
+        assertThat(sent).hasSize(1_000);
     }
 
     @Test
@@ -337,7 +338,7 @@ class ConcurrencyLimitTest {
         private final List<String> tags;
 
         Plain(long deadlineNanos, String... tags) {
-            super(deadlineNanos);
+            super(Task::start, deadlineNanos);
             this.tags = List.of(tags);
         }
 
@@ -347,8 +348,8 @@ class ConcurrencyLimitTest {
         }
 
         @Override
-        public boolean isDone() {
-            return false;
+        protected void answerInDoubt(Unknown why) {
+            throw new UnsupportedOperationException();
         }
 
         @Override
