@@ -303,7 +303,7 @@ public final class Healing implements AutoCloseable {
 
     private long scrub(Scrubber scrubber, ScrubRate pace, ScrubBookmark bookmark) {
         try {
-            scrubber.pass(new ReadThrottle(pace, pace::restFactor, () -> stopping), bookmark);
+            scrubber.pass(new ReadThrottle(pace, pace::restFactor, () -> stopping), bookmark, pace::isRush);
             pace.onPassEnded();
         } catch (CancellationException stopped) {
             return Loop.UNTIL_SIGNALLED;

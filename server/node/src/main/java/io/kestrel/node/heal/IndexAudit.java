@@ -9,7 +9,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.BatchCursor;
-import io.kestrel.node.work.ReadThrottle;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +32,9 @@ final class IndexAudit implements AutoCloseable {
 
     private @Nullable BatchCursor batches;
     private boolean hadRoom;
+    private boolean isDue;
+    /** Where the files of this index ended when it last passed, or -1. */
+    private long passedThrough = -1;
 
     /** @param durableIndex the last entry that is both committed and in {@code log} */
     IndexAudit(SegmentLog log, LongSupplier durableIndex, KnownMismatches mismatches) {
@@ -42,16 +45,17 @@ final class IndexAudit implements AutoCloseable {
     }
 
     /**
-     * Reads about so many bytes more, unless it has finished with this index. After an exception it begins again.
+     * Reads a little more, and returns whether there is more to read of this index. After an exception it begins again.
      *
      * @throws DamagedIndexException if the index differs from the log
      */
     @SuppressWarnings("ReferenceEquality")
-    void advance(EventIndex open, long bytes, ReadThrottle throttle) {
+    boolean advance(EventIndex open, LongConsumer onBytesRead) {
         try {
-            if (open != index) begin(open);
-            for (long before = throttle.bytes(); scan != null && throttle.bytes() - before < bytes; )
-                throttle.accept(step(scan));
+            if (open != index) passedThrough = -1;
+            if (open != index || isDue) begin(open);
+            if (scan != null) onBytesRead.accept(step(scan));
+            return scan != null;
         } catch (RuntimeException failure) {
             close();
             // It may have been this digest whose bit flipped.
@@ -60,8 +64,19 @@ final class IndexAudit implements AutoCloseable {
         }
     }
 
+    /** Has the next {@link #advance} begin another audit, unless one is under way. */
+    void repeat() {
+        isDue = scan == null;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean hasPassedAllOf(EventIndex open) {
+        return open == index && open.flushedThrough() == passedThrough;
+    }
+
     private void begin(EventIndex open) {
         close();
+        isDue = false;
         index = open;
         hadRoom = log.hasRoom();
         scan = open.scanContents(mismatch -> mismatches.isTheLogs(mismatch, open));
@@ -85,7 +100,10 @@ final class IndexAudit implements AutoCloseable {
             return batch.bytes().length;
         }
         // Otherwise the index is ahead of this log, or is of another. The indexer uses no such index.
-        if (digested.equals(contents.head())) contents.requireDigest(digest.value());
+        if (digested.equals(contents.head())) {
+            contents.requireDigest(digest.value());
+            passedThrough = digested.position();
+        }
         endScan();
         return 0;
     }

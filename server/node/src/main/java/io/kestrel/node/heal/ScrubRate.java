@@ -13,6 +13,7 @@ final class ScrubRate implements LongSupplier {
     private static final int HURRIED_PASSES = 2;
 
     private static final long QUIET_EVENTS_PER_SECOND = 2_000;
+    private static final long RUSH_EVENTS_PER_SECOND = 20_000;
     private static final long SECOND_NANOS = 1_000_000_000;
 
     private final long usualBytesPerSecond;
@@ -22,6 +23,7 @@ final class ScrubRate implements LongSupplier {
     private long lookedNanos;
     private long lookedHead;
     private boolean quiet;
+    private boolean rush;
 
     ScrubRate(long usualBytesPerSecond, LongSupplier head, LongSupplier nanos) {
         this.usualBytesPerSecond = usualBytesPerSecond;
@@ -38,6 +40,7 @@ final class ScrubRate implements LongSupplier {
         if (elapsedNanos >= SECOND_NANOS) {
             long grown = head.getAsLong() - lookedHead;
             quiet = grown < QUIET_EVENTS_PER_SECOND * (elapsedNanos / SECOND_NANOS);
+            rush = grown >= RUSH_EVENTS_PER_SECOND * (elapsedNanos / SECOND_NANOS);
             if (!quiet) hurriedPassesLeft = HURRIED_PASSES;
             lookedNanos += elapsedNanos;
             lookedHead += grown;
@@ -48,6 +51,11 @@ final class ScrubRate implements LongSupplier {
     /** It works for at most a tenth of the time. That would halve the hurried rate, so then it may work for a third. */
     int restFactor() {
         return hurries() ? 2 : 9;
+    }
+
+    /** As of the last time that it was asked for the rate. */
+    boolean isRush() {
+        return rush;
     }
 
     private boolean hurries() {

@@ -10,6 +10,7 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.repair.LogRepair;
+import io.kestrel.node.heal.AuditBudget.Share;
 import io.kestrel.node.heal.ScrubBookmark.Place;
 import io.kestrel.node.state.Indexer;
 import io.kestrel.node.work.ReadThrottle;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,8 +35,10 @@ final class Scrubber {
 
     private final Incidents incidents;
     private final KnownMismatches mismatches;
-    /** For the passes in the background. */
+    /** It goes on beside the passes in the background, and may last several of them. */
     private final IndexAudit audit;
+
+    private final AuditBudget auditBudget = new AuditBudget(System::nanoTime);
 
     Scrubber(SegmentLog log, Consensus consensus, Indexer indexer, Incidents incidents) {
 
@@ -48,31 +52,44 @@ final class Scrubber {
 
     /** One pass over every checksum. Returns what it found wrong. */
     List<String> pass(ReadThrottle throttle) {
-        return pass(throttle, Optional.empty(), _ -> {}, null);
+        return pass(throttle, Optional.empty(), _ -> {});
     }
 
     /** The same, from where an unfinished one had got to, and with an audit of the index beside it. */
-    List<String> pass(ReadThrottle throttle, ScrubBookmark bookmark) {
-        try (audit) {
-            return pass(throttle, bookmark.take(), bookmark::reached, audit);
-        }
+    void pass(ReadThrottle throttle, ScrubBookmark bookmark, BooleanSupplier isRush) {
+        audit.repeat();
+        pass(throttle, bookmark.take(), place -> {
+            bookmark.reached(place);
+            throttle.excluding(() ->
+                    checkSoundIndex(open -> auditForAWhile(open, isRush.getAsBoolean(), throttle), new ArrayList<>()));
+        });
+    }
+
+    private void auditForAWhile(EventIndex index, boolean isRush, ReadThrottle throttle) {
+        Share forNewFiles = isRush ? Share.IN_A_RUSH : Share.USUAL;
+        auditBudget.spend(
+                audit.hasPassedAllOf(index) ? Share.FOR_A_REPEAT : forNewFiles,
+                () -> audit.advance(index, _ -> throttle.requireWanted()));
     }
 
     /** Holds the index against the whole log, adding to {@code found}. Returns false if something got in the way. */
     boolean auditIndex(ReadThrottle throttle, List<String> found) {
         try (var afresh = new IndexAudit(log, consensus::durableIndex, mismatches)) {
-            return advance(afresh, Long.MAX_VALUE, throttle, found);
+            return checkSoundIndex(
+                    open -> {
+                        while (afresh.advance(open, throttle)) {}
+                    },
+                    found);
         }
     }
 
-    private boolean advance(IndexAudit audit, long bytes, ReadThrottle throttle, List<String> found) {
+    private boolean checkSoundIndex(Consumer<EventIndex> check, List<String> found) {
         EventIndex index = indexer.index();
         if (index == null || index.damage() != null) return true;
-        return checkIndex(index, open -> audit.advance(open, bytes, throttle), found);
+        return checkIndex(index, check, found);
     }
 
-    private List<String> pass(
-            ReadThrottle throttle, Optional<Place> start, Consumer<Place> progress, @Nullable IndexAudit audit) {
+    private List<String> pass(ReadThrottle throttle, Optional<Place> start, Consumer<Place> afterEachFile) {
         List<String> found = new ArrayList<>(consensus.mendFiles());
         log.repair().mendSegmentDigests().ifPresent(found::add);
         log.anchor().mend().ifPresent(found::add);
@@ -93,11 +110,9 @@ final class Scrubber {
                 LogRepair.Scrubbed segment = scrubSegment(place.entry(), throttle, found);
                 order.onSegment(segment.firstIndex(), segment.lastIndex(), throttle.bytes() - before, log.lastIndex());
             }
-            progress.accept(order.place());
+            afterEachFile.accept(order.place());
             index = listIndex(index, order, start, found);
-            if (audit != null) advance(audit, throttle.bytes() - before, throttle, found);
         }
-        if (audit != null) advance(audit, Long.MAX_VALUE, throttle, found);
         incidents.scrubPasses.incrementAndGet();
         incidents.scrubbedBytes.addAndGet(throttle.bytes());
         return found;

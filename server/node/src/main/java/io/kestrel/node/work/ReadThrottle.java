@@ -35,13 +35,25 @@ public final class ReadThrottle implements LongConsumer {
         long forBytesNanos = (long) (1e9 * (double) bytesRead / (double) bytesPerSecond.getAsLong());
         long forWorkNanos = restFactor.getAsInt() * Math.min(nowNanos - resumedNanos, LONGEST_NAP_NANOS);
         paidUntilNanos = Math.max(paidUntilNanos, nowNanos) + Math.max(forBytesNanos, forWorkNanos);
-        while (!stopping.getAsBoolean()) {
+        while (true) {
+            requireWanted();
             resumedNanos = System.nanoTime();
             long ahead = paidUntilNanos - resumedNanos;
             if (ahead < SHORTEST_NAP_NANOS) return;
             LockSupport.parkNanos(Math.min(ahead, LONGEST_NAP_NANOS));
         }
-        throw new CancellationException("the reading is no longer wanted");
+    }
+
+    /** @throws CancellationException once {@code stopping} says so */
+    public void requireWanted() {
+        if (stopping.getAsBoolean()) throw new CancellationException("the reading is no longer wanted");
+    }
+
+    /** Runs work that has a pace of its own, and so earns no rest here. */
+    public void excluding(Runnable work) {
+        long beganNanos = System.nanoTime();
+        work.run();
+        resumedNanos += System.nanoTime() - beganNanos;
     }
 
     public long bytes() {

@@ -35,6 +35,14 @@ class ScrubRateTest {
         assertThat(pace.restFactor()).isEqualTo(9);
     }
 
+    @Test
+    void aSteadyLoadIsNoRush() {
+        afterASecondOf(200_000);
+        assertThat(pace.isRush()).isTrue();
+        afterASecondOf(10_000);
+        assertThat(pace.isRush()).isFalse();
+    }
+
     private long afterASecondOf(long events) {
         head += events;
         nanos += 1_000_000_000;
