@@ -42,6 +42,14 @@ record PeerTransport(VoterContext context, StepRunner steps, Supplier<PeerStatus
     }
 
     @Override
+    public void announce(Heartbeat heartbeat) {
+        steps.afterwards(() -> {
+            if (context.addresses().of(heartbeat.addressee()) instanceof String address)
+                context.network().tell(address, Lane.CONTROL, ConsensusServices.HEARTBEAT, heartbeat.toBytes());
+        });
+    }
+
+    @Override
     public void askStatus(String peer, Consumer<@Nullable PeerStatus> onStatus) {
         steps.afterwards(() -> askStatusAt(context.addressOf(peer))
                 .whenComplete((status, _) -> steps.run(() -> onStatus.accept(status))));

@@ -1,21 +1,15 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.peer.PeerSocket;
 import io.kestrel.consensus.peer.Sockets;
-import java.io.FilterInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.net.SocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 
 /** Real sockets on which a direction between two addresses can be made to swallow everything, as a cut cable would. */
 public final class Wires {
@@ -69,76 +63,55 @@ public final class Wires {
 
     /** Both directions are policed at the end that connects, which knows both addresses. */
     public Sockets socketsOf(String address) {
-        return new Sockets() {
-            @Override
-            public ServerSocket newListener() throws IOException {
-                return new ServerSocket();
-            }
-
-            @Override
-            public Socket newSocket() {
-                return new CuttableSocket(address);
-            }
-        };
+        return (connected, outgoing) -> outgoing ? new CuttableSocket(address, connected) : connected;
     }
 
-    private final class CuttableSocket extends Socket {
+    private final class CuttableSocket extends PeerSocket.Layer {
         private final String local;
-        private String remote = "";
+        private final String remote;
+        private volatile boolean closed;
 
-        CuttableSocket(String local) {
-            super(java.net.Proxy.NO_PROXY);
+        CuttableSocket(String local, PeerSocket connected) {
+            super(connected);
             this.local = local;
+            remote = "127.0.0.1:" + connected.peerAddress().getPort();
         }
 
         @Override
-        public void connect(SocketAddress target) throws IOException {
-            remote = "127.0.0.1:" + ((InetSocketAddress) target).getPort();
-            super.connect(target);
+        public int read(ByteBuffer into) throws IOException {
+            int read = below.read(into);
+            while (isCut(remote, local)) nap();
+            while (deaf.contains(local)) nap();
+            LockSupport.parkNanos(delays.getOrDefault(local, Duration.ZERO).toNanos());
+            return read;
         }
 
         @Override
-        public InputStream getInputStream() throws IOException {
-            return new FilterInputStream(super.getInputStream()) {
-                @Override
-                public int read(byte[] bytes, int offset, int length) throws IOException {
-                    int read = in.read(bytes, offset, length);
-                    waitWhileCut(remote, local);
-                    waitWhile(() -> deaf.contains(local));
-                    LockSupport.parkNanos(
-                            delays.getOrDefault(local, Duration.ZERO).toNanos());
-                    return read;
-                }
-            };
+        public boolean write(ByteBuffer bytes) throws IOException {
+            boolean isTooLarge =
+                    bytes.remaining() > PACKET_BYTES && (blackHoles.contains(local) || starved.contains(remote));
+            return !isCut(local, remote) && !isTooLarge && below.write(bytes);
         }
 
         @Override
-        public OutputStream getOutputStream() throws IOException {
-            OutputStream out = super.getOutputStream();
-            return new OutputStream() {
-                @Override
-                public void write(int value) throws IOException {
-                    write(new byte[] {(byte) value}, 0, 1);
-                }
-
-                @Override
-                public void write(byte[] bytes, int offset, int length) throws IOException {
-                    waitWhileCut(local, remote);
-                    waitWhile(() -> length > PACKET_BYTES && (blackHoles.contains(local) || starved.contains(remote)));
-                    out.write(bytes, offset, length);
-                }
-            };
+        public void awaitRoom() throws IOException {
+            nap();
+            below.awaitRoom();
         }
 
-        private void waitWhileCut(String from, String to) throws IOException {
-            waitWhile(() -> cuts.contains(List.of(from, to)) || shut.contains(remote));
+        @Override
+        public void close() {
+            closed = true;
+            below.close();
         }
 
-        private void waitWhile(BooleanSupplier blocked) throws IOException {
-            while (blocked.getAsBoolean()) {
-                if (isClosed()) throw new IOException("closed while cut");
-                LockSupport.parkNanos(2_000_000);
-            }
+        private boolean isCut(String from, String to) {
+            return cuts.contains(List.of(from, to)) || shut.contains(remote);
+        }
+
+        private void nap() throws IOException {
+            if (closed) throw new IOException("closed while cut");
+            LockSupport.parkNanos(2_000_000);
         }
     }
 }

@@ -1,12 +1,9 @@
 package io.kestrel.node;
 
+import io.kestrel.consensus.peer.PeerSocket;
 import io.kestrel.consensus.peer.Sockets;
-import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.net.Proxy;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.nio.ByteBuffer;
 
 /** Real sockets on which large calls to one node fail. Small calls pass, and so do the answers to its own calls. */
 final class StarvingSockets implements Sockets {
@@ -23,23 +20,14 @@ final class StarvingSockets implements Sockets {
     }
 
     @Override
-    public ServerSocket newListener() throws IOException {
-        return new ServerSocket();
-    }
-
-    @Override
-    public Socket newSocket() {
-        return new Socket(Proxy.NO_PROXY) {
+    public PeerSocket over(PeerSocket connected, boolean outgoing) {
+        if (!outgoing) return connected;
+        String port = ":" + connected.peerAddress().getPort();
+        return new PeerSocket.Layer(connected) {
             @Override
-            public OutputStream getOutputStream() throws IOException {
-                String port = ":" + getPort();
-                return new FilterOutputStream(super.getOutputStream()) {
-                    @Override
-                    public void write(byte[] bytes, int offset, int length) throws IOException {
-                        if (length > LARGE_BYTES && starved.endsWith(port)) throw new IOException("too large");
-                        out.write(bytes, offset, length);
-                    }
-                };
+            public boolean write(ByteBuffer bytes) throws IOException {
+                if (bytes.remaining() > LARGE_BYTES && starved.endsWith(port)) throw new IOException("too large");
+                return below.write(bytes);
             }
         };
     }

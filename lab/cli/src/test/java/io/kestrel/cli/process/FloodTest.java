@@ -8,6 +8,7 @@ import io.kestrel.consensus.peer.Sockets;
 import io.kestrel.gateway.access.Grant;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
@@ -109,7 +110,7 @@ class FloodTest extends SecureProcessTest {
     }
 
     private Socket connect(String address) throws IOException {
-        Socket socket = closedAfterwards(Sockets.PLAIN.newSocket());
+        Socket socket = closedAfterwards(new Socket(Proxy.NO_PROXY));
         InetSocketAddress target = Sockets.resolve(address);
         socket.connect(target);
         socket.setSoTimeout((int) PATIENCE.toMillis());

@@ -13,10 +13,12 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.consensus.peer.MutualTls;
 import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.consensus.peer.Sockets;
+import io.kestrel.consensus.peer.TcpSocket;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.AppendResult;
 import java.io.IOException;
-import java.net.Socket;
+import java.io.InputStream;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -30,7 +32,7 @@ class TlsTest extends SecureProcessTest {
     private static final List<String> HERE = List.of("127.0.0.1");
 
     private interface Handshake {
-        Socket over(Socket connected) throws IOException;
+        InputStream over(SocketChannel connected) throws IOException;
     }
 
     @Test
@@ -67,10 +69,13 @@ class TlsTest extends SecureProcessTest {
         assertThat(greetingTo(holding(member, name))).contains(name);
         assertThat(greetingTo(holding(neighbour, "neighbour"))).isEmpty();
         assertThat(greetingTo(holding(forger, name))).isEmpty();
-        assertThat(greetingTo(
-                        socket -> secrets().trust().getSocketFactory().createSocket(socket, "127.0.0.1", 0, true)))
+        assertThat(greetingTo(socket -> secrets()
+                        .trust()
+                        .getSocketFactory()
+                        .createSocket(socket.socket(), "127.0.0.1", 0, true)
+                        .getInputStream()))
                 .isEmpty();
-        assertThat(greetingTo(socket -> socket)).doesNotContain(name);
+        assertThat(greetingTo(socket -> socket.socket().getInputStream())).doesNotContain(name);
         await("a warning", () -> first().output().contains("No TLS with the peer"));
     }
 
@@ -168,15 +173,17 @@ class TlsTest extends SecureProcessTest {
 
     /** It accepts the node as one of its cluster, so that any refusal is the node's own. */
     private Handshake holding(Path folder, String itsCluster) {
-        return socket -> new MutualTls(NodeCertificate.load(folder, itsCluster), cluster.name()).secure(socket, true);
+        return socket -> new MutualTls(NodeCertificate.load(folder, itsCluster), cluster.name())
+                .over(new TcpSocket(socket), true)
+                .input();
     }
 
     /** A node speaks first, so this is all that it would tell such a caller. */
     private String greetingTo(Handshake handshake) {
         var heard = new StringBuilder();
-        try (Socket socket = Sockets.PLAIN.newSocket()) {
+        try (SocketChannel socket = SocketChannel.open()) {
             socket.connect(Sockets.resolve(first().spec().peer()));
-            var in = handshake.over(socket).getInputStream();
+            var in = handshake.over(socket);
             for (int next = in.read(); next >= 0; next = in.read()) heard.append((char) next);
         } catch (IOException _) {
             // Every such connection ends by being cut.

@@ -7,11 +7,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.consensus.peer.MutualTls;
 import io.kestrel.consensus.peer.NodeCertificate;
+import io.kestrel.consensus.peer.PeerSocket;
+import io.kestrel.consensus.peer.TcpSocket;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -23,40 +27,41 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Peer connections with either library at either end. It lies in this module because certificates are made here. */
+@Timeout(120)
 class MutualTlsTest {
     private static final String CLUSTER = "tickets";
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
-    private final List<Socket> sockets = new ArrayList<>();
+    private final List<TcpSocket> sockets = new ArrayList<>();
 
     @TempDir
     Path dir;
 
     private Secrets secrets;
-    private ServerSocket listener;
+    private ServerSocketChannel listener;
 
-    private record Ends(Future<Socket> caller, Future<Socket> callee) {}
+    private record Ends(Future<PeerSocket> caller, Future<PeerSocket> callee) {}
 
     @BeforeEach
     void listen() throws IOException {
         assumeTrue(OpenSsl.isAvailable());
         secrets = Secrets.openOrCreate(dir.resolve("own"));
-        listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        listener = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
 
     @AfterEach
     void close() throws IOException {
-        for (Socket socket : sockets) socket.close();
+        for (PeerSocket socket : sockets) socket.close();
         if (listener != null) listener.close();
         threads.shutdownNow();
     }
@@ -67,11 +72,13 @@ class MutualTlsTest {
         var tls = new MutualTls(certificate(secrets, CLUSTER, "n1"), CLUSTER);
         Ends ends = connect(tls, tls);
 
-        assertThat(List.of(ends.caller.get(), ends.callee.get())).noneMatch(SSLSocket.class::isInstance);
+        assertThat(tls.usesBoringSsl()).isTrue();
+        ends.caller.get().writeFully(ByteBuffer.wrap(new byte[] {7}));
+        assertThat(ends.callee.get().input().read()).isEqualTo(7);
     }
 
     @ParameterizedTest
-    @CsvSource({"true,true", "true,false", "false,true"})
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
     void bothEndsWriteMoreThanTheSocketsHoldWhileTheyRead(boolean callerIsBoring, boolean calleeIsBoring)
             throws Exception {
         var caller = new MutualTls(certificate(secrets, CLUSTER, "n1"), CLUSTER, callerIsBoring);
@@ -83,12 +90,12 @@ class MutualTlsTest {
         for (int session = 0; session < 2; session++) {
             Ends ends = connect(caller, callee);
             List<Future<byte[]>> heard = new ArrayList<>();
-            for (Socket end : List.of(ends.caller.get(), ends.callee.get())) {
+            for (PeerSocket end : List.of(ends.caller.get(), ends.callee.get())) {
                 var _ = threads.submit(() -> {
-                    end.getOutputStream().write(bytes);
+                    end.writeFully(ByteBuffer.wrap(bytes));
                     return null;
                 });
-                heard.add(threads.submit(() -> end.getInputStream().readNBytes(bytes.length)));
+                heard.add(threads.submit(() -> end.input().readNBytes(bytes.length)));
             }
             for (Future<byte[]> each : heard)
                 assertThat(Arrays.mismatch(each.get(), bytes)).isEqualTo(-1);
@@ -123,21 +130,21 @@ class MutualTlsTest {
         System.arraycopy(forged, 0, forged, 105, 105);
 
         for (byte[] bytes : List.of(oversized, forged)) {
-            Socket callee = connect(tls, tls).callee.get();
-            sockets.get(sockets.size() - 2).getOutputStream().write(bytes);
-            assertThatThrownBy(callee.getInputStream()::read).isInstanceOf(SSLException.class);
+            PeerSocket callee = connect(tls, tls).callee.get();
+            sockets.get(sockets.size() - 2).writeFully(ByteBuffer.wrap(bytes));
+            assertThatThrownBy(callee.input()::read).isInstanceOf(SSLException.class);
         }
     }
 
     @Test
     void anEngineThatWasFreedFailsItsWriter() throws Exception {
         var tls = new MutualTls(certificate(secrets, CLUSTER, "n1"), CLUSTER);
-        Socket caller = connect(tls, tls).caller.get();
+        PeerSocket caller = connect(tls, tls).caller.get();
 
         caller.close();
         caller.close();
 
-        assertThatThrownBy(() -> caller.getOutputStream().write(1)).isInstanceOf(SSLException.class);
+        assertThatThrownBy(() -> caller.write(ByteBuffer.allocate(1))).isInstanceOf(SSLException.class);
     }
 
     private static NodeCertificate certificate(Secrets authority, String cluster, String node) {
@@ -145,14 +152,17 @@ class MutualTlsTest {
     }
 
     private Ends connect(MutualTls caller, MutualTls callee) throws IOException {
-        var outgoing = new Socket(listener.getInetAddress(), listener.getLocalPort());
-        Socket incoming = listener.accept();
-        for (Socket socket : List.of(outgoing, incoming)) {
-            socket.setSoTimeout(20_000);
-            sockets.add(socket);
-        }
-        return new Ends(
-                threads.submit(() -> caller.secure(outgoing, true)),
-                threads.submit(() -> callee.secure(incoming, false)));
+        var outgoing = new TcpSocket(SocketChannel.open(listener.getLocalAddress()));
+        var incoming = new TcpSocket(listener.accept());
+        sockets.addAll(List.of(outgoing, incoming));
+        return new Ends(handshake(caller, outgoing, true), handshake(callee, incoming, false));
+    }
+
+    private Future<PeerSocket> handshake(MutualTls tls, TcpSocket socket, boolean outgoing) {
+        return threads.submit(() -> {
+            PeerSocket secured = tls.over(socket, outgoing);
+            socket.stopBlocking();
+            return secured;
+        });
     }
 }

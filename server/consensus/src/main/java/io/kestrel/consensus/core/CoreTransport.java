@@ -18,4 +18,9 @@ public interface CoreTransport {
 
     /** The same, with an answer that is as large. */
     void echo(String peer, Consumer<Boolean> onAnswered);
+
+    /** Sends a heartbeat whose response nobody needs. */
+    default void announce(Heartbeat heartbeat) {
+        send(heartbeat, _ -> {});
+    }
 }

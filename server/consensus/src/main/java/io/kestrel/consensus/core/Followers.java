@@ -53,6 +53,14 @@ final class Followers {
         }
     }
 
+    /** Learners serve nobody, and wait for the next heartbeat. */
+    void announce(long commitIndex) {
+        for (String voter : env.raft().voters().all()) {
+            if (!voter.equals(env.id()))
+                env.transport().announce(new Heartbeat(env.id(), voter, campaign.term(), commitIndex, false));
+        }
+    }
+
     void send(String peer, long commitIndex, Consumer<@Nullable HeartbeatResponse> onResponse) {
         send(peer, commitIndex, false, onResponse);
     }

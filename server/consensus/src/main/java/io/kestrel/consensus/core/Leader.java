@@ -79,9 +79,14 @@ final class Leader {
             stepDown(stepDown);
     }
 
-    /** Tells followers of a commit at once, unless a later entry is on its way and will. */
+    /**
+     * Tells followers of a commit at once, since their clients wait to read it. Every entry that is sent tells them too. So with
+     * several in flight this is left out: then entries leave several times in a round trip, and the last one's commit is told.
+     */
     void onApplied(long index) {
-        if (env.raft().lastIndex() == index) sendHeartbeats();
+        if (env.raft().lastIndex() > index + 1) return;
+        long commitIndex = ownCommitIndex();
+        if (isCurrent()) followers.announce(commitIndex);
     }
 
     private void sendHeartbeats() {

@@ -3,10 +3,6 @@ package io.kestrel.consensus.peer;
 import io.netty.util.ReferenceCountUtil;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.Socket;
-import java.net.SocketImpl;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLEngine;
@@ -16,28 +12,28 @@ import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 
-/**
- * BoringSSL's engine over a blocking socket. One thread may read while another writes, and neither waits for the other's
- * socket. Only the two streams are of use.
- */
-final class EngineSocket extends Socket {
+/** TLS on top of a socket. */
+final class EngineSocket extends PeerSocket.Layer {
+    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
     private final SSLEngine engine;
-    private final Socket connected;
+    private final int recordBytes;
     private final ByteBuffer received;
     private final ByteBuffer decrypted;
+    /** What the socket has not taken yet. Guarded by this, since the reader may have to answer the peer's engine. */
     private final ByteBuffer encrypted;
+
     private final AtomicBoolean released = new AtomicBoolean();
     private volatile boolean established;
 
-    EngineSocket(SSLEngine engine, Socket connected) throws IOException {
-        super((SocketImpl) null);
+    EngineSocket(SSLEngine engine, PeerSocket connected) {
+        super(connected);
         this.engine = engine;
-        this.connected = connected;
-        int recordBytes = engine.getSession().getPacketBufferSize();
+        recordBytes = engine.getSession().getPacketBufferSize();
         received = ByteBuffer.allocate(recordBytes).flip();
         decrypted = ByteBuffer.allocate(recordBytes).flip();
         // The engine may put a message of its own before a record.
-        encrypted = ByteBuffer.allocate(2 * recordBytes);
+        encrypted = ByteBuffer.allocate(2 * recordBytes).flip();
     }
 
     void handshake() throws IOException {
@@ -56,56 +52,58 @@ final class EngineSocket extends Socket {
     }
 
     @Override
-    public InputStream getInputStream() {
-        return new InputStream() {
-            @Override
-            public int read() throws IOException {
-                return fill() ? Byte.toUnsignedInt(decrypted.get()) : -1;
-            }
-
-            @Override
-            public int read(byte[] into, int offset, int length) throws IOException {
-                if (length == 0) return 0;
-                if (!fill()) return -1;
-                int count = Math.min(length, decrypted.remaining());
-                decrypted.get(into, offset, count);
-                return count;
-            }
-        };
+    public int read(ByteBuffer into) throws IOException {
+        if (!fill()) return -1;
+        int count = Math.min(into.remaining(), decrypted.remaining());
+        into.put(decrypted.array(), decrypted.position(), count);
+        decrypted.position(decrypted.position() + count);
+        return count;
     }
 
     @Override
-    public OutputStream getOutputStream() {
-        return new OutputStream() {
-            @Override
-            public void write(int one) throws IOException {
-                write(new byte[] {(byte) one});
-            }
-
-            @Override
-            public void write(byte[] bytes, int offset, int length) throws IOException {
-                for (ByteBuffer plain = ByteBuffer.wrap(bytes, offset, length); plain.hasRemaining(); ) send(plain);
-            }
-        };
+    public synchronized boolean write(ByteBuffer plain) throws IOException {
+        while (below.write(encrypted)) {
+            if (!plain.hasRemaining()) return true;
+            do encrypt(plain);
+            while (plain.hasRemaining() && encrypted.remaining() <= recordBytes);
+        }
+        return false;
     }
 
-    /** Frees the engine's native memory, after which both streams fail. It sends nothing, and leaves the socket open. */
+    /** It also frees the engine's native memory. */
     @Override
     public void close() {
+        below.close();
         if (!released.getAndSet(true)) ReferenceCountUtil.release(engine);
     }
 
-    /** After a failed handshake the engine first gives its alert, and throws the reason when it is asked again. */
+    /** After a failed handshake BoringSSL first gives its alert, and throws the reason when it is asked again. */
     private void sendOwnMessages() throws IOException {
-        do send(ByteBuffer.allocate(0));
-        while (encrypted.position() > 0 && !established);
+        for (boolean more = true; more; ) {
+            more = encrypt(NOTHING) > 0 && !established;
+            writeFully(NOTHING);
+        }
     }
 
-    private void send(ByteBuffer plain) throws IOException {
-        SSLEngineResult result = note(engine.wrap(plain, encrypted.clear()));
-        connected.getOutputStream().write(encrypted.array(), 0, encrypted.position());
-        if (result.getStatus() == Status.CLOSED && result.bytesProduced() == 0)
-            throw new SSLException("the connection is closed");
+    /** The JDK's engine throws first, and then has an alert that tells the peer why. */
+    void sendAlert() {
+        try {
+            sendOwnMessages();
+        } catch (IOException _) {
+            // There was none, or the peer has gone.
+        }
+    }
+
+    /** Returns how many bytes it has added to what is to be sent. */
+    private synchronized int encrypt(ByteBuffer plain) throws IOException {
+        try {
+            SSLEngineResult result = note(engine.wrap(plain, encrypted.compact()));
+            if (result.bytesProduced() == 0 && (plain.hasRemaining() || result.getStatus() == Status.CLOSED))
+                throw new SSLException("the connection is closed");
+            return result.bytesProduced();
+        } finally {
+            encrypted.flip();
+        }
     }
 
     private boolean fill() throws IOException {
@@ -125,22 +123,26 @@ final class EngineSocket extends Socket {
                 decrypted.flip();
             }
             Status status = result.getStatus();
-            // After a bad record the engine takes nothing more, but would not throw until the writer has sent its
-            // alert.
+            // The engine takes nothing more until it has said something: an answer to a change of keys, which leaves
+            // with
+            // the next frame, or its alert about a bad record, after which it throws.
             if (established
                     && result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP
                     && status == Status.OK
-                    && result.bytesConsumed() + result.bytesProduced() == 0)
-                throw new SSLException("a record was damaged");
+                    && result.bytesConsumed() + result.bytesProduced() == 0
+                    && encrypt(NOTHING) == 0) throw new SSLException("a record was damaged");
+            // A ticket for a later session needs one of these.
+            if (established
+                    && result.getHandshakeStatus() == HandshakeStatus.NEED_TASK
+                    && engine.getDelegatedTask() instanceof Runnable task) task.run();
             if (status == Status.OK) return true;
             if (status == Status.CLOSED) return decrypted.hasRemaining();
             // Otherwise a stranger's record that fits no buffer would be tried for ever.
             if (status == Status.BUFFER_OVERFLOW || received.remaining() == received.capacity())
                 throw new SSLException("a record is too large");
         }
-        received.compact();
-        int count = connected.getInputStream().read(received.array(), received.position(), received.remaining());
-        received.position(received.position() + Math.max(0, count)).flip();
+        int count = below.read(received.compact());
+        received.flip();
         return count >= 0;
     }
 

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -15,10 +16,13 @@ import java.util.zip.CRC32C;
  *
  * <pre>payload length (4) | type (1) | service (1) | call (8) | payload CRC-32C (4) | header CRC-32C (4) | payload</pre>
  *
- * @param tail the rest of a request's payload, if a small node keeps that {@link OffHeap}
+ * @param tail the rest of a request's payload, in buffers that are not the frame's own, or are {@link OffHeap}
  */
-record Frame(Type type, int service, long call, byte[] payload, ByteBuffer tail) {
+record Frame(Type type, int service, long call, byte[] payload, List<ByteBuffer> tail) {
     static final int HEADER_BYTES = 22;
+    /** The number of a call that wants no answer. An earlier release gives one all the same, which is dropped. */
+    static final long ONE_WAY = 0;
+
     static final Frame PING = new Frame(Type.PING, 0, 0, new byte[0]);
 
     private static final int CHECKED_HEADER_BYTES = HEADER_BYTES - Integer.BYTES;
@@ -26,7 +30,7 @@ record Frame(Type type, int service, long call, byte[] payload, ByteBuffer tail)
     private static final Type[] TYPES = Type.values();
 
     Frame(Type type, int service, long call, byte[] payload) {
-        this(type, service, call, payload, PeerNetwork.NO_TAIL);
+        this(type, service, call, payload, List.of());
     }
 
     enum Type {
@@ -53,7 +57,17 @@ record Frame(Type type, int service, long call, byte[] payload, ByteBuffer tail)
         Frame readOffHeap(InputStream in, Runnable onProgress) throws IOException {
             ByteBuffer tail = OffHeap.allocate(payloadBytes);
             while (tail.hasRemaining()) tail.put(readFully(in, Math.min(STEP_BYTES, tail.remaining()), onProgress));
-            var frame = new Frame(type, service, call, new byte[0], tail.flip());
+            return withOnlyATail(tail.flip());
+        }
+
+        /** The same, at the start of this array. */
+        Frame readInto(byte[] room, InputStream in, Runnable onProgress) throws IOException {
+            fill(room, payloadBytes, in, onProgress);
+            return withOnlyATail(ByteBuffer.wrap(room, 0, payloadBytes));
+        }
+
+        private Frame withOnlyATail(ByteBuffer tail) throws ProtocolException {
+            var frame = new Frame(type, service, call, new byte[0], List.of(tail));
             if (payloadChecksum != frame.payloadChecksum()) throw new ProtocolException("a frame is damaged");
             return frame;
         }
@@ -64,19 +78,34 @@ record Frame(Type type, int service, long call, byte[] payload, ByteBuffer tail)
     }
 
     int sizeBytes() {
-        return HEADER_BYTES + payload.length + tail.remaining();
+        return HEADER_BYTES + payload.length + bytesIn(tail);
+    }
+
+    static int bytesIn(List<ByteBuffer> parts) {
+        int bytes = 0;
+        for (int i = 0; i < parts.size(); i++)
+            bytes = Math.addExact(bytes, parts.get(i).remaining());
+        return bytes;
+    }
+
+    /** With its tail. */
+    byte[] wholePayload() {
+        if (tail.isEmpty()) return payload;
+        ByteBuffer whole = ByteBuffer.allocate(sizeBytes() - HEADER_BYTES).put(payload);
+        tail.forEach(part -> whole.put(part.duplicate()));
+        return whole.array();
     }
 
     private int payloadChecksum() {
         CRC32C crc = new CRC32C();
         crc.update(payload);
-        if (tail.hasRemaining()) crc.update(tail.duplicate());
+        for (ByteBuffer part : tail) crc.update(part.duplicate());
         return (int) crc.getValue();
     }
 
     void writeTo(OutputStream out) throws IOException {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
-                .putInt(payload.length + tail.remaining())
+                .putInt(sizeBytes() - HEADER_BYTES)
                 .put((byte) type.ordinal())
                 .put((byte) service)
                 .putLong(call)
@@ -84,8 +113,16 @@ record Frame(Type type, int service, long call, byte[] payload, ByteBuffer tail)
         header.putInt(checksum(header.array(), CHECKED_HEADER_BYTES));
         out.write(header.array());
         out.write(payload);
-        for (int at = tail.position(); at < tail.limit(); at += STEP_BYTES)
-            out.write(OffHeap.toHeap(tail.slice(at, Math.min(STEP_BYTES, tail.limit() - at))));
+        for (ByteBuffer part : tail) write(part, out);
+    }
+
+    private static void write(ByteBuffer part, OutputStream out) throws IOException {
+        if (part.hasArray()) {
+            out.write(part.array(), part.arrayOffset() + part.position(), part.remaining());
+            return;
+        }
+        for (int at = part.position(); at < part.limit(); at += STEP_BYTES)
+            out.write(OffHeap.toHeap(part.slice(at, Math.min(STEP_BYTES, part.limit() - at))));
     }
 
     /** @param onProgress runs whenever bytes arrive, so that a long frame on a slow link is not taken for silence */
@@ -108,13 +145,17 @@ record Frame(Type type, int service, long call, byte[] payload, ByteBuffer tail)
 
     private static byte[] readFully(InputStream in, int length, Runnable onProgress) throws IOException {
         byte[] bytes = new byte[length];
+        fill(bytes, length, in, onProgress);
+        return bytes;
+    }
+
+    private static void fill(byte[] bytes, int length, InputStream in, Runnable onProgress) throws IOException {
         for (int filled = 0; filled < length; ) {
             int read = in.read(bytes, filled, length - filled);
             if (read < 0) throw new EOFException("the peer closed the connection");
             filled += read;
             onProgress.run();
         }
-        return bytes;
     }
 
     static int checksum(byte[] bytes, int length) {

@@ -50,15 +50,16 @@ final class FrameCompression {
     }
 
     private static boolean isOfSize(Frame frame) {
-        return !frame.tail().hasRemaining()
-                && frame.payload().length >= LEAST_BYTES
-                && frame.payload().length <= MOST_BYTES;
+        int bytes = frame.sizeBytes() - Frame.HEADER_BYTES;
+        return bytes >= LEAST_BYTES
+                && bytes <= MOST_BYTES
+                && frame.tail().stream().noneMatch(ByteBuffer::isDirect);
     }
 
     /** The frame itself, if packing would not pay. */
     static Frame pack(Frame frame) {
         if (!isOfSize(frame)) return frame;
-        byte[] plain = frame.payload();
+        byte[] plain = frame.wholePayload();
         LZ4Compressor compressor = Lz4.FACTORY.fastCompressor();
         byte[] packed = new byte[HEADER_BYTES + compressor.maxCompressedLength(plain.length)];
         int length = HEADER_BYTES + compressor.compress(plain, 0, plain.length, packed, HEADER_BYTES);

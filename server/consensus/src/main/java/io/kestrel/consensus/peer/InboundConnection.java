@@ -3,7 +3,7 @@ package io.kestrel.consensus.peer;
 import io.kestrel.model.Causes;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +21,7 @@ final class InboundConnection {
     private final LongAdder sentBytes;
     private volatile @Nullable Hello peer;
 
-    InboundConnection(Socket socket, PeerOptions options, Map<Integer, Service> services, LongAdder sentBytes) {
+    InboundConnection(SocketChannel socket, PeerOptions options, Map<Integer, Service> services, LongAdder sentBytes) {
         this.sentBytes = sentBytes;
         link = new Link(socket, options);
         this.services = services;
@@ -38,11 +38,15 @@ final class InboundConnection {
         Hello hello = link.exchange(own, false);
         peer = hello;
         requireNo(vetting.apply(hello));
-        link.run(frame -> {
-            // This node may have taken up a history since. Closing the socket does not stop a read that is under way.
-            requireNo(vetting.apply(hello));
-            receive(frame, hello.history() != null);
-        });
+        link.run(
+                frame -> {
+                    // This node may have taken up a history since. Closing the socket does not stop a read that is
+                    // under way.
+                    requireNo(vetting.apply(hello));
+                    receive(frame, hello.history() != null);
+                },
+                hello.lane() == PeerNetwork.Lane.ENTRIES,
+                _ -> false);
     }
 
     private static void requireNo(@Nullable String objection) throws ProtocolException {
@@ -58,9 +62,9 @@ final class InboundConnection {
             return;
         }
         try {
-            CompletableFuture<byte[]> answer = request.tail().hasRemaining()
-                    ? service.handler.handleLarge(request.tail())
-                    : service.handler.handle(request.payload());
+            CompletableFuture<byte[]> answer = request.tail().isEmpty()
+                    ? service.handler.handle(request.payload())
+                    : service.handler.handleInPlace(request.tail().getFirst());
             answer.whenComplete((reply, failure) -> {
                 if (failure != null) fail(call, failure);
                 else if (reply.length > PeerNetwork.MAX_MESSAGE_BYTES)
@@ -79,6 +83,7 @@ final class InboundConnection {
     }
 
     private void send(Frame frame) {
+        if (frame.call() == Frame.ONE_WAY) return;
         sentBytes.add(frame.sizeBytes());
 
         // A peer that asks for more than it reads is cut off, which fails its calls at once.

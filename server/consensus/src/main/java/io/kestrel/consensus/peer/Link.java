@@ -2,30 +2,28 @@ package io.kestrel.consensus.peer;
 
 import io.kestrel.log.io.LargeEntryLock;
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 
-/**
- * One socket, with a thread that reads and one that writes. Senders never wait, and frames that queue up while the writer
- * is busy leave in one system call.
- */
+/** One connection, and the thread that reads it. Senders write to it themselves, through its {@link Outbox}. */
 final class Link {
     private static final int BUFFER_BYTES = 32 << 10;
+    /** Room for a leader's usual requests. */
+    private static final int MOST_LENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 32 << 10, 1 << 20);
 
     interface Receiver {
         void receive(Frame frame) throws IOException;
     }
 
-    final FrameQueue outbox;
-    private final Socket socket;
+    final Outbox outbox;
+    private final TcpSocket socket;
     private final Sockets sockets;
-    /** The socket, or TLS on top of it. Closing the JDK's TLS would wait for a blocked writer, so it is the socket that is closed. */
-    private volatile Socket wire;
+    /** The socket, or TLS on top of it. */
+    private volatile PeerSocket wire;
 
     private final long silenceLimitTicks;
     // Time is counted in ticks that this process was awake for, so that its own pause is not blamed on the peer.
@@ -33,44 +31,52 @@ final class Link {
     private final AtomicLong idleTicks = new AtomicLong();
     private volatile boolean receiving;
 
-    Link(Socket socket, PeerOptions options) {
-        this.socket = socket;
+    Link(SocketChannel channel, PeerOptions options) {
+        socket = new TcpSocket(channel);
         sockets = options.sockets();
         wire = socket;
-        outbox = new FrameQueue(options.maxQueuedBytes());
+        outbox = new Outbox(options.maxQueuedBytes());
         silenceLimitTicks = Math.max(4, options.silenceLimit().dividedBy(PeerNetwork.TICK));
     }
 
     /** Both sides speak first, so that each can tell its operator what is wrong with the other. */
     Hello exchange(Hello own, boolean outgoing) throws IOException {
-        socket.setTcpNoDelay(true);
-        wire = sockets.secure(socket, outgoing);
+        socket.sendWithoutDelay();
+        wire = sockets.over(socket, outgoing);
         silentTicks.set(0);
-        OutputStream out = new BufferedOutputStream(wire.getOutputStream(), 512);
+        OutputStream out = new SendBuffer(wire);
         own.toFrame().writeTo(out);
         out.flush();
-        return Hello.readFrom(wire.getInputStream());
+        return Hello.readFrom(wire.input());
     }
 
-    /** Reads on the calling thread until the link fails, which is the only way out. */
-    void run(Receiver receiver) throws IOException {
-        run(receiver, _ -> false);
-    }
-
-    /** @param takesTurn whether a large frame of this call must wait at the {@link LargeEntryLock} before it is read */
-    void run(Receiver receiver, LongPredicate takesTurn) throws IOException {
-        Thread.ofPlatform()
-                .daemon()
-                .name(Thread.currentThread().getName() + "-writer")
-                .start(this::write);
-        InputStream in = new BufferedInputStream(wire.getInputStream(), BUFFER_BYTES);
+    /**
+     * Reads on the calling thread until the link fails, which is the only way out.
+     *
+     * @param lends whether a request may arrive as a tail that the next one overwrites
+     * @param takesTurn whether a large frame of this call must wait at the {@link LargeEntryLock} before it is read
+     */
+    void run(Receiver receiver, boolean lends, LongPredicate takesTurn) throws IOException {
+        socket.stopBlocking();
+        outbox.open(wire, sockets.crossesNetwork(socket), this::close);
+        byte[] lent = {};
+        InputStream in = new BufferedInputStream(wire.input(), BUFFER_BYTES);
         Runnable heard = () -> silentTicks.lazySet(0);
         while (true) {
             Frame.Header header = Frame.readHeader(in, PeerNetwork.MAX_MESSAGE_BYTES, heard);
             boolean isLarge = header.payloadBytes() > LargeEntryLock.SMALL_ENTRY_BYTES;
-            if (isLarge && header.type() == Frame.Type.REQUEST) deliver(header.readOffHeap(in, heard), receiver);
-            else if (isLarge && takesTurn.test(header.call())) receiveInTurn(header, in, heard, receiver);
-            else deliver(FrameCompression.unpack(header.readPayload(in, heard)), receiver);
+            boolean isRequest = header.type() == Frame.Type.REQUEST;
+            if (isLarge && isRequest) {
+                deliver(header.readOffHeap(in, heard), receiver);
+            } else if (isLarge && takesTurn.test(header.call())) {
+                receiveInTurn(header, in, heard, receiver);
+            } else if (lends && isRequest && header.payloadBytes() <= MOST_LENT_BYTES) {
+                if (lent.length < header.payloadBytes())
+                    lent = new byte[Math.min(MOST_LENT_BYTES, 2 * header.payloadBytes())];
+                deliver(header.readInto(lent, in, heard), receiver);
+            } else {
+                deliver(FrameCompression.unpack(header.readPayload(in, heard)), receiver);
+            }
         }
     }
 
@@ -93,22 +99,6 @@ final class Link {
         receiving = false;
     }
 
-    private void write() {
-        try {
-            OutputStream out = new BufferedOutputStream(wire.getOutputStream(), BUFFER_BYTES);
-            boolean packs = sockets.crossesNetwork(socket);
-            for (Frame frame; (frame = outbox.take(true)) != null; out.flush()) {
-                if (packs) FrameCompression.writeAll(frame, () -> outbox.take(false), out);
-                else for (; frame != null; frame = outbox.take(false)) frame.writeTo(out);
-                idleTicks.lazySet(0);
-            }
-        } catch (IOException e) {
-            // The reader fails next, and reports it.
-        } finally {
-            close();
-        }
-    }
-
     void tick() {
         if (!receiving && silentTicks.incrementAndGet() > silenceLimitTicks) close();
         if (idleTicks.incrementAndGet() > silenceLimitTicks / 4) {
@@ -119,11 +109,6 @@ final class Link {
 
     void close() {
         outbox.close();
-        try {
-            socket.close();
-        } catch (IOException e) {
-            // There is nothing more to be done with this socket.
-        }
-        if (wire instanceof EngineSocket tls) tls.close();
+        wire.close();
     }
 }

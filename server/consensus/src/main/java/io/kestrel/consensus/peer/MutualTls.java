@@ -8,8 +8,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -17,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,52 +53,37 @@ public final class MutualTls implements Sockets {
         asServer = usesBoringSsl ? boringSsl(server, certificate) : null;
     }
 
-    @Override
-    public ServerSocket newListener() throws IOException {
-        return PLAIN.newListener();
+    public boolean usesBoringSsl() {
+        return asClient != null;
     }
 
     @Override
-    public Socket newSocket() throws IOException {
-        return PLAIN.newSocket();
-    }
-
-    @Override
-    public Socket secure(Socket connected, boolean outgoing) throws IOException {
-        try {
-            SslContext boringSsl = outgoing ? asClient : asServer;
-            return boringSsl == null ? secureWithJdk(connected, outgoing) : secureWith(boringSsl, connected);
-        } catch (SSLException e) {
-            // A connection that merely broke says nothing about anyone's certificate.
-            boolean broke = e.getCause() instanceof IOException && !(e.getCause() instanceof SSLException);
-            if (!broke) warn(connected.getInetAddress().getHostAddress(), e);
-            throw e;
-        }
-    }
-
-    private Socket secureWith(SslContext boringSsl, Socket connected) throws IOException {
-        SSLEngine engine = boringSsl.newEngine(ByteBufAllocator.DEFAULT);
+    public PeerSocket over(PeerSocket connected, boolean outgoing) throws IOException {
+        SSLEngine engine = newEngine(outgoing);
         var tls = new EngineSocket(engine, connected);
         try {
             tls.handshake();
             requireMember((X509Certificate) engine.getSession().getPeerCertificates()[0]);
             return tls;
         } catch (IOException | RuntimeException e) {
+            // A connection that merely broke says nothing about anyone's certificate.
+            if (e instanceof SSLException refusal) {
+                warn(connected.peerAddress().getAddress().getHostAddress(), refusal);
+                tls.sendAlert();
+            }
             tls.close();
             throw e;
         }
     }
 
-    private Socket secureWithJdk(Socket connected, boolean outgoing) throws IOException {
-        String host = connected.getInetAddress().getHostAddress();
-        var tls = (SSLSocket)
-                certificate.context().getSocketFactory().createSocket(connected, host, connected.getPort(), true);
-        tls.setUseClientMode(outgoing);
-        tls.setNeedClientAuth(true);
-        tls.setEnabledProtocols(new String[] {NodeCertificate.PROTOCOL});
-        tls.startHandshake();
-        requireMember((X509Certificate) tls.getSession().getPeerCertificates()[0]);
-        return tls;
+    private SSLEngine newEngine(boolean outgoing) {
+        if ((outgoing ? asClient : asServer) instanceof SslContext boringSsl)
+            return boringSsl.newEngine(ByteBufAllocator.DEFAULT);
+        SSLEngine engine = certificate.context().createSSLEngine();
+        engine.setUseClientMode(outgoing);
+        engine.setNeedClientAuth(true);
+        engine.setEnabledProtocols(new String[] {NodeCertificate.PROTOCOL});
+        return engine;
     }
 
     private static SslContext boringSsl(SslContextBuilder side, NodeCertificate certificate) {

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
-import java.net.Socket;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +27,7 @@ final class OutboundConnection {
     private record Call(CompletableFuture<byte[]> answer, long deadlineNanos, boolean takesTurn) {}
 
     private final String address;
-    private final Socket socket;
+    private final SocketChannel socket;
     private final Link link;
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicLong lastCall = new AtomicLong();
@@ -35,7 +37,7 @@ final class OutboundConnection {
 
     OutboundConnection(String address, PeerOptions options) throws IOException {
         this.address = address;
-        socket = options.sockets().newSocket();
+        socket = SocketChannel.open();
         link = new Link(socket, options);
     }
 
@@ -43,18 +45,20 @@ final class OutboundConnection {
     void run(InetAddress from, Hello own, Function<Hello, @Nullable String> vetting) {
         try {
             // Our end may be given the port of a node on this machine that is down. It must be able to take it back.
-            socket.setReuseAddress(true);
+            socket.setOption(StandardSocketOptions.SO_REUSEADDR, true);
             if (!from.isAnyLocalAddress()) socket.bind(new InetSocketAddress(from, 0));
-            socket.connect(Sockets.resolve(address));
+            // The channel itself would not name a host that is unknown.
+            socket.socket().connect(Sockets.resolve(address));
             String objection = vetting.apply(link.exchange(own, true));
             if (objection != null) throw new ProtocolException(objection);
-            link.run(this::receive, id -> !(calls.get(id) instanceof Call call) || call.takesTurn);
+            link.run(this::receive, false, id -> !(calls.get(id) instanceof Call call) || call.takesTurn);
         } catch (IOException | RuntimeException e) {
-            close(String.valueOf(e.getMessage()));
+            close(Objects.requireNonNullElse(e.getMessage(), "the connection is closed"));
         }
     }
 
-    CompletableFuture<byte[]> call(int service, byte[] request, ByteBuffer tail, Duration timeout, boolean takesTurn) {
+    CompletableFuture<byte[]> call(
+            int service, byte[] request, List<ByteBuffer> tail, Duration timeout, boolean takesTurn) {
         long id = lastCall.incrementAndGet();
         long now = System.nanoTime();
         usedNanos = now;
@@ -64,6 +68,11 @@ final class OutboundConnection {
             fail(id, Objects.requireNonNullElse(failure, "the connection is closing or has too much waiting"), false);
         }
         return call.answer;
+    }
+
+    void tell(int service, byte[] request) {
+        usedNanos = System.nanoTime();
+        link.outbox.offer(new Frame(Frame.Type.REQUEST, service, Frame.ONE_WAY, request));
     }
 
     private void receive(Frame frame) throws IOException {

@@ -13,11 +13,13 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -41,15 +43,13 @@ public final class PeerNetwork implements AutoCloseable {
 
     public static final int MAX_MESSAGE_BYTES = 96 << 20;
 
-    public static final ByteBuffer NO_TAIL = ByteBuffer.allocate(0);
-
     static final Duration TICK = Duration.ofMillis(25);
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
     private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
     private static final long ACCEPT_RETRY_NANOS = 1_000_000;
-    /** Clients may have two thirds of the files, and the log and the index must still be able to open theirs. */
-    private static final int MAX_INCOMING = Math.clamp(mostOpenFiles() / 6, 64, 4096);
+    /** Each takes three files. Clients may have two thirds of all, and the log and the index must still be able to open theirs. */
+    private static final int MAX_INCOMING = Math.clamp(mostOpenFiles() / 16, 64, 4096);
     /** Each costs a thread until it has introduced itself, or the silence limit ends it. */
     private static final int MAX_STRANGERS = Math.min(256, MAX_INCOMING / 2);
 
@@ -74,8 +74,11 @@ public final class PeerNetwork implements AutoCloseable {
     public interface Handler {
         CompletableFuture<byte[]> handle(byte[] request);
 
-        /** For a request that is large for this node's heap, and so has arrived {@link OffHeap}. */
-        default CompletableFuture<byte[]> handleLarge(ByteBuffer request) {
+        /**
+         * For a request that has no array of its own. One that is large for this node's heap has arrived {@link OffHeap}, and may
+         * be kept. Any other is overwritten once this has returned.
+         */
+        default CompletableFuture<byte[]> handleInPlace(ByteBuffer request) {
             return handle(OffHeap.toHeap(request));
         }
     }
@@ -85,7 +88,7 @@ public final class PeerNetwork implements AutoCloseable {
             String address, Lane lane, @Nullable UUID history, boolean acrossHistories) {}
 
     private final PeerOptions options;
-    private final ServerSocket listener;
+    private final ServerSocketChannel listener;
     private final InetAddress host;
     private final Thread acceptor;
     private final Map<Integer, InboundConnection.Service> services = new ConcurrentHashMap<>();
@@ -100,7 +103,7 @@ public final class PeerNetwork implements AutoCloseable {
     private volatile Consumer<String> onControlLaneClosed = id -> {};
     private volatile boolean closed;
 
-    private PeerNetwork(PeerOptions options, ServerSocket listener, InetAddress host) {
+    private PeerNetwork(PeerOptions options, ServerSocketChannel listener, InetAddress host) {
         this.options = options;
         this.listener = listener;
         this.host = host;
@@ -111,7 +114,7 @@ public final class PeerNetwork implements AutoCloseable {
     public static PeerNetwork open(PeerOptions options) {
         try {
             InetSocketAddress address = Sockets.resolve(options.listenAddress());
-            PeerNetwork network = new PeerNetwork(options, listen(options.sockets(), address), address.getAddress());
+            PeerNetwork network = new PeerNetwork(options, listen(address), address.getAddress());
             network.acceptor.start();
             network.thread("timer").start(network::keepTime);
             return network;
@@ -123,11 +126,11 @@ public final class PeerNetwork implements AutoCloseable {
         }
     }
 
-    private static ServerSocket listen(Sockets sockets, InetSocketAddress address) throws IOException {
-        ServerSocket listener = sockets.newListener();
+    private static ServerSocketChannel listen(InetSocketAddress address) throws IOException {
+        ServerSocketChannel listener = ServerSocketChannel.open();
         try {
-            listener.setReuseAddress(true);
-            listener.bind(address, 1024);
+            listener.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+            listener.socket().bind(address, 1024);
             return listener;
         } catch (IOException e) {
             listener.close();
@@ -178,49 +181,62 @@ public final class PeerNetwork implements AutoCloseable {
         services.remove(service);
     }
 
-    /** Never blocks. Fails only with {@link PeerCallException}. The request must not be changed afterwards. */
+    /** Never blocks, though a small request is written to the socket on this thread. Fails only with {@link PeerCallException}. The request must not be changed afterwards. */
     public CompletableFuture<byte[]> call(String peerAddress, int service, byte[] request, Duration timeout) {
         return call(peerAddress, Lane.CALLS, service, request, timeout);
     }
 
     public CompletableFuture<byte[]> call(
             String peerAddress, Lane lane, int service, byte[] request, Duration timeout) {
-        return call(peerAddress, lane, service, request, NO_TAIL, timeout);
+        return call(peerAddress, lane, service, request, List.of(), timeout);
     }
 
-    /** The peer gets {@code request} and then {@code tail} as one request. The tail is never copied whole. */
+    /** The peer gets {@code request} and then {@code tail} as one request. The tail is never copied whole, and must not change. */
     public CompletableFuture<byte[]> call(
-            String peerAddress, Lane lane, int service, byte[] request, ByteBuffer tail, Duration timeout) {
+            String peerAddress, Lane lane, int service, byte[] request, List<ByteBuffer> tail, Duration timeout) {
         return call(new Route(peerAddress, lane, history, false), service, request, tail, timeout, false);
     }
 
     /** For an answer that may hold an entry of any size. It arrives in a turn at the {@link LargeEntryLock}, which the caller must not hold. */
     public CompletableFuture<byte[]> callInTurn(String peerAddress, int service, byte[] request, Duration timeout) {
-        return call(new Route(peerAddress, Lane.BULK, history, false), service, request, NO_TAIL, timeout, true);
+        return call(new Route(peerAddress, Lane.BULK, history, false), service, request, List.of(), timeout, true);
     }
 
     /** Calls as a node that has no history would, and so reaches any node of a cluster of this name, but not its Raft. */
     public CompletableFuture<byte[]> callAcrossHistories(
             String peerAddress, int service, byte[] request, Duration timeout) {
-        return call(new Route(peerAddress, Lane.CALLS, null, true), service, request, NO_TAIL, timeout, false);
+        return call(new Route(peerAddress, Lane.CALLS, null, true), service, request, List.of(), timeout, false);
     }
 
     private CompletableFuture<byte[]> call(
-            Route route, int service, byte[] request, ByteBuffer tail, Duration timeout, boolean takesTurn) {
-        int bytes = request.length + tail.remaining();
+            Route route, int service, byte[] request, List<ByteBuffer> tail, Duration timeout, boolean takesTurn) {
+        int bytes = request.length + Frame.bytesIn(tail);
         if (bytes > MAX_MESSAGE_BYTES) return neverSent("a message of " + bytes + " bytes is too large");
-        OutboundConnection connection = outgoing.get(route);
         try {
-            if (connection == null || connection.isSpent()) {
-                connection = outgoing.compute(
-                        route, (_, known) -> known == null || known.isSpent() ? connect(route) : known);
-            }
+            return connectionFor(route, bytes).call(requireService(service), request, tail, timeout, takesTurn);
         } catch (UncheckedIOException e) {
             return neverSent("cannot open a socket: " + e.getMessage());
         }
+    }
+
+    /** A small call whose answer is not sent. Nobody learns whether it arrived. */
+    public void tell(String peerAddress, Lane lane, int service, byte[] request) {
+        try {
+            connectionFor(new Route(peerAddress, lane, history, false), request.length)
+                    .tell(requireService(service), request);
+        } catch (UncheckedIOException e) {
+            LOG.debug("Cannot open a socket: {}", e.getMessage());
+        }
+    }
+
+    private OutboundConnection connectionFor(Route route, int requestBytes) {
+        OutboundConnection connection = outgoing.get(route);
+        if (connection == null || connection.isSpent())
+            connection =
+                    outgoing.compute(route, (_, known) -> known == null || known.isSpent() ? connect(route) : known);
         if (closed) connection.close("this node is stopping");
-        sentBytes.add(Frame.HEADER_BYTES + bytes);
-        return connection.call(requireService(service), request, tail, timeout, takesTurn);
+        sentBytes.add(Frame.HEADER_BYTES + requestBytes);
+        return connection;
     }
 
     /** Ends a connection now that would otherwise stay until it has been idle for long. Its calls fail. */
@@ -344,15 +360,15 @@ public final class PeerNetwork implements AutoCloseable {
                 continue;
             }
             try {
-                Socket socket = listener.accept();
+                SocketChannel socket = options.sockets().accept(listener);
                 if (incoming.size() >= MAX_INCOMING) {
                     socket.close();
                     continue;
                 }
                 InboundConnection connection = new InboundConnection(socket, options, services, sentBytes);
                 incoming.add(connection);
-                strangers.enter(connection, socket.getInetAddress());
-                thread("from-" + socket.getPort()).start(() -> serve(connection));
+                strangers.enter(connection, socket.socket().getInetAddress());
+                thread("from-" + socket.socket().getPort()).start(() -> serve(connection));
             } catch (IOException e) {
                 if (closed) return;
                 LOG.warn("Cannot accept a peer's connection: {}", e.getMessage());

@@ -2,37 +2,23 @@ package io.kestrel.consensus.peer;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 
-/** Where a node's peer connections come from.   */
+/** What a node's peer connections are made of. */
 public interface Sockets {
-    Sockets PLAIN = new Sockets() {
-        @Override
-        public ServerSocket newListener() throws IOException {
-            return new ServerSocket();
-        }
+    Sockets PLAIN = (connected, _) -> connected;
 
-        @Override
-        public Socket newSocket() {
-            return new Socket(java.net.Proxy.NO_PROXY);
-        }
-    };
+    /** Returns what to read and write, once the other side has proved who it is. It may wait for that. */
+    PeerSocket over(PeerSocket connected, boolean outgoing) throws IOException;
 
-    /** Not yet bound. */
-    ServerSocket newListener() throws IOException;
-
-    /** Not yet bound or connected. */
-    Socket newSocket() throws IOException;
-
-    /** Returns what to read and write, once the other side has proved who it is. Only {@code connected} is ever closed. */
-    default Socket secure(Socket connected, boolean outgoing) throws IOException {
-        return connected;
+    default SocketChannel accept(ServerSocketChannel listener) throws IOException {
+        return listener.accept();
     }
 
     /** Within one machine, sending bytes costs less than compressing them. */
-    default boolean crossesNetwork(Socket connected) {
-        return !connected.getInetAddress().isLoopbackAddress();
+    default boolean crossesNetwork(PeerSocket connected) {
+        return !connected.peerAddress().getAddress().isLoopbackAddress();
     }
 
     /** Parses {@code host:port}, and looks the host up. */

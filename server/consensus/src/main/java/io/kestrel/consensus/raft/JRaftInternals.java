@@ -15,6 +15,7 @@ import com.alipay.sofa.jraft.option.ReplicatorOptions;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.SegmentList;
+import io.kestrel.log.io.LargeEntryLock;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -67,13 +68,14 @@ final class JRaftInternals extends NodeImpl {
     }
 
     /** Once it has started, and before it hears from any peer. */
-    void useStandIns() {
+    void avoidCopies() {
         lockedIf(() -> true, () -> {
             LogManager log = logManager();
             realLog = log;
-            LOG_MANAGER.set((NodeImpl) this, StandIns.forReceiving(log));
+            if (LargeEntryLock.IS_NEEDED) LOG_MANAGER.set((NodeImpl) this, StandIns.forReceiving(log));
             ((ReplicatorOptions) REPLICATOR_OPTIONS.get((ReplicatorGroupImpl) replicators()))
-                    .setLogManager(StandIns.forSending(log, getRaftOptions().getMaxBodySize()));
+                    .setLogManager(OutgoingEntries.withholdingPayloads(
+                            log, getRaftOptions().getMaxBodySize()));
         });
     }
 

@@ -18,12 +18,10 @@ import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.rpc.RpcUtils;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
-import com.alipay.sofa.jraft.util.ByteBufferCollector;
 import com.alipay.sofa.jraft.util.RecyclableByteBufferList;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.ZeroByteStringHelper;
 import io.kestrel.consensus.rejoin.Campaign;
 import java.util.stream.Stream;
 
@@ -45,9 +43,8 @@ final class LeaderClassPreloader {
                         RpcResponseClosureAdapter.class,
                         TaskClosure.class,
                         EntryMeta.class,
-                        ByteBufferCollector.class,
+                        OutgoingEntries.class,
                         RecyclableByteBufferList.class,
-                        ZeroByteStringHelper.class,
                         Campaign.class)
                 .forEach(LeaderClassPreloader::initialize);
         // JRaft looks for an error in every reply by reflection, which builds protobuf's descriptors.

@@ -12,7 +12,6 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import io.kestrel.consensus.core.OutsizeBatches;
@@ -26,7 +25,6 @@ import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.SegmentLog;
-import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.model.UnavailableException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -36,7 +34,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /** A running JRaft node, in our terms. Methods take no lock that a disk could hold, unless they say that they block. */
 public final class Raft {
@@ -46,6 +43,9 @@ public final class Raft {
     static {
         // JRaft would keep hundreds of send buffers for each thread, each as large as the largest message it ever held.
         System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
+        // Its pools would each keep a thread for every core. They still grow when all their threads are busy.
+        for (String pool : List.of("closure", "internal.closure", "rpc.closure"))
+            System.setProperty("jraft." + pool + ".threadpool.size.min", "2");
     }
 
     private record KnownVoters(ConfigurationEntry source, Voters voters) {}
@@ -146,17 +146,12 @@ public final class Raft {
         NodeOptions options = new RaftSettings(storage, votes, checkpoint, this::followApplying)
                 .toOptions(sender, applier, firstVoters.current(), electionTimeout);
         check(DamagePolicy.failingOnDamage(() -> node.init(options)), "Raft did not start");
-        if (LargeEntryLock.IS_NEEDED) node.useStandIns();
+        node.avoidCopies();
         voters();
         new RaftReceiver(this, node, raftHost).serveOn(network);
         floors = new FloorExchange(this, sender, network, addresses, pool);
         floors.serve();
         pool.execute(() -> LeaderClassPreloader.run(node));
-    }
-
-    /** Null if the log can no longer give what the request stands for. */
-    StandIns.@Nullable Outgoing withoutStandIn(AppendEntriesRequest request) {
-        return StandIns.resolve(request, node.logManager());
     }
 
     public long term() {
@@ -311,7 +306,11 @@ public final class Raft {
     }
 
     void applyKnownCommit() {
-        LogPoint committed = Objects.requireNonNull(knownCommit.get());
+        commitIfHeld(Objects.requireNonNull(knownCommit.get()));
+    }
+
+    /** The leader of that term has committed that index. An entry that this log holds with both is the leader's own. */
+    void commitIfHeld(LogPoint committed) {
         if (committed.index() > commitIndex() && node.logManager().getTerm(committed.index()) == committed.term()) {
             node.ballotBox().setLastCommittedIndex(committed.index());
         }

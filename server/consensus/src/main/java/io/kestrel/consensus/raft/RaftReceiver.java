@@ -86,23 +86,27 @@ final class RaftReceiver {
 
     private <T> void serve(
             PeerNetwork network, int service, Parser<T> parser, Executor executor, BiConsumer<T, Answer> handler) {
-        network.serveWithinHistory(service, bytes -> answer(() -> parse(parser, bytes), executor, handler));
+        network.serveWithinHistory(
+                service, bytes -> answer(() -> parse(parser, ByteBuffer.wrap(bytes)), executor, handler));
     }
 
     private final class EntriesHandler implements PeerNetwork.Handler {
         @Override
         public CompletableFuture<byte[]> handle(byte[] bytes) {
             // One that came packed is on the heap, where a large entry must not stay.
-            if (bytes.length > LargeEntryLock.SMALL_ENTRY_BYTES) return handleLarge(OffHeap.copyOf(bytes));
-            return answer(
-                    () -> EntriesRequest.of(parse(AppendEntriesRequest.parser(), bytes)),
-                    Runnable::run,
-                    RaftReceiver.this::onEntries);
+            return handleInPlace(
+                    bytes.length > LargeEntryLock.SMALL_ENTRY_BYTES ? OffHeap.copyOf(bytes) : ByteBuffer.wrap(bytes));
         }
 
+        /** Before this returns, JRaft has copied each payload that is on the heap. */
         @Override
-        public CompletableFuture<byte[]> handleLarge(ByteBuffer bytes) {
-            return answer(() -> EntriesRequest.parseInPlace(bytes), Runnable::run, RaftReceiver.this::onEntries);
+        public CompletableFuture<byte[]> handleInPlace(ByteBuffer bytes) {
+            return answer(
+                    () -> bytes.isDirect()
+                            ? EntriesRequest.parseInPlace(bytes)
+                            : EntriesRequest.of(parse(AppendEntriesRequest.parser(), bytes)),
+                    Runnable::run,
+                    RaftReceiver.this::onEntries);
         }
     }
 
@@ -110,7 +114,7 @@ final class RaftReceiver {
         T run() throws IOException;
     }
 
-    private static <T> T parse(Parser<T> parser, byte[] bytes) throws IOException {
+    private static <T> T parse(Parser<T> parser, ByteBuffer bytes) throws IOException {
         CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
         in.enableAliasing(true);
         return parser.parseFrom(in);
@@ -164,6 +168,8 @@ final class RaftReceiver {
                 .orElse(null);
         if (request.getTerm() == raft.term()) raftHost.onLeaderSeen(sender, request.getTerm());
         if (refusal != null) answer.sendResponse(refusal);
+        // JRaft would take note of this commit only once these later entries have been synced.
+        else raft.commitIfHeld(new LogPoint(request.getCommittedIndex(), request.getTerm()));
     }
 
     /**

@@ -36,6 +36,8 @@ final class RaftSender {
     /** A follower that is this many entries behind the commits is catching up. */
     private static final int FAR_BEHIND = 1024;
 
+    private static final String DAMAGED = "the log is damaged here";
+
     final SendWindow window = new SendWindow();
 
     private final CatchUpRateLimiter pace = new CatchUpRateLimiter(System.nanoTime());
@@ -57,14 +59,19 @@ final class RaftSender {
     /** JRaft holds its locks here, so this neither waits nor calls back on the same thread. */
     void send(String peer, Message request, Duration timeout, InvokeCallback callback) {
         switch (request) {
-            case AppendEntriesRequest append when !isReadable(append) -> fail(callback, "the log is damaged here");
-            case AppendEntriesRequest probe when ChainProbe.isOne(probe) -> sendProbe(peer, probe, timeout, callback);
             case AppendEntriesRequest append
             when append.getEntriesCount() > 0 -> {
-                if (raft.withoutStandIn(append) instanceof StandIns.Outgoing real)
-                    sendEntries(peer, real, timeout, window.holding(append.getTerm(), real.dataBytes(), callback));
-                else fail(callback, "the log cannot give a large entry");
+                var outgoing = OutgoingEntries.of(append);
+                if (isReadable(append))
+                    sendEntries(
+                            peer,
+                            outgoing,
+                            timeout,
+                            window.holding(append.getTerm(), outgoing.payloadBytes(), callback));
+                else fail(callback, DAMAGED);
             }
+            case AppendEntriesRequest append when !isReadable(append) -> fail(callback, DAMAGED);
+            case AppendEntriesRequest probe when ChainProbe.isOne(probe) -> sendProbe(peer, probe, timeout, callback);
             case AppendEntriesRequest _ ->
                 sendControl(
                         peer,
@@ -102,22 +109,19 @@ final class RaftSender {
         switch (raft.chainProbe.withChain(bare)) {
             case ChainProbe.Outcome.Proceed(var probe) ->
                 sendEntries(
-                        peer,
-                        new StandIns.Outgoing(probe, PeerNetwork.NO_TAIL),
-                        timeout,
-                        window.holding(probe.getTerm(), 0, callback));
+                        peer, OutgoingEntries.ofProbe(probe), timeout, window.holding(probe.getTerm(), 0, callback));
             case ChainProbe.Outcome.StepBack(var response) -> release(List.of(new RaftReply(callback, response)));
             case ChainProbe.Outcome.Refuse(String reason) -> fail(callback, reason);
         }
     }
 
-    private void sendEntries(String peer, StandIns.Outgoing outgoing, Duration timeout, InvokeCallback callback) {
+    private void sendEntries(String peer, OutgoingEntries outgoing, Duration timeout, InvokeCallback callback) {
         AppendEntriesRequest append = outgoing.request();
         int count = append.getEntriesCount();
         long term = append.getTerm();
         long lastIndex = append.getPrevLogIndex() + count;
         long lastTerm = count == 0 ? 0 : append.getEntries(count - 1).getTerm();
-        int bytes = outgoing.dataBytes();
+        int bytes = outgoing.payloadBytes();
         long sentNanos = System.nanoTime();
         Thread sender = Thread.currentThread();
         AtomicBoolean sending = new AtomicBoolean(true);
@@ -127,7 +131,7 @@ final class RaftSender {
                 Lane.ENTRIES,
                 ConsensusServices.ENTRIES,
                 outgoing.head(),
-                outgoing.tail(),
+                outgoing.payloads(),
                 AppendEntriesResponse.parser(),
                 timeout,
                 callback,
@@ -180,7 +184,7 @@ final class RaftSender {
                 Lane.CONTROL,
                 ConsensusServices.VOTE,
                 vote.toByteArray(),
-                PeerNetwork.NO_TAIL,
+                List.of(),
                 RequestVoteResponse.parser(),
                 raft.voteTimeout(),
                 callback,
@@ -200,7 +204,7 @@ final class RaftSender {
                 Lane.CONTROL,
                 service,
                 request.toByteArray(),
-                PeerNetwork.NO_TAIL,
+                List.of(),
                 parser,
                 timeout,
                 callback,
@@ -212,7 +216,7 @@ final class RaftSender {
             Lane lane,
             int service,
             byte[] request,
-            ByteBuffer tail,
+            List<ByteBuffer> tail,
             Parser<T> parser,
             Duration timeout,
             InvokeCallback callback,

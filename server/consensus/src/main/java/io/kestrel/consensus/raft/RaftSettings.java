@@ -48,7 +48,7 @@ record RaftSettings(LogAdapter log, VoteAdapter votes, Checkpoint checkpoint, Ru
         options.setRaftOptions(raft);
         raft.setMaxElectionDelayMs(timeoutMillis);
         raft.setElectionHeartbeatFactor(Math.max(10, timeoutMillis / HEARTBEAT_MILLIS));
-        // A follower that catches up keeps all its messages in flight on the leader's heap, twice over.
+        // A follower that catches up keeps all its messages in flight on the leader's heap.
         // A commit may also queue behind one of them.
         raft.setMaxBodySize(Math.clamp(Runtime.getRuntime().maxMemory() >> 11, 32 << 10, 256 << 10));
         raft.setMaxAppendBufferSize(4 << 20);

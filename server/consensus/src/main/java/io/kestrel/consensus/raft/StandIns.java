@@ -8,12 +8,8 @@ import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.io.OffHeap;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -24,37 +20,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * JRaft copies every entry to the heap as it takes it from a request, and as it puts it into one. A small heap has no room for
- * that, so in those two places JRaft is shown a short stand-in for a large entry. Its log only ever holds the real one,
- * {@link OffHeap}. A node with a larger heap uses none of this.
+ * JRaft copies every entry to the heap as it takes it from a request. A small heap has no room for that, so there JRaft is
+ * shown a short stand-in for a large entry. Its log only ever holds the real one, {@link OffHeap}. A node with a larger heap
+ * uses no stand-ins.
  */
 final class StandIns {
     /** The payloads of the request that this thread is handing to JRaft. */
     private static final ScopedValue<List<ByteBuffer>> ARRIVING = ScopedValue.newInstance();
-
-    /** A request without its last entry's payload, which is to follow it on the wire. */
-    record Outgoing(AppendEntriesRequest request, ByteBuffer tail) {
-        int dataBytes() {
-            return request.getData().size() + tail.remaining();
-        }
-
-        /** The data is the last field, and its length includes the tail's. */
-        byte[] head() {
-            if (!tail.hasRemaining()) return request.toByteArray();
-            ByteString.Output bytes = ByteString.newOutput();
-            try {
-                var out = CodedOutputStream.newInstance(bytes);
-                request.toBuilder().clearData().build().writeTo(out);
-                out.writeUInt32NoTag(EntriesRequest.DATA_TAG);
-                out.writeUInt32NoTag(dataBytes());
-                out.writeRawBytes(request.getData());
-                out.flush();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            return bytes.toByteString().toByteArray();
-        }
-    }
 
     private StandIns() {}
 
@@ -102,50 +74,12 @@ final class StandIns {
         for (int i = 0; i < standIns.size(); i++) standIns.get(i).setData(payloads.get(i));
     }
 
-    /**
-     * The log for JRaft's replicators. A stand-in fills a request, and so is the last in it. It is known by having a checksum,
-     * which we give no other entry.
-     */
-    static LogManager forSending(LogManager log, int requestBytes) {
-        return proxy((method, arguments) -> {
-            Object result = method.invoke(log, arguments);
-            if (!(result instanceof LogEntry entry) || !EntryCodec.isOffHeap(entry.getData())) return result;
-            var standIn = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-            standIn.setId(entry.getId());
-            standIn.setData(ByteBuffer.allocate(requestBytes));
-            standIn.setChecksum(0);
-            return standIn;
-        });
-    }
-
-    /** Takes out the stand-in, if there is one. Null if the log can no longer give the entry that it stands for. */
-    static @Nullable Outgoing resolve(AppendEntriesRequest request, LogManager log) {
-        int last = request.getEntriesCount() - 1;
-        if (!LargeEntryLock.IS_NEEDED || last < 0 || !request.getEntries(last).hasChecksum())
-            return new Outgoing(request, PeerNetwork.NO_TAIL);
-        EntryMeta standIn = request.getEntries(last);
-        LogEntry entry = log.getEntry(request.getPrevLogIndex() + 1 + last);
-        if (entry == null || entry.getId().getTerm() != standIn.getTerm() || !EntryCodec.isOffHeap(entry.getData()))
-            return null;
-        ByteString data = request.getData();
-        return new Outgoing(
-                request.toBuilder()
-                        .setEntries(
-                                last,
-                                standIn.toBuilder()
-                                        .clearChecksum()
-                                        .setDataLen(entry.getData().remaining()))
-                        .setData(data.substring(0, data.size() - (int) standIn.getDataLen()))
-                        .build(),
-                entry.getData().slice());
-    }
-
-    private interface Call {
+    interface Call {
         @Nullable
         Object run(Method method, Object[] arguments) throws ReflectiveOperationException;
     }
 
-    private static LogManager proxy(Call call) {
+    static LogManager proxy(Call call) {
         return (LogManager) Proxy.newProxyInstance(
                 LogManager.class.getClassLoader(), new Class<?>[] {LogManager.class}, (_, method, arguments) -> {
                     try {

@@ -9,12 +9,9 @@ import io.kestrel.disks.Mutations;
 import io.kestrel.model.Member;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.ProtocolException;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -96,28 +93,20 @@ class FrameCompressionTest {
 
     private final class Distant implements Sockets {
         @Override
-        public ServerSocket newListener() throws IOException {
-            return PLAIN.newListener();
-        }
-
-        @Override
-        public Socket newSocket() {
-            return new Socket() {
+        public PeerSocket over(PeerSocket connected, boolean outgoing) {
+            return new PeerSocket.Layer(connected) {
                 @Override
-                public OutputStream getOutputStream() throws IOException {
-                    return new FilterOutputStream(super.getOutputStream()) {
-                        @Override
-                        public void write(byte[] bytes, int offset, int length) throws IOException {
-                            sentByCaller.addAndGet(length);
-                            out.write(bytes, offset, length);
-                        }
-                    };
+                public boolean write(ByteBuffer bytes) throws IOException {
+                    if (outgoing) sentByCaller.addAndGet(bytes.remaining());
+                    boolean sent = below.write(bytes);
+                    if (outgoing) sentByCaller.addAndGet(-bytes.remaining());
+                    return sent;
                 }
             };
         }
 
         @Override
-        public boolean crossesNetwork(Socket connected) {
+        public boolean crossesNetwork(PeerSocket connected) {
             return true;
         }
     }

@@ -6,9 +6,9 @@ import io.kestrel.consensus.Eventually;
 import io.kestrel.consensus.Ports;
 import io.kestrel.model.Member;
 import java.io.IOException;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.net.SocketException;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -42,27 +42,17 @@ class StrangerFloodTest {
     /** Its listener always has another stranger, whose thread then gets no turn. */
     private final class Flooded implements Sockets {
         @Override
-        public ServerSocket newListener() throws IOException {
-            return new ServerSocket() {
-                @Override
-                public Socket accept() throws IOException {
-                    acceptor.complete(Thread.currentThread());
-                    if (accepted.get() == FLOOD) return super.accept();
-                    accepted.incrementAndGet();
-                    return new Socket() {
-                        @Override
-                        public void setTcpNoDelay(boolean on) throws SocketException {
-                            threadsWake.join();
-                            throw new SocketException("the stranger has gone");
-                        }
-                    };
-                }
-            };
+        public SocketChannel accept(ServerSocketChannel listener) throws IOException {
+            acceptor.complete(Thread.currentThread());
+            if (accepted.get() == FLOOD) return listener.accept();
+            accepted.incrementAndGet();
+            return SocketChannel.open();
         }
 
         @Override
-        public Socket newSocket() {
-            return new Socket();
+        public PeerSocket over(PeerSocket connected, boolean outgoing) throws SocketException {
+            threadsWake.join();
+            throw new SocketException("the stranger has gone");
         }
     }
 }

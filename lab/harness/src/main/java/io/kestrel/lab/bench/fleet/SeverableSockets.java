@@ -1,16 +1,11 @@
 package io.kestrel.lab.bench.fleet;
 
+import io.kestrel.consensus.peer.PeerSocket;
 import io.kestrel.consensus.peer.Sockets;
 import java.io.BufferedReader;
-import java.io.FilterInputStream;
-import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.OutputStream;
-import java.net.Proxy;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -38,28 +33,16 @@ public final class SeverableSockets implements Sockets {
     }
 
     @Override
-    public ServerSocket newListener() throws IOException {
-        return new ServerSocket() {
-            @Override
-            public Socket accept() throws IOException {
-                Socket socket = newSocket();
-                implAccept(socket);
-                return socket;
-            }
-        };
+    public PeerSocket over(PeerSocket connected, boolean outgoing) {
+        return new Severable(connected);
     }
 
-    @Override
-    public Socket newSocket() {
-        return new Severable();
-    }
-
-    private final class Severable extends Socket {
+    private final class Severable extends PeerSocket.Layer {
         /** A connection that has lost bytes never carries any again. */
         private volatile boolean severed;
 
-        Severable() {
-            super(Proxy.NO_PROXY);
+        Severable(PeerSocket connected) {
+            super(connected);
         }
 
         private boolean loses() {
@@ -68,26 +51,17 @@ public final class SeverableSockets implements Sockets {
         }
 
         @Override
-        public InputStream getInputStream() throws IOException {
-            return new FilterInputStream(super.getInputStream()) {
-                @Override
-                public int read(byte[] bytes, int offset, int length) throws IOException {
-                    int read;
-                    do read = in.read(bytes, offset, length);
-                    while (read > 0 && loses());
-                    return read;
-                }
-            };
+        public int read(ByteBuffer into) throws IOException {
+            int start = into.position();
+            int read;
+            do read = below.read(into.position(start));
+            while (read > 0 && loses());
+            return read;
         }
 
         @Override
-        public OutputStream getOutputStream() throws IOException {
-            return new FilterOutputStream(super.getOutputStream()) {
-                @Override
-                public void write(byte[] bytes, int offset, int length) throws IOException {
-                    if (!loses()) out.write(bytes, offset, length);
-                }
-            };
+        public boolean write(ByteBuffer bytes) throws IOException {
+            return below.write(loses() ? bytes.position(bytes.limit()) : bytes);
         }
     }
 }
