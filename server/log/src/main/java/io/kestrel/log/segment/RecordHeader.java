@@ -127,12 +127,23 @@ public record RecordHeader(
     public static boolean mayBeImitatedIn(byte[] payload, long lastIndex) {
         int toClaim = SYNCED_THROUGH_AT - MAGIC_AT;
         long mostInASegment = Integer.MAX_VALUE / BYTES;
-        for (int at = 0; at <= payload.length - toClaim - Long.BYTES; at++) {
-            if (payload[at] != MAGIC || !isKnown(payload[at + 1])) continue;
-            long claimed = Bytes.getLong(payload, at + toClaim);
-            if (claimed > lastIndex && claimed <= lastIndex + mostInASegment) return true;
+        int last = payload.length - toClaim - Long.BYTES;
+        for (int word = 0; word <= last; word += Long.BYTES) {
+            if (!holdsTheMagic(Bytes.getLong(payload, word))) continue;
+            for (int at = word; at < word + Long.BYTES && at <= last; at++) {
+                if (payload[at] != MAGIC || !isKnown(payload[at + 1])) continue;
+                long claimed = Bytes.getLong(payload, at + toClaim);
+                if (claimed > lastIndex && claimed <= lastIndex + mostInASegment) return true;
+            }
         }
         return false;
+    }
+
+    /** Looks at eight bytes at once, since every commit waits for this: only a zero byte borrows without having its top bit. */
+    private static boolean holdsTheMagic(long word) {
+        long ones = 0x0101010101010101L;
+        long zeroAtTheMagic = word ^ (MAGIC * ones);
+        return ((zeroAtTheMagic - ones) & ~zeroAtTheMagic & (ones << 7)) != 0;
     }
 
     public byte[] encode(long fileOffset) {
