@@ -45,6 +45,7 @@ final class JRaftInternals extends NodeImpl {
     JRaftInternals(String group, PeerId self) {
         super(group, self);
         NodeManager.getInstance().addAddress(self.getEndpoint());
+        JRaftResources.provideFor(group);
         losePreVotes();
     }
 

@@ -41,11 +41,7 @@ public final class Raft {
     private static final Duration STOP_LIMIT = Duration.ofSeconds(2);
 
     static {
-        // JRaft would keep hundreds of send buffers for each thread, each as large as the largest message it ever held.
-        System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
-        // Its pools would each keep a thread for every core. They still grow when all their threads are busy.
-        for (String pool : List.of("closure", "internal.closure", "rpc.closure"))
-            System.setProperty("jraft." + pool + ".threadpool.size.min", "2");
+        JRaftResources.limit();
     }
 
     private record KnownVoters(ConfigurationEntry source, Voters voters) {}

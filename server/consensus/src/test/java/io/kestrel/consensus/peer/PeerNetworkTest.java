@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -125,6 +126,33 @@ class PeerNetworkTest {
 
         assertThat(Arrays.equals(result(open().call(at(open()), Lane.BULK, ECHO, large, Eventually.LIMIT)), large))
                 .isTrue();
+    }
+
+    @Test
+    void aOneWayCallIsHandledAndNotAnswered() {
+        PeerNetwork a = open();
+        PeerNetwork b = open();
+
+        a.tell(at(b), Lane.CALLS, ECHO, new byte[1000]);
+        result(call(a, b, ECHO));
+
+        assertThat(handled).hasValue(2);
+        assertThat(b.sentBytes()).isEqualTo(Frame.HEADER_BYTES + HI.length);
+    }
+
+    @Test
+    void aHandlerMayKeepARequestThatArrivedInPartsOnTheLaneThatReusesItsBuffer() {
+        PeerNetwork a = open();
+        PeerNetwork b = open();
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        b.serve(NEVER, request -> gate.thenApply(_ -> request));
+        List<ByteBuffer> tail = List.of(ByteBuffer.wrap(HI, 1, 2), ByteBuffer.allocateDirect(1));
+
+        var kept = a.call(at(b), Lane.ENTRIES, NEVER, HI, tail, Eventually.LIMIT);
+        result(a.call(at(b), Lane.ENTRIES, ECHO, new byte[6], Eventually.LIMIT));
+        gate.complete(null);
+
+        assertThat(result(kept)).containsExactly(1, 2, 3, 2, 3, 0);
     }
 
     @Test

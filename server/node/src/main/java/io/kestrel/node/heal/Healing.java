@@ -243,8 +243,8 @@ public final class Healing implements AutoCloseable {
     }
 
     /** The fault may as well be the other node's, or the network's. So only this node's own audit condemns its index. */
-    private void onIndexRejected() {
-        incidents.report("A copy of an index has failed another node's check. This node is checking its own.");
+    public void onIndexRejected() {
+        incidents.report("A comparison with another node's index has failed. This node is checking its own.");
         if (auditWanted.compareAndSet(false, true))
             Thread.ofPlatform().name("kestrel-index-audit").daemon().start(this::auditIndex);
     }
