@@ -135,6 +135,7 @@ final class NodeRuntime implements AutoCloseable {
                 applied,
                 indexed,
                 consensus::confirmed,
+                () -> Indexer.flushPhase(config.id(), consensus.members()),
                 workers.failures(),
                 config.onFatal()));
         BooleanSupplier isUndisputed = () -> healing.isAgreed() && verdict.allowsServing();

@@ -2,7 +2,7 @@ package io.kestrel.node.importing;
 
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.index.EventIndex;
-import io.kestrel.index.memtable.PreparedBatch;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.BatchBuilder;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Causes;
@@ -71,31 +71,29 @@ final class BatchPipeline implements AutoCloseable {
         gathered = new ArrayList<>();
         gatheredBytes = 0;
         var sealed = sealedThrough.thenApplyAsync(previous -> seal(batches, previous), sealThread);
-        sealedThrough = sealed.thenApply(prepared -> prepared.getLast().batch().head());
-        written = written.thenAcceptBothAsync(sealed, (_, prepared) -> addToLog(prepared), logThread);
+        sealedThrough = sealed.thenApply(made -> made.getLast().head());
+        written = written.thenAcceptBothAsync(sealed, (_, made) -> addToLog(made), logThread);
         // The index may run ahead of the log in memory. Its files never do.
-        indexed = indexed.thenAcceptBothAsync(sealed, (_, prepared) -> addToIndex(prepared), indexThread);
+        indexed = indexed.thenAcceptBothAsync(sealed, (_, made) -> addToIndex(made), indexThread);
         inFlight.add(CompletableFuture.allOf(written, indexed));
     }
 
-    private static List<PreparedBatch> seal(List<BatchBuilder> batches, ChainHead after) {
-        List<PreparedBatch> sealed = new ArrayList<>(batches.size());
+    private static List<Batch> seal(List<BatchBuilder> batches, ChainHead after) {
+        List<Batch> sealed = new ArrayList<>(batches.size());
         for (BatchBuilder batch : batches) {
-            ChainHead previous =
-                    sealed.isEmpty() ? after : sealed.getLast().batch().head();
-            sealed.add(PreparedBatch.spelled(batch.seal(previous, RestoreMark.TERM)));
+            ChainHead previous = sealed.isEmpty() ? after : sealed.getLast().head();
+            sealed.add(batch.seal(previous, RestoreMark.TERM));
         }
         return sealed;
     }
 
-    private void addToLog(List<PreparedBatch> batches) {
-        if (!closed)
-            folder.batches.append(batches.stream().map(PreparedBatch::batch).toList());
+    private void addToLog(List<Batch> batches) {
+        if (!closed) folder.batches.append(batches);
     }
 
-    private void addToIndex(List<PreparedBatch> batches) {
-        for (PreparedBatch prepared : batches) {
-            if (prepared.batch().plainBytes() >= ImportedLog.BATCH_BYTES) index.add(prepared);
+    private void addToIndex(List<Batch> batches) {
+        for (Batch batch : batches) {
+            if (batch.plainBytes() >= ImportedLog.BATCH_BYTES) index.add(batch);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.node.state;
 
-import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.log.batch.Batch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,7 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** While the index is far behind, reads and spells the next few on another thread. That is nearly half of the work. */
+/** While the index is far behind, reads and checks the next few batches on another thread. */
 final class BatchPrefetcher {
     /** Each hand-over wakes two threads, which on a busy machine can take milliseconds. */
     private static final long BYTES_AT_ONCE =
@@ -23,9 +22,9 @@ final class BatchPrefetcher {
     private final Supplier<@Nullable Batch> source;
     private final BooleanSupplier farBehind;
     private final Executor reader;
-    private final Deque<PreparedBatch> ready = new ArrayDeque<>();
+    private final Deque<Batch> ready = new ArrayDeque<>();
     /** While there is one, only its thread uses the source. */
-    private @Nullable CompletableFuture<List<PreparedBatch>> coming;
+    private @Nullable CompletableFuture<List<Batch>> coming;
 
     /** @param source gives null when there is no next batch yet, and after an exception tries the same one again */
     BatchPrefetcher(Supplier<@Nullable Batch> source, BooleanSupplier farBehind, Executor reader) {
@@ -36,25 +35,25 @@ final class BatchPrefetcher {
 
     /** Behaves as the source does. */
     @Nullable
-    PreparedBatch next() {
+    Batch next() {
         if (!ready.isEmpty()) return ready.remove();
-        CompletableFuture<List<PreparedBatch>> arrived = coming;
+        CompletableFuture<List<Batch>> arrived = coming;
         coming = null;
         if (arrived != null) ready.addAll(arrived.join());
-        if (ready.isEmpty() && source.get() instanceof Batch batch) ready.add(PreparedBatch.asItIs(batch));
+        if (ready.isEmpty() && source.get() instanceof Batch batch) ready.add(batch);
         // A small node has no room for two large batches. Only the last that was read can be one.
-        boolean holdsLarge = !ready.isEmpty() && ready.getLast().batch().plainBytes() > LARGE_BYTES;
-        PreparedBatch next = ready.poll();
+        boolean holdsLarge = !ready.isEmpty() && ready.getLast().plainBytes() > LARGE_BYTES;
+        Batch next = ready.poll();
         if (next != null && !holdsLarge && farBehind.getAsBoolean())
             coming = CompletableFuture.supplyAsync(this::readSome, reader);
         return next;
     }
 
-    private List<PreparedBatch> readSome() {
-        List<PreparedBatch> batches = new ArrayList<>();
+    private List<Batch> readSome() {
+        List<Batch> batches = new ArrayList<>();
         try {
             for (int bytes = 0; bytes < BYTES_AT_ONCE && source.get() instanceof Batch batch; ) {
-                batches.add(PreparedBatch.spelled(batch));
+                batches.add(batch);
                 bytes += batch.plainBytes();
             }
         } catch (RuntimeException metAgainByTheCaller) {

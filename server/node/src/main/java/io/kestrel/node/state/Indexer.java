@@ -4,16 +4,19 @@ import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.SyncedLog;
-import io.kestrel.index.memtable.PreparedBatch;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.model.Member;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +50,7 @@ public final class Indexer implements AutoCloseable {
     private final AppliedLog applied;
     private final IndexedLog indexed;
     private final BooleanSupplier confirmed;
+    private final DoubleSupplier flushPhase;
     private final Failures failures;
 
     private final Consumer<Throwable> onFatal;
@@ -73,6 +78,7 @@ public final class Indexer implements AutoCloseable {
             AppliedLog applied,
             IndexedLog indexed,
             BooleanSupplier confirmed,
+            DoubleSupplier flushPhase,
             Failures failures,
             Consumer<Throwable> onFatal) {
         this.folder = folder;
@@ -81,10 +87,17 @@ public final class Indexer implements AutoCloseable {
         this.applied = applied;
         this.indexed = indexed;
         this.confirmed = confirmed;
+        this.flushPhase = flushPhase;
         this.failures = failures;
 
         this.onFatal = onFatal;
         this.loop = new Loop("indexer", this::turn, onFatal);
+    }
+
+    /** The voters take even turns to flush. Any other node goes by its name. */
+    public static double flushPhase(String node, List<Member> voters) {
+        int rank = voters.stream().map(Member::id).sorted().toList().indexOf(node);
+        return rank >= 0 ? (double) rank / voters.size() : new SplittableRandom(node.hashCode()).nextDouble();
     }
 
     public void start() {
@@ -173,6 +186,7 @@ public final class Indexer implements AutoCloseable {
         EventIndex open = index;
         if (open == null) {
             open = EventIndex.open(folder, options, SyncedLog.endingAt(applied::durableHead), origin);
+            open.staggerBy(flushPhase);
             open.failure().thenAccept(onFatal);
             index = open;
             awaitsRoom = false;
@@ -242,8 +256,7 @@ public final class Indexer implements AutoCloseable {
 
     /** A large batch is not kept while its slices are flushed, which may take long. It is read again. */
     private long addNext(EventIndex open, BatchPrefetcher batches) {
-        PreparedBatch batch =
-                withinBatch ? PreparedBatch.asItIs(applied.batchAt(open.head().position() + 1)) : batches.next();
+        Batch batch = withinBatch ? applied.batchAt(open.head().position() + 1) : batches.next();
         if (batch == null) return Loop.UNTIL_SIGNALLED;
         do withinBatch = !open.addSlice(batch);
         while (withinBatch && open.hasRoom());

@@ -2,7 +2,6 @@ package io.kestrel.node.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
@@ -40,7 +39,7 @@ class BatchesAheadTest {
         int failures = 0;
         for (int turn = 0; turn < 5_000; turn++) {
             try {
-                if (batches.next() instanceof PreparedBatch next) given.add(next.batch());
+                if (batches.next() instanceof Batch next) given.add(next);
             } catch (IllegalStateException e) {
                 failures++;
             }
