@@ -4,6 +4,7 @@ import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.rocks.TableProof;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,17 +16,29 @@ final class LookUpCheck {
     /** Neighbouring keys that are asked for together share the reading of their blocks. */
     private static final int KEYS_AT_ONCE = 256;
 
+    /** A proof knows only what a table holds. These look-ups show that RocksDB reads it that way. */
+    private static final int PROVED_KEYS_PER_LOOK_UP = 1024;
+
     private final IndexStore store;
+    private final boolean tablesAreProved;
     private final List<byte[]> keys = new ArrayList<>();
     private final List<Long> digestsOfValues = new ArrayList<>();
+    private long provedKeys;
 
     LookUpCheck(IndexStore store) {
+        this(store, false);
+    }
+
+    /** @param tablesAreProved whether a {@link TableProof} holds for each */
+    LookUpCheck(IndexStore store, boolean tablesAreProved) {
         this.store = store;
+        this.tablesAreProved = tablesAreProved;
     }
 
     void add(byte[] key, byte[] value) {
         // Sealed blocks are only ever found by seeking.
         if (key[0] == Name.BLOCK) return;
+        if (tablesAreProved && TableProof.covers(key) && provedKeys++ % PROVED_KEYS_PER_LOOK_UP != 0) return;
         keys.add(key);
         digestsOfValues.add(ContentDigest.ofBytes(value));
     }

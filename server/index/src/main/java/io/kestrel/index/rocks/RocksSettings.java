@@ -101,9 +101,10 @@ final class RocksSettings implements AutoCloseable {
                 .setKeepLogFileNum(2);
         // A filter that did not fit a shard of the cache would be read anew for each look-up.
         boolean inPieces = options.cacheBytes() < 4 * options.memtableBytes();
+        // The first merge compresses them, and comes before there are twenty.
         freshPostings = withTables(options, inPieces)
                 .setMergeOperator(joining)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION);
+                .setCompressionType(CompressionType.NO_COMPRESSION);
         readingBack = own(new Options())
                 .setMergeOperator(joining)
                 .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));

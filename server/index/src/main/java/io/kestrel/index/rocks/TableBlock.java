@@ -100,9 +100,9 @@ final class TableBlock {
         bytes.get(valueAt, value.resize(at - valueAt), 0, at - valueAt);
     }
 
-    /** Compares this entry's key with the first bytes of another. */
-    int compareTo(ReusedBytes other, int otherLength) {
-        return Arrays.compareUnsigned(key.array(), 0, key.length(), other.array(), 0, otherLength);
+    /** Compares this entry's key with another. */
+    int compareTo(ReusedBytes other) {
+        return Arrays.compareUnsigned(key.array(), 0, key.length(), other.array(), 0, other.length());
     }
 
     private boolean isAtEnd() {

@@ -64,7 +64,7 @@ final class TableEntries implements IndexStore.Entries {
     private boolean advance(int level) {
         TableBlock entry = index[level];
         if (entry.key.length() > 0) {
-            require(entry.compareTo(passed, passed.length()) >= 0);
+            require(entry.compareTo(passed) >= 0);
             passed.set(entry.key.array(), 0, entry.key.length());
         }
         while (!entry.nextBlock()) {

@@ -20,16 +20,17 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * What the index's write side costs for each append, by thread, and then what checking a copy of that index costs. The
+ * What the index's write side costs for each append, by thread, and with {@code -Dcheck=true} what checking a copy of that index costs. The
  * batches are made beforehand. A rate of 0 means as fast as it goes. Linux only.
  *
  * <pre>WriteBenchmark NEW_FOLDER APPENDS RATE onsale|spread timed|random</pre>
  */
 public final class WriteBenchmark {
     private static final int APPENDS_PER_BATCH = 120;
-    /** As on a node with a heap of 6 GiB. */
-    private static final IndexOptions OPTIONS =
-            IndexOptions.DEFAULT.withMemoryBytes(2944L << 20).withCacheBytes(800L << 20);
+    /** As on a node with a heap of 6 GiB. With less memory, a short run has enough flushes for merges. */
+    private static final IndexOptions OPTIONS = IndexOptions.DEFAULT
+            .withMemoryBytes(Long.getLong("memoryMib", 2944) << 20)
+            .withCacheBytes(800L << 20);
 
     private WriteBenchmark() {}
 
