@@ -2,9 +2,11 @@ package io.kestrel.index;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.LogDigest;
 import io.kestrel.index.rocks.IndexScrubber;
 import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.index.tags.TagAudit;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import java.nio.file.Files;
@@ -31,6 +33,7 @@ public final class ClosedIndexCheck {
                 ContentScan scan = ContentScan.of(store, _ -> false)) {
             while (scan != null && !scan.isOver()) scan.step();
             contents = scan;
+            problems.addAll(TagAudit.ofClosed(folder, new IndexFiles(store, IndexOptions.SMALL)));
         } catch (DamagedIndexException damage) {
             problems.add(folder + ": " + damage.getMessage());
         }

@@ -71,7 +71,7 @@ public final class ContentCheck {
         if (!damaged.isEmpty()) throw new DamagedIndexException(damaged.getFirst());
         onProgress.run();
         try (var store = new RocksStore(folder, options)) {
-            var files = new IndexFiles(store, options.withMemoryBytes(1 << 16), 0);
+            var files = new IndexFiles(store, options.withMemoryBytes(1 << 16));
             IndexCheckpoint checkpoint = files.checkpoint();
             if (checkpoint == null
                     || checkpoint.begun() != null

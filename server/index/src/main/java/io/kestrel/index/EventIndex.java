@@ -28,6 +28,7 @@ import io.kestrel.index.rocks.IndexScrubber;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.OutdatedFiles;
 import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.index.tags.TagSummaries;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
@@ -59,6 +60,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventIndex implements AutoCloseable {
     private final IndexStore database;
     private final IndexFiles files;
+    private final TagSummaries summaries;
     private final TypeCodes typeCodes;
     private final MemtableList memory;
     private final Flusher flusher;
@@ -73,10 +75,11 @@ public final class EventIndex implements AutoCloseable {
 
     private EventIndex(IndexStore database, IndexOptions options, SyncedLog log, ChainHead origin) {
         this.database = database;
-        this.files = new IndexFiles(database, options, origin.position());
+        this.files = new IndexFiles(database, options);
         this.originPosition = origin.position();
         IndexCheckpoint stored = files.checkpoint();
-        IndexCheckpoint checkpoint = Objects.requireNonNullElse(stored, new IndexCheckpoint(origin, 0, 0));
+        var empty = new IndexCheckpoint(origin, 0, 0);
+        IndexCheckpoint checkpoint = Objects.requireNonNullElse(stored, empty);
         this.typeCodes = files.typeCodes(checkpoint.typeCodesAssigned());
         RecentKeyFilter horizon = stored == null
                 ? RecentKeyFilter.NO_FILES
@@ -87,7 +90,8 @@ public final class EventIndex implements AutoCloseable {
         var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules(), digest);
         this.memory = new MemtableList(options, checkpoint, flushed, typeCodes, horizon, this::requireWritable);
         if (files.rulesNeedStoringAgain()) memory.storeRulesAgain();
-        this.derived = List.of();
+        this.summaries = new TagSummaries(database, files, options, empty, checkpoint);
+        this.derived = List.of(summaries);
         this.flusher = new Flusher(
                 database,
                 files,
@@ -280,11 +284,12 @@ public final class EventIndex implements AutoCloseable {
     /** Blocks until the index has done the upkeep that it would do, more slowly, in its next quiet hours. */
     public void settle() {
         flusher.settle();
+        summaries.settle();
     }
 
     /** The index as of its present head. */
     public IndexView view() {
-        return new LayeredView(memory.end(), originPosition, memory, files, typeCodes, walkedBalances);
+        return new LayeredView(memory.end(), originPosition, memory, files, summaries, typeCodes, walkedBalances);
     }
 
     /** The position through which the files reach: what a restart would not have to replay. */
@@ -294,7 +299,7 @@ public final class EventIndex implements AutoCloseable {
 
     /** How many look-ups have gone to the files, for questions and for flushes, since the index was opened. */
     public long fileReads() {
-        return files.reads();
+        return files.reads() + summaries.reads();
     }
 
     /** The damage that a question, a flush or a check has met, if any has. From then on every question throws. */
@@ -384,6 +389,10 @@ public final class EventIndex implements AutoCloseable {
             derived.forEach(DerivedStructure::close);
             database.close();
         }
+    }
+
+    public TagSummaries summaries() {
+        return summaries;
     }
 
     public Flusher flusher() {

@@ -8,12 +8,15 @@ import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.LogDigest;
 import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.tags.TagAudit;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -109,7 +112,7 @@ final class HandOverSimulation implements AutoCloseable {
         else if (choice < 96) failToFlush();
         else if (choice < 98) crash();
         else views.add(index.view());
-        if (random.nextInt(3) == 0) index.flusher().loadTermBloomFilter(1 << random.nextInt(11));
+        if (random.nextInt(3) == 0) keepUpSummaries(random.nextInt(11));
         if (random.nextInt(8) == 0) sweep();
         if (step % 64 == 0) holdFilesAgainstLog();
 
@@ -117,7 +120,15 @@ final class HandOverSimulation implements AutoCloseable {
         if (!views.isEmpty()) traffic.interrogate(views.get(random.nextInt(views.size())), history);
     }
 
+    private void keepUpSummaries(int steps) {
+        for (int n = 0; n < steps; n++) index.summaries().step();
+    }
+
     private void holdFilesAgainstLog() {
+        try (TagAudit audit = index.summaries().audit()) {
+            while (!audit.isOver()) audit.step();
+        }
+        assertThat(index.summaries().takeReports()).isEmpty();
         try (ContentScan scan = index.scanContents()) {
             if (scan == null) return;
             while (!scan.isOver()) scan.step();
@@ -173,7 +184,7 @@ final class HandOverSimulation implements AutoCloseable {
             if (random.nextBoolean()) {
                 index.database().ingest(files);
                 ingestedThrough = Objects.requireNonNull(
-                                new IndexFiles(index.database(), IndexOptions.TINY, 0).checkpoint())
+                                new IndexFiles(index.database(), IndexOptions.TINY).checkpoint())
                         .through();
             }
             throw new UncheckedIOException(new IOException("simulated"));
@@ -187,10 +198,22 @@ final class HandOverSimulation implements AutoCloseable {
     private void crash() throws IOException {
         long flushed = savedThrough();
         index.close(false);
-        medium.leaveAHalfWrittenFile(random.nextInt(100));
+        int halfWritten = random.nextInt(100);
+        medium.leaveAHalfWrittenFile(halfWritten);
+        boolean keepsSummaries = halfWritten % 3 > 0;
+        boolean wereWhole = index.summaries().isWhole();
+        if (!keepsSummaries) loseSummaries();
         index = open();
+        if (keepsSummaries && wereWhole) assertThat(index.summaries().isWhole()).isTrue();
         assertThat(index.flushedThrough()).isEqualTo(flushed);
         assertThat(index.head().position()).isEqualTo(endOfLastBatchWithin(flushed));
+    }
+
+    /** As in a copy of the index. */
+    private void loseSummaries() throws IOException {
+        try (var runs = Files.newDirectoryStream(index.database().folder(), "*.tags")) {
+            for (Path run : runs) Files.delete(run);
+        }
     }
 
     private long endOfLastBatchWithin(long position) {

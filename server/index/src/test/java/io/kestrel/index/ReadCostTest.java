@@ -67,6 +67,7 @@ class ReadCostTest {
     @BeforeEach
     void openCold() {
         index = open();
+        index.summaries().settle();
         view = index.view();
     }
 
@@ -83,7 +84,7 @@ class ReadCostTest {
                 .isEqualTo(EVENTS - 3);
         assertThat(view.find(Query.tagged("show:1"), 0, ALL, true, 1)).containsExactly(EVENTS);
 
-        assertThat(index.fileReads()).isEqualTo(1);
+        assertThat(index.fileReads()).isLessThanOrEqualTo(1);
     }
 
     @Test
@@ -177,7 +178,7 @@ class ReadCostTest {
 
     @Test
     void aTagThatTricklesInOverManyFlushesKeepsAShortTail() {
-        var files = new IndexFiles(index.database(), IndexOptions.TINY, 0);
+        var files = new IndexFiles(index.database(), IndexOptions.TINY);
 
         double meanTail = IntStream.range(0, 500)
                 .map(fan -> files.readTail(Name.tag("fan:" + fan).bytes).size())

@@ -28,6 +28,9 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
 
     private final NavigableMap<byte[], byte[]> stored = new TreeMap<>(Arrays::compareUnsigned);
     private final Map<String, List<Change>> newFiles = new ConcurrentHashMap<>();
+    /** For what is derived from the store. */
+    private final Path folder = ScratchFolders.lastingAsLongAs(this);
+
     private volatile boolean full;
     private boolean losesTheFirstFile;
     private boolean failsTheNextScan;
@@ -95,7 +98,7 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
 
         @Override
         public Path folder() {
-            return Path.of("simulated");
+            return folder;
         }
 
         @Override

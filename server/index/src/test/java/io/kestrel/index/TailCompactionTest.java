@@ -38,7 +38,7 @@ class TailCompactionTest {
         }
 
         try (var index = EventIndex.openWithoutFlushing(folder, OPTIONS, () -> ALL, ChainHead.EMPTY)) {
-            var files = new IndexFiles(index.database(), OPTIONS, 0);
+            var files = new IndexFiles(index.database(), OPTIONS);
             for (int fan = 0; fan < FANS; fan++) {
                 long first = fan + 1L;
                 assertThat(files.readTail(Name.tag("fan:" + fan).bytes).size()).isLessThan(ORDERS / 2);

@@ -50,6 +50,7 @@ enum FileKind {
     INDEX_CURRENT(Worth.NEEDED, "index/CURRENT"),
     INDEX_MANIFEST(Worth.NEEDED, "index/MANIFEST-[0-9]+"),
     INDEX_TABLE(Worth.NEEDED, "index/[0-9]+\\.sst"),
+    INDEX_TAGS(Worth.OPTIONAL, "index/[0-9a-f-]+[.]tags"),
     INDEX_IDENTITY(Worth.NONE, "index/IDENTITY"),
     INDEX_OPTIONS(Worth.NONE, "index/OPTIONS-[0-9]+"),
     INDEX_EXCUSED(Worth.NONE, "index/excused"),
@@ -63,8 +64,8 @@ enum FileKind {
     DRAFT(Worth.NONE, "(log/)?[^/]+\\.new"),
     STAGED(
             Worth.NONE,
-            "(log[./]incoming|index\\.(incoming|exports|archiving|deleted)|index/staging)/.*|index/.*\\.dbtmp"),
-    EVIDENCE(Worth.NONE, "(cut|damaged|log/damaged|index\\.damaged)/.*");
+            "(log[./]incoming|index\\.(incoming|exports|archiving|deleted)|index/staging)/.*|index/.*\\.dbtmp|index/.*[.]tags[.]new"),
+    EVIDENCE(Worth.NONE, "(cut|damaged|log/damaged|index\\.damaged)/.*|index/.*[.]tags[.]damaged");
 
     enum Worth {
         /** Damage must be reported, kept and healed, and so must its absence. */

@@ -195,18 +195,9 @@ public record IndexOptions(
         return Math.min(memoryBytes - allMemtablesBytes() - summaryCacheBytes(), tags.mostBytes());
     }
 
-    /** About a third. The memtables and the filter stop growing at 880 MiB, and all the rest goes here. */
-    public long tailCacheBytes() {
-        return Math.max(memoryBytes / 16 * 5, memoryBytes - 880 * MIB);
-    }
-
     /** On top of {@code memoryBytes}, and taken only as intersections read the files. */
     public long decodedBlockBytes() {
         return Math.min(memoryBytes / 32, 64 * MIB);
-    }
-
-    public long termBloomFilterBytes() {
-        return Math.min(memoryBytes / 8, tags.mostFilterBytes());
     }
 
     /** A batch that takes more than this, and fills the memtable, goes on in the next. */

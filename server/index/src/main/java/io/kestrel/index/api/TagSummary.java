@@ -1,10 +1,8 @@
 package io.kestrel.index.api;
 
-import static io.kestrel.model.Invariants.check;
-
-import io.kestrel.index.encoding.TagName;
-import io.kestrel.index.encoding.TypeCodes;
-import io.kestrel.index.encoding.TypeCounts;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One row for each type that a tag has events of, with their count and the last one's position. {@link
@@ -12,8 +10,6 @@ import io.kestrel.index.encoding.TypeCounts;
  */
 public final class TagSummary {
     public static final int NO_ROW = -1;
-
-    private static final TypeCodes NO_TYPES = new TypeCodes();
 
     /** The rows mean something only after {@link #FILLED}. */
     public enum Outcome {
@@ -24,63 +20,75 @@ public final class TagSummary {
         NEEDS_QUERY
     }
 
-    private final TagName name = new TagName();
-    private final TypeCounts rows = new TypeCounts();
-    private TypeCodes typeCodes = NO_TYPES;
-    private boolean hasCounts;
+    /** The index's side. */
+    public interface Rows {
+        int size();
+
+        long count(int row);
+
+        long last(int row);
+
+        String type(int row);
+
+        byte[] typeUtf8(int row);
+    }
+
+    private @Nullable Rows rows;
 
     /** The number of rows, which is 0 for a tag that was never used. */
     public int size() {
-        return rows.size();
+        return filled().size();
     }
 
     public long count(int row) {
-        check(hasCounts, "a summary of recent events has no counts");
-        return rows.count(row);
+        return filled().count(row);
     }
 
     public long last(int row) {
-        return rows.last(row);
+        return filled().last(row);
     }
 
     /** The position of the tag's last event of any type, or 0. */
     public long last() {
-        return rows.newest();
+        long last = 0;
+        for (int row = 0; row < size(); row++) last = Math.max(last, last(row));
+        return last;
     }
 
     /** Whether the row is of the type with this name in UTF-8. */
     public boolean isType(int row, byte[] type, int offset, int length) {
-        return typeCodes.spells(rows.code(row), type, offset, length);
+        byte[] own = typeUtf8(row);
+        return Arrays.equals(own, 0, own.length, type, offset, offset + length);
     }
 
     /** The row of the type with this name in UTF-8, or {@link #NO_ROW}. */
     public int rowOf(byte[] type, int offset, int length) {
-        for (int row = 0; row < rows.size(); row++) {
+        for (int row = 0; row < size(); row++) {
             if (isType(row, type, offset, length)) return row;
         }
         return NO_ROW;
     }
 
     public String type(int row) {
-        return typeCodes.typeOf(rows.code(row));
+        return filled().type(row);
     }
 
     /** The array is shared, and must not be changed. */
     public byte[] typeUtf8(int row) {
-        return typeCodes.utf8(rows.code(row));
+        return filled().typeUtf8(row);
     }
 
-    /** For the index: empties it for another tag, and returns the rows to fill. */
-    public TypeCounts begin(byte[] tag, int offset, int length, TypeCodes codes, boolean withCounts) {
-        name.set(tag, offset, length);
-        typeCodes = codes;
-        hasCounts = withCounts;
-        rows.clear();
+    private Rows filled() {
+        return Objects.requireNonNull(rows, "the summary has not been filled");
+    }
+
+    /** For the index, which uses them again. */
+    public @Nullable Rows rows() {
         return rows;
     }
 
     /** For the index. */
-    public TagName name() {
-        return name;
+    public void show(Rows filling) {
+        rows = filling;
     }
 }

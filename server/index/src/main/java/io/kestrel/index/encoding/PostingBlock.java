@@ -129,12 +129,6 @@ public final class PostingBlock implements PostingRun {
                 block.through(), block.talliesThroughEnd(), Arrays.copyOfRange(postings, cut, size), kept, false);
     }
 
-    /** This tail with the run added, and with all but its last few postings kept only as counts. */
-    public PostingBlock shortened(PostingRun run, int kept) {
-        PostingBlock whole = extended(run, Integer.MAX_VALUE, _ -> {});
-        return whole.size <= kept ? whole : whole.keepingLast(kept, _ -> {});
-    }
-
     /** This tail without its postings beyond a position. */
     public PostingBlock cutAfter(long position) {
         return new PostingBlock(after, earlier, postings, countThrough(position), false);

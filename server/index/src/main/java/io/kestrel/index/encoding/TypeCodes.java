@@ -66,11 +66,6 @@ public final class TypeCodes {
         return spelling(code).utf8;
     }
 
-    public boolean spells(int code, byte[] type, int offset, int length) {
-        byte[] own = utf8(code);
-        return Arrays.equals(own, 0, own.length, type, offset, offset + length);
-    }
-
     private Spelling spelling(int code) {
         if (spellings[code] instanceof Spelling known) return known;
         byte[] name = name(code);

@@ -1,20 +1,29 @@
 package io.kestrel.index.encoding;
 
+import io.kestrel.index.api.DamagedIndexException;
 import java.util.Arrays;
 
 /** For each type code among some postings of one tag: how many there are, and the last one's position. It is reused, by one thread. */
 public final class TypeCounts {
     private static final int USUAL_TYPES = 4;
 
+    private static final int FLAG_BITS = 2;
+    private static final int HAS_SECOND = 1;
+    /** Kept free for a sum of 128 bits. A row without it will have a sum of zero, so stored rows stay right. */
+    private static final int HAS_SUM = 2;
+
     private int[] codes = new int[USUAL_TYPES];
     private long[] counts = new long[USUAL_TYPES];
     private long[] lasts = new long[USUAL_TYPES];
     private int size;
+    // The two last postings. Each is a position above a type code, or 0.
     private long newest;
+    private long second;
 
     public void clear() {
         size = 0;
         newest = 0;
+        second = 0;
     }
 
     /** The number of rows. They are in the order of their codes. */
@@ -36,7 +45,34 @@ public final class TypeCounts {
 
     /** The last position of any type, or 0. */
     public long newest() {
-        return newest;
+        return newest >>> TypeCodes.BITS;
+    }
+
+    public int newestCode() {
+        return (int) newest & TypeCodes.MAX;
+    }
+
+    /** The last position but one, or 0. A read of the latest event asks for one more, to tell whether it was cut short. */
+    public long second() {
+        return second >>> TypeCodes.BITS;
+    }
+
+    public int secondCode() {
+        return (int) second & TypeCodes.MAX;
+    }
+
+    /** Tells it of a posting that is counted by another call, in case that is one of the last two. */
+    public void mention(int code, long position) {
+        long posting = (position << TypeCodes.BITS) | code;
+        if (posting == newest) return;
+        second = Math.max(second, Math.min(posting, newest));
+        newest = Math.max(newest, posting);
+    }
+
+    /** The last position of this type, or 0. */
+    public long lastOfType(int code) {
+        int row = placeOf(code);
+        return row < size && codes[row] == code ? lasts[row] : 0;
     }
 
     /** Takes in postings that it does not hold yet. */
@@ -46,16 +82,55 @@ public final class TypeCounts {
         if (row == size || codes[row] != code) insert(row, code);
         counts[row] += count;
         lasts[row] = Math.max(lasts[row], last);
-        newest = Math.max(newest, last);
+        mention(code, last);
     }
 
     public void add(TypeCounts other) {
         for (int row = 0; row < other.size; row++) add(other.codes[row], other.counts[row], other.lasts[row]);
+        if (other.second != 0) mention(other.secondCode(), other.second());
     }
 
     /** Takes in the run's postings from one index up to another. */
     public void add(PostingRun run, int from, int to) {
         for (int i = from; i < to; i++) add(run.typeCode(i), 1, run.position(i));
+    }
+
+    /**
+     * <pre>
+     * summary = row*
+     * row     = typeCode * 4 + flags, count, last, [distance back to the last posting but one], [sum of amounts]
+     * </pre>
+     */
+    public void writeTo(Varints.Writer out) {
+        for (int row = 0; row < size; row++) {
+            // Of another type, it would be that type's last.
+            boolean hasSecond = second != 0 && codes[row] == newestCode() && codes[row] == secondCode();
+            long step = lasts[row] - (row == 0 ? 0 : lasts[row - 1]);
+            out.add((codes[row] << FLAG_BITS) | (hasSecond ? HAS_SECOND : 0))
+                    .add(counts[row])
+                    .add(row == 0 ? step : (step << 1) ^ (step >> 63));
+            if (hasSecond) out.add(newest() - second());
+        }
+    }
+
+    /** Takes in a summary of other postings, which is all that is left of {@code in}. */
+    public void addFrom(Varints.Reader in) {
+        for (long last = 0; in.hasNext(); ) {
+            int head = (int) in.next();
+            if ((head & HAS_SUM) != 0) throw new DamagedIndexException("a tag's summary has a sum of amounts");
+            long count = in.next();
+            long step = in.next();
+            last += last == 0 ? step : (step >>> 1) ^ -(step & 1);
+            add(head >>> FLAG_BITS, count, last);
+            if ((head & HAS_SECOND) != 0) mention(head >>> FLAG_BITS, last - in.next());
+        }
+    }
+
+    public boolean sameAs(TypeCounts other) {
+        return second == other.second
+                && Arrays.equals(codes, 0, size, other.codes, 0, other.size)
+                && Arrays.equals(counts, 0, size, other.counts, 0, size)
+                && Arrays.equals(lasts, 0, size, other.lasts, 0, size);
     }
 
     /** Drops the types that have no posting after the position. */

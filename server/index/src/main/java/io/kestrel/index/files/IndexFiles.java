@@ -35,11 +35,8 @@ import org.jspecify.annotations.Nullable;
  * a reader needs no snapshot: it ignores what lies beyond the position it asked about.
  */
 public final class IndexFiles {
-    /** A term's tail, which has all its postings through {@code completeThrough}, and perhaps later ones.
-     *
-     * @param isSummary whether it comes from {@link TailCache}, so that what lies before it may not be in sealed blocks
-     */
-    public record Tail(Name term, PostingBlock block, long completeThrough, boolean isSummary) {}
+    /** A term's tail, which has all its postings through {@code completeThrough}, and perhaps later ones. */
+    public record Tail(Name term, PostingBlock block, long completeThrough) {}
 
     private static final byte[] ABSENT = {};
 
@@ -51,18 +48,11 @@ public final class IndexFiles {
     /** Lets the questions of one read, and a crowd on one tag, share a look-up. Entries are immutable, so races are harmless. */
     private final @Nullable Tail[] recentTails;
 
-    public final TermBloomFilter termBloomFilter;
-    public final TailCache tailCache;
     public final DecodedBlockCache decodedBlocks;
 
-    public IndexFiles(IndexStore database, IndexOptions options, long originPosition) {
+    public IndexFiles(IndexStore database, IndexOptions options) {
         this.database = database;
         this.recentTails = new Tail[Integer.highestOneBit(Math.clamp(options.memoryBytes() >> 15, 16, 8192))];
-        IndexCheckpoint checkpoint = checkpoint();
-        this.termBloomFilter = new TermBloomFilter(
-                options.termBloomFilterBytes(), checkpoint == null ? 0 : checkpoint.through() - originPosition);
-        this.tailCache =
-                new TailCache(options.tailCacheBytes(), checkpoint == null ? originPosition : checkpoint.through());
         this.decodedBlocks = new DecodedBlockCache(options.decodedBlockBytes());
         this.reads = new LongAdder();
         this.cachesOnly = new IndexFiles(this);
@@ -71,8 +61,6 @@ public final class IndexFiles {
     private IndexFiles(IndexFiles shared) {
         this.database = shared.database;
         this.recentTails = shared.recentTails;
-        this.termBloomFilter = shared.termBloomFilter;
-        this.tailCache = shared.tailCache;
         this.decodedBlocks = shared.decodedBlocks;
         this.reads = shared.reads;
         this.cachesOnly = null;
@@ -83,18 +71,18 @@ public final class IndexFiles {
         return cachesOnly == null ? this : cachesOnly;
     }
 
+    public boolean mayRead() {
+        return cachesOnly != null;
+    }
+
+    /** From now on nothing is read. */
+    public DamagedIndexException remember(DamagedIndexException damage) {
+        return database.remember(damage);
+    }
+
     private void beginRead() {
         if (cachesOnly == null) throw new OutOfTimeException();
         reads.increment();
-    }
-
-    /** Like {@link #tail}, but it may be only a summary. */
-    public Tail endOfTail(Name term, Layers layers) {
-        if (tailCache.get(term, layers.flushedThrough()) instanceof Tail summary) return summary;
-        if (!termBloomFilter.mayHold(term)) return new Tail(term, PostingBlock.EMPTY, layers.flushedThrough(), false);
-        Tail tail = tail(term, layers);
-        tailCache.offer(tail);
-        return tail;
     }
 
     /** A tail that reaches at least to where the layers' memory starts. */
@@ -107,7 +95,7 @@ public final class IndexFiles {
             if (known != null && known.term().sameAs(term) && known.completeThrough() >= layers.memoryStart())
                 return known;
         }
-        var tail = new Tail(term, readTail(term.bytes), layers.flushedThrough(), false);
+        var tail = new Tail(term, readTail(term.bytes), layers.flushedThrough());
         boolean isLong = tail.block().after() > 0;
         // The two tags of an intersection may share these slots, and must not push each other out at every question.
         if (isLong

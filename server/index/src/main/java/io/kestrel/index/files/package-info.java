@@ -1,2 +1,2 @@
-/** Reads of what has been flushed, with the Bloom filter and the cache that spare most of them. */
+/** Reads of what has been flushed. */
 package io.kestrel.index.files;

@@ -43,7 +43,6 @@ public final class Flusher {
     private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(2);
     private static final int KEY_TIME_SAMPLE = 255;
 
-    private static final int TERMS_PER_LOAD = 4096;
     private static final Duration LOADING_WAIT = Duration.ofMillis(20);
 
     /** A sweep holds up flushes for this long at a time, and rests for longer, since it takes a core and the disk. */
@@ -118,7 +117,6 @@ public final class Flusher {
             database.limitCompaction(pace.bytesPerSecond(database.uncompactedFiles(), System.nanoTime()));
             if (memory.nextToFlush(restBeforeOtherWork()) == null) {
                 lookAtCompaction();
-                loadTermBloomFilter(TERMS_PER_LOAD);
                 warmer.workFor(LOADING_WAIT);
                 sweepIfDue();
                 continue;
@@ -128,9 +126,7 @@ public final class Flusher {
         }
     }
 
-    /** Until the filter of tags has loaded, every new tag costs a look-up in the files. A rest would only prolong that. */
     private Duration restBeforeOtherWork() {
-        if (files.termBloomFilter.isLoading()) return Duration.ZERO;
         return warmer.hasWork() ? LOADING_WAIT : IDLE_WAIT;
     }
 
@@ -153,16 +149,6 @@ public final class Flusher {
         return true;
     }
 
-    public void loadTermBloomFilter(int count) {
-        try {
-            if (files.termBloomFilter.isLoading()) files.termBloomFilter.load(files, count);
-        } catch (UncheckedIOException | DamagedIndexException e) {
-            // A shortage is tried again, and damage has been remembered.
-            LOG.debug("Cannot read the index's tags", e);
-            pause(LOADING_WAIT);
-        }
-    }
-
     /** Flushes the oldest immutable memtable, if there is one that the log has synced, and says whether it did. */
     public boolean flushOne(RandomGenerator random) {
         return flushOne(random, database::ingest);
@@ -182,9 +168,6 @@ public final class Flusher {
             }
             // This read may fail and be retried, so it comes before the summaries, which must count each memtable once.
             RecentKeyFilter horizon = horizonAfter(frozen.memtable());
-            // A node that is far behind has no readers, and no time to prepare for them.
-            files.tailCache.update(frozen, files.termBloomFilter, memory.memtablesToFlush() == 1, spread);
-            files.termBloomFilter.addAll(frozen.memtable().terms);
             for (DerivedStructure structure : derived) structure.afterIngest(frozen, spread);
             memory.flushed(horizon);
             sweepsWait = false;
@@ -196,13 +179,9 @@ public final class Flusher {
     }
 
     private FlushRateLimiter paceFor(Memtable memtable) {
-        // This thread loads the filter between flushes, so it cannot spend that time on rests. A sweep may last for
-        // many
-        // hours, and gets only the time that paced flushes leave.
-        boolean hasOtherWork = files.termBloomFilter.isLoading();
         return new FlushRateLimiter(
-                3L * memtable.terms.size() + 2L * memtable.keys.size(),
-                () -> hasOtherWork || stopping || settling || memory.memtablesToFlush() > 1 ? 1 : memory.activeFull());
+                4L * memtable.terms.size() + 2L * memtable.keys.size(),
+                () -> stopping || settling || memory.memtablesToFlush() > 1 ? 1 : memory.activeFull());
     }
 
     private void sweepIfDue() {

@@ -4,14 +4,14 @@ import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.api.KeyState;
-import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.api.TagSummary;
 import io.kestrel.index.api.TagSummary.Outcome;
+import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.encoding.TypeCodes;
-import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.query.Cursor.Walk;
+import io.kestrel.index.tags.TagSummaries;
 import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
 import java.util.List;
@@ -23,6 +23,7 @@ public record LayeredView(
         long originPosition,
         MemtableList memory,
         IndexFiles files,
+        TagSummaries summaries,
         TypeCodes typeCodes,
         WalkedBalances walked)
         implements IndexView {
@@ -56,28 +57,26 @@ public record LayeredView(
 
     @Override
     public Outcome summarize(byte[] tag, int offset, int length, TagSummary into) {
-        return fill(into.begin(tag, offset, length, typeCodes, true), into, 0);
+        return fill(SummaryRows.probeOf(into, typeCodes, true).aimAtTag(tag, offset, length), 0);
     }
 
     @Override
     public Outcome summarizeAfter(long after, byte[] tag, int offset, int length, TagSummary into) {
-        return fill(into.begin(tag, offset, length, typeCodes, false), into, after);
+        return fill(SummaryRows.probeOf(into, typeCodes, false).aimAtTag(tag, offset, length), after);
     }
 
-    private Outcome fill(TypeCounts rows, TagSummary into, long after) {
-        try (QueryEvaluation evaluation = evaluation(after, head(), true)) {
-            if (evaluation != null) evaluation.summarize(into.name().toName(), rows);
-        } catch (OutOfTimeException e) {
-            if (!files.equals(files.cachesOnly())) throw e;
-            return Outcome.NEEDS_DISK;
-        }
-        return rows.size() > 0 && rows.code(0) == TypeCodes.UNCODED ? Outcome.NEEDS_QUERY : Outcome.FILLED;
+    private Outcome fill(TermProbe probe, long after) {
+        memory.requireUsable();
+        return SummaryLookUp.fill(
+                probe, Math.max(after, originPosition), head(), memory.layers(), summaries, files.mayRead());
     }
 
     private @Nullable QueryEvaluation evaluation(long after, long through, boolean backwards) {
         memory.requireUsable();
         var walk = new Walk(Math.max(after, originPosition), Math.min(through, head()), backwards);
-        return walk.after() < walk.through() ? new QueryEvaluation(memory.layers(), files, typeCodes, walk) : null;
+        return walk.after() < walk.through()
+                ? new QueryEvaluation(memory.layers(), files, summaries, typeCodes, walk)
+                : null;
     }
 
     @Override
@@ -113,7 +112,8 @@ public record LayeredView(
     private long walk(WalkedBalances.Question question, long after, long through) {
         memory.requireUsable();
         if (after == through) return 0;
-        try (var evaluation = new QueryEvaluation(memory.layers(), files, typeCodes, new Walk(after, through, false))) {
+        try (var evaluation =
+                new QueryEvaluation(memory.layers(), files, summaries, typeCodes, new Walk(after, through, false))) {
             return evaluation.balance(question.tag(), question.taken(), question.returned());
         }
     }
@@ -133,7 +133,7 @@ public record LayeredView(
 
     @Override
     public IndexView withoutFileReads() {
-        return new LayeredView(end, originPosition, memory, files.cachesOnly(), typeCodes, walked);
+        return new LayeredView(end, originPosition, memory, files.cachesOnly(), summaries, typeCodes, walked);
     }
 
     @Override

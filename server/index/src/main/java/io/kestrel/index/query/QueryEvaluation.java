@@ -2,12 +2,12 @@ package io.kestrel.index.query;
 
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TypeCodes;
-import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.encoding.TypeFilter;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.query.Cursor.Walk;
 import io.kestrel.index.rocks.IndexStore.Seeker;
+import io.kestrel.index.tags.TagSummaries;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Newest;
 import io.kestrel.model.Position;
@@ -30,13 +30,16 @@ final class QueryEvaluation implements AutoCloseable {
     /** Each holds a few decoded blocks on the heap. A union of more opens its members one at a time. */
     private static final int MOST_CURSORS_OF_A_UNION = 32;
 
+    final TagSummaries summaries;
+
     private final Layers layers;
     private final IndexFiles files;
     private final TypeCodes typeCodes;
     private final Walk walk;
     private @Nullable List<Seeker> seekers;
 
-    QueryEvaluation(Layers layers, IndexFiles files, TypeCodes typeCodes, Walk walk) {
+    QueryEvaluation(Layers layers, IndexFiles files, TagSummaries summaries, TypeCodes typeCodes, Walk walk) {
+        this.summaries = summaries;
         this.layers = layers;
         this.files = files;
         this.typeCodes = typeCodes;
@@ -103,18 +106,6 @@ final class QueryEvaluation implements AutoCloseable {
             if (history(Name.type(type)).count(TypeFilter.ANY, position - 1, position) > 0) return type;
         }
         return "";
-    }
-
-    /** The walk must go backwards. */
-    void summarize(Name tag, TypeCounts rows) {
-        TermHistory history = history(tag);
-        long left = history.count(TypeFilter.ANY, walk.after(), walk.through());
-        for (int code = 0; left > 0 && code <= TypeCodes.MAX; code++) {
-            TypeFilter type = TypeFilter.of(new int[] {code});
-            long count = history.count(type, walk.after(), walk.through());
-            if (count > 0) rows.add(code, count, -new TermCursor(history, type, walk).seek(walk.firstStep()));
-            left -= count;
-        }
     }
 
     Seeker newSeeker() {

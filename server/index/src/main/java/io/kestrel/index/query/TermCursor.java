@@ -72,7 +72,7 @@ final class TermCursor implements Cursor {
     }
 
     private void load(long step) {
-        run = history.runAt(Math.abs(step));
+        run = history.runAt(Math.abs(step), types, walk.backwards());
         runLastStep = Math.min(walk.lastStep(), walk.backwards() ? -(run.after() + 1) : history.endOf(run));
         index = indexOf(step);
         TimeLimit.spend(run instanceof PostingBlock block && block.isSealed() ? BLOCK_STEPS : MEMTABLE_STEPS);

@@ -3,16 +3,21 @@ package io.kestrel.index.query;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.encoding.PostingRun;
+import io.kestrel.index.encoding.TermProbe;
+import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.encoding.TypeFilter;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.files.IndexFiles.Tail;
 import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.Memtable;
 import io.kestrel.index.rocks.IndexStore.Seeker;
+import io.kestrel.index.tags.TagSummaries;
 import org.jspecify.annotations.Nullable;
 
 /** The postings of one tag or type, in memory and in the files, for the length of one question. */
 final class TermHistory {
+    private static final long NOT_SHOWN = Long.MIN_VALUE;
+
     private final Name term;
     private final Layers layers;
     private final IndexFiles files;
@@ -22,8 +27,10 @@ final class TermHistory {
     /** Where the seeker stands. */
     private @Nullable PostingBlock lastSealed;
 
-    private @Nullable Tail end;
-    private @Nullable Tail whole;
+    private @Nullable Tail tail;
+    private @Nullable TermProbe probe;
+    private long summarizedThrough = TagSummaries.UNKNOWN;
+    private boolean hasReadForSummary;
 
     /**
      * @param question closes what this opens
@@ -46,7 +53,11 @@ final class TermHistory {
         long balance = 0;
         long split = after;
         if (after < layers.memoryStart()) {
-            split = Math.min(through, tailFor(through).completeThrough());
+            balance = summarizedBalance(plus, minus, after, through);
+            split = Math.max(after, summarizedThrough);
+        }
+        if (balance == NOT_SHOWN) {
+            split = Math.min(through, tail().completeThrough());
             balance = rankInFiles(split, plus, minus) - rankInFiles(after, plus, minus);
         }
         if (split >= through) return balance;
@@ -61,9 +72,47 @@ final class TermHistory {
         return balance;
     }
 
-    /** The postings around a position. */
-    PostingRun runAt(long position) {
-        if (position <= layers.memoryStart()) return blockAt(position);
+    /** The files' share, if the summary shows it. */
+    private long summarizedBalance(TypeFilter plus, TypeFilter minus, long after, long through) {
+        TypeCounts summary = summary(through >= layers.flushedThrough());
+        if (summary == null) return NOT_SHOWN;
+        boolean isFromOrigin = after <= question.summaries.originPosition();
+        long balance = 0;
+        for (int row = 0; row < summary.size(); row++) {
+            int sign = (plus.accepts(summary.code(row)) ? 1 : 0) - (minus.accepts(summary.code(row)) ? 1 : 0);
+            if (sign == 0 || summary.last(row) <= after) continue;
+            if (summary.last(row) > through) return NOT_SHOWN;
+            if (isFromOrigin) balance += sign * summary.count(row);
+            else if (summary.count(row) == 1 || summary.second() <= after) balance += sign;
+            else return NOT_SHOWN;
+        }
+        return balance;
+    }
+
+    /** @param isWorthARead whether it is likely to answer the question. If not, it is used only if memory has it. */
+    private @Nullable TypeCounts summary(boolean isWorthARead) {
+        boolean reads = isWorthARead && files.mayRead() && !hasReadForSummary;
+        if (probe == null || (summarizedThrough == TagSummaries.UNKNOWN && reads)) {
+            probe = new TermProbe().aimAt(term.bytes, 0, term.bytes.length);
+            summarizedThrough = question.summaries.lookUp(probe, layers, reads);
+            hasReadForSummary = reads;
+        }
+        return summarizedThrough == TagSummaries.UNKNOWN ? null : probe.found;
+    }
+
+    /**
+     * The postings around a position. It may lack those of other types.
+     */
+    PostingRun runAt(long position, TypeFilter types, boolean backwards) {
+        if (position <= layers.memoryStart()) {
+            // A walk from the very start wants more than the last postings.
+            boolean seeksNewest = backwards || position > question.summaries.originPosition() + 1;
+            if (tail == null && summary(seeksNewest && !cachesBlocks) instanceof TypeCounts summary) {
+                var known = new KnownPostings(summary, summarizedThrough, types);
+                if (position > known.after()) return known;
+            }
+            return blockAt(position);
+        }
         int index = layers.memtableAt(position);
         Memtable memtable = layers.memtables().get(index);
         return memtable.run(memtable.terms.find(term), layers.endOf(index));
@@ -71,9 +120,7 @@ final class TermHistory {
 
     /** The last position for which the run can be trusted. A tail has no end of its own. */
     long endOf(PostingRun run) {
-        return run instanceof PostingBlock
-                ? Math.min(run.through(), tailFor(run.after() + 1).completeThrough())
-                : run.through();
+        return run instanceof PostingBlock ? Math.min(run.through(), tail().completeThrough()) : run.through();
     }
 
     private long rankInFiles(long position, TypeFilter plus, TypeFilter minus) {
@@ -83,7 +130,7 @@ final class TermHistory {
     }
 
     private PostingBlock blockAt(long position) {
-        PostingBlock newest = tailFor(position).block();
+        PostingBlock newest = tail().block();
         if (position > newest.after()) return newest;
         if (lastSealed != null && lastSealed.covers(position)) return lastSealed;
         if (cachesBlocks && files.decodedBlocks.get(term, position) instanceof PostingBlock cached) return cached;
@@ -93,11 +140,8 @@ final class TermHistory {
         return lastSealed;
     }
 
-    /** The summary if there is one that covers this position, and otherwise the whole tail. */
-    private Tail tailFor(long position) {
-        if (end == null) end = files.endOfTail(term, layers);
-        if (!end.isSummary() || position > end.block().after()) return end;
-        if (whole == null) whole = files.tail(term, layers);
-        return whole;
+    private Tail tail() {
+        if (tail == null) tail = files.tail(term, layers);
+        return tail;
     }
 }

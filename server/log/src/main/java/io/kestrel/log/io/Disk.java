@@ -192,10 +192,14 @@ public final class Disk {
     }
 
     public static void write(FileChannel file, long offset, byte[] bytes) throws IOException {
+        write(file, offset, bytes, bytes.length);
+    }
+
+    public static void write(FileChannel file, long offset, byte[] bytes, int length) throws IOException {
         writeOnce(() -> {
-            for (int done = 0; done < bytes.length; ) {
+            for (int done = 0; done < length; ) {
                 done += file.write(
-                        ByteBuffer.wrap(bytes, done, Math.min(MAX_CALL_BYTES, bytes.length - done)), offset + done);
+                        ByteBuffer.wrap(bytes, done, Math.min(MAX_CALL_BYTES, length - done)), offset + done);
             }
         });
     }

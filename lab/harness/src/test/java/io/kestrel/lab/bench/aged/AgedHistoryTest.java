@@ -60,7 +60,7 @@ class AgedHistoryTest {
                         folder.resolve("index"),
                         AgedIndex.options(MODEL),
                         () -> log.head().position())) {
-            IndexFiles files = new IndexFiles(index.database(), AgedIndex.options(MODEL), 0);
+            IndexFiles files = new IndexFiles(index.database(), AgedIndex.options(MODEL));
             for (int fan = 0; fan < plan.fans(); fan++)
                 assertThat(files.readTail(Name.tag("fan:" + ids.fans().apply(fan)).bytes)
                                 .after())

@@ -1,4 +1,4 @@
-package io.kestrel.index.files;
+package io.kestrel.index.tags;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,8 +8,8 @@ import io.kestrel.index.SimulatedFiles;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.Name;
-import io.kestrel.index.encoding.PostingBlock;
-import io.kestrel.index.files.IndexFiles.Tail;
+import io.kestrel.index.encoding.TermProbe;
+import io.kestrel.index.files.FlushRateLimiter;
 import io.kestrel.index.memtable.ImmutableMemtable;
 import io.kestrel.index.memtable.Memtable;
 import io.kestrel.log.batch.ChainHead;
@@ -17,30 +17,63 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class TailCacheTest {
+class SummaryCacheTest {
     private static final Name FAN = Name.tag("fan:ada");
 
     @Test
-    void aTailThatWasReadBeforeAFlushLeavesNoSummaryAfterIt() {
-        var tailCache = new TailCache(1 << 10, 10);
-        var tail = new Tail(
-                FAN, PostingBlock.EMPTY.shortened(memtableWithFanAt(0, 7).run(0, 10), 2), 10, false);
-        var flushed = new ImmutableMemtable(
-                memtableWithFanAt(10, 15),
-                new IndexCheckpoint(new ChainHead(20, ChainHead.EMPTY.hash(), 0), 1, 0),
-                null,
-                OptionalLong.empty());
+    void aSummaryThatWasReadBeforeAFlushIsNotKeptAfterIt() {
+        var cache = new SummaryCache(1 << 10, 10);
 
-        tailCache.update(flushed, new TermBloomFilter(64, 10), true, new FlushRateLimiter(1, () -> 1));
-        tailCache.offer(tail);
+        flushFanAt15(cache);
+        cache.offer(fanAt7(), 10);
 
-        assertThat(tailCache.get(FAN, 20)).isNull();
+        assertThat(cache.get(probe("fan:ada"))).isFalse();
+    }
+
+    @Test
+    void aMemtableThatIsAppliedTwiceCountsOnce() {
+        var cache = new SummaryCache(1 << 10, 10);
+        cache.offer(fanAt7(), 10);
+
+        flushFanAt15(cache);
+        flushFanAt15(cache);
+
+        TermProbe fan = probe("fan:ada");
+        assertThat(cache.get(fan)).isTrue();
+        assertThat(fan.found.count(0)).isEqualTo(2);
+        assertThat(fan.found.newest()).isEqualTo(15);
+        assertThat(fan.found.second()).isEqualTo(7);
+    }
+
+    private static TermProbe fanAt7() {
+        TermProbe fan = probe("fan:ada");
+        fan.found.add(1, 1, 7);
+        return fan;
+    }
+
+    private static void flushFanAt15(SummaryCache cache) {
+        var end = new IndexCheckpoint(new ChainHead(20, ChainHead.EMPTY.hash(), 0), 1, 0);
+        cache.update(
+                new ImmutableMemtable(memtableWithFanAt(10, 15), end, null, OptionalLong.empty()),
+                new FlushRateLimiter(1, () -> 1));
+    }
+
+    private static TermProbe probe(String tag) {
+        byte[] name = Name.tag(tag).bytes;
+        return new TermProbe().aimAt(name, 0, name.length);
+    }
+
+    private static byte[] valueOf(BucketCache buckets, String tag) {
+        TermProbe probe = probe(tag);
+        int length = buckets.get(probe);
+        return length == BucketCache.ABSENT ? null : Arrays.copyOf(probe.scratch(length), length);
     }
 
     @Test
@@ -72,21 +105,20 @@ class TailCacheTest {
     @Test
     void aBucketForgetsButNeverGivesAnOldValueOrAnothersValue() {
         var random = new Random(1);
-        var buckets = new BucketCache(1 << 10);
+        var buckets = new BucketCache(1 << 10, 0);
         Map<String, byte[]> latest = new HashMap<>();
         int remembered = 0;
         for (int step = 0; step < 200_000; step++) {
             int number = random.nextInt(40);
             String tag = "t".repeat(number % 10 == 0 ? 8 * number : 1) + number;
-            byte[] found = buckets.get(Name.tag(tag));
+            byte[] found = valueOf(buckets, tag);
             if (found != null) {
                 assertThat(found).isEqualTo(latest.get(tag));
                 remembered++;
             }
-            byte[] value =
-                    random.nextInt(20) == 0 ? null : new byte[random.nextInt(random.nextInt(10) == 0 ? 300 : 30)];
-            if (value != null) random.nextBytes(value);
-            buckets.update(Name.tag(tag), _ -> value);
+            byte[] value = new byte[random.nextInt(random.nextInt(10) == 0 ? 300 : 30)];
+            random.nextBytes(value);
+            buckets.put(probe(tag), value, value.length, 0);
             latest.put(tag, value);
         }
         assertThat(remembered).isBetween(50_000, 190_000);
@@ -94,15 +126,15 @@ class TailCacheTest {
 
     @Test
     void aCacheWithRoomKeepsNearlyEverythingAsItGrows() {
-        var buckets = new BucketCache(16 << 20);
+        var buckets = new BucketCache(16 << 20, 0);
         int names = 200_000;
         for (int i = 0; i < names; i++) {
             byte[] value = "the value of %07d".formatted(i).getBytes(StandardCharsets.UTF_8);
-            buckets.update(Name.tag("fan:" + i), _ -> value);
+            buckets.put(probe("fan:" + i), value, value.length, 0);
         }
         int kept = 0;
         for (int i = 0; i < names; i++) {
-            if (!(buckets.get(Name.tag("fan:" + i)) instanceof byte[] value)) continue;
+            if (!(valueOf(buckets, "fan:" + i) instanceof byte[] value)) continue;
             assertThat(value).asString().isEqualTo("the value of %07d".formatted(i));
             kept++;
         }

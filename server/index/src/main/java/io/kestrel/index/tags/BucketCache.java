@@ -1,10 +1,9 @@
-package io.kestrel.index.files;
+package io.kestrel.index.tags;
 
 import io.kestrel.index.encoding.Hashing;
-import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.TermProbe;
 import java.util.Arrays;
 import java.util.concurrent.locks.StampedLock;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class BucketCache {
+    static final int ABSENT = -1;
+
     /** Names do not spread evenly. With room for only a few in a bucket, many are forgotten while others stand half empty. */
     private static final int BUCKET_BYTES = 384;
 
@@ -35,90 +36,107 @@ final class BucketCache {
     private final Page[] pages;
     private final int pageBuckets;
 
-    BucketCache(long bytes) {
+    private volatile long version;
+    private volatile boolean used;
+
+    BucketCache(long bytes, long version) {
+        this.version = version;
         long buckets = Math.max(1, bytes / BUCKET_BYTES);
         pageBuckets = Integer.highestOneBit((int) Math.min(PAGE_BUCKETS, buckets));
         pages = new Page[(int) (buckets / pageBuckets)];
         Arrays.setAll(pages, _ -> new Page());
     }
 
-    byte @Nullable [] get(Name name) {
-        Page page = pageOf(name);
+    /** From now on a {@link #put} for an earlier version does nothing. One that got in before is seen by any later {@link #get}. */
+    void moveToVersion(long next) {
+        version = next;
+    }
+
+    boolean isUnused() {
+        return !used;
+    }
+
+    /** Copies the name's value into the probe's scratch space, and returns its length, or {@link #ABSENT}. */
+    int get(TermProbe name) {
+        Page page = pageOf(name.hash());
         long stamp = page.lock.tryOptimisticRead();
-        byte[] value = valueIn(page.bytes, name);
-        if (page.lock.validate(stamp)) return value;
+        int length = copyValue(page.bytes, name);
+        if (page.lock.validate(stamp)) return length;
         stamp = page.lock.readLock();
         try {
-            return valueIn(page.bytes, name);
+            return copyValue(page.bytes, name);
         } finally {
             page.lock.unlockRead(stamp);
         }
     }
 
     /** Loads the name's bucket into the processor's cache. The caller must use the result. */
-    int touch(Name name) {
-        byte[] page = pageOf(name).bytes;
+    int touch(long hash) {
+        byte[] page = pageOf(hash).bytes;
         if (page == null) return 0;
-        int start = startOf(page, name.hash);
+        int start = startOf(page, hash);
         int sum = page[start + BUCKET_BYTES - 1];
         for (int at = start; at < start + BUCKET_BYTES; at += CACHE_LINE_BYTES) sum += page[at];
         return sum;
     }
 
-    /** In one atomic step. Null stands for no value, and a value that is too long is not kept. */
-    void update(Name name, UnaryOperator<byte @Nullable []> change) {
-        Page page = pageOf(name);
+    /** A value that is too long only removes the old one. */
+    void put(TermProbe name, byte[] value, int length, long ofVersion) {
+        if (!used) used = true;
+        Page page = pageOf(name.hash());
         long stamp = page.lock.writeLock();
         try {
-            byte[] old = valueIn(page.bytes, name);
-            byte[] value = change.apply(old);
-            if (old == null && value == null) return;
+            if (ofVersion != version) return;
             if (page.bytes == null) page.bytes = new byte[BUCKET_BYTES];
             if (page.usedBytes > page.bytes.length / 2 && page.bytes.length < pageBuckets * BUCKET_BYTES)
                 page.bytes = doubled(page.bytes);
-            if (old != null) page.usedBytes -= remove(page.bytes, name);
-            if (value != null && HEADER_BYTES + name.bytes.length + value.length <= MOST_RECORD_BYTES)
-                page.usedBytes += addFirst(page.bytes, name, value);
+            page.usedBytes -= remove(page.bytes, name);
+            if (HEADER_BYTES + name.length() + length <= MOST_RECORD_BYTES)
+                page.usedBytes += addFirst(page.bytes, name, value, length);
         } finally {
             page.lock.unlockWrite(stamp);
         }
     }
 
-    private byte @Nullable [] valueIn(byte @Nullable [] page, Name name) {
-        int at = page == null ? -1 : find(page, name);
-        if (page == null || at < 0) return null;
-        int from = at + HEADER_BYTES + name.bytes.length;
-        return Arrays.copyOfRange(page, from, from + (page[at + 1] & 0xFF));
+    private int copyValue(byte @Nullable [] page, TermProbe name) {
+        int at = page == null ? ABSENT : find(page, name);
+        if (page == null || at == ABSENT) return ABSENT;
+        int from = at + HEADER_BYTES + name.length();
+        // A writer may have changed the length since it was found.
+        int length = Math.min(page[at + 1] & 0xFF, page.length - from);
+        System.arraycopy(page, from, name.scratch(length), 0, length);
+        return length;
     }
 
     /** Stays within the bucket even while that is being rewritten. */
-    private int find(byte[] page, Name name) {
-        int end = startOf(page, name.hash) + BUCKET_BYTES;
+    private int find(byte[] page, TermProbe name) {
+        int end = startOf(page, name.hash()) + BUCKET_BYTES;
         for (int at = end - BUCKET_BYTES; at + HEADER_BYTES < end && page[at] != 0; ) {
             int nameAt = at + HEADER_BYTES;
             int nameEnd = nameAt + (page[at] & 0xFF);
             int next = nameEnd + (page[at + 1] & 0xFF);
             if (next > end) break;
-            if (Arrays.equals(page, nameAt, nameEnd, name.bytes, 0, name.bytes.length)) return at;
+            if (Arrays.equals(page, nameAt, nameEnd, name.name(), 0, name.length())) return at;
             at = next;
         }
-        return -1;
+        return ABSENT;
     }
 
     /** Returns how many bytes that frees. */
-    private int remove(byte[] page, Name name) {
+    private int remove(byte[] page, TermProbe name) {
         int at = find(page, name);
+        if (at == ABSENT) return 0;
         int length = lengthAt(page, at);
-        int end = startOf(page, name.hash) + BUCKET_BYTES;
+        int end = startOf(page, name.hash()) + BUCKET_BYTES;
         System.arraycopy(page, at + length, page, at, end - at - length);
         Arrays.fill(page, end - length, end, (byte) 0);
         return length;
     }
 
     /** Returns how many more bytes are in use. */
-    private int addFirst(byte[] page, Name name, byte[] value) {
-        int start = startOf(page, name.hash);
-        int length = HEADER_BYTES + name.bytes.length + value.length;
+    private int addFirst(byte[] page, TermProbe name, byte[] value, int valueLength) {
+        int start = startOf(page, name.hash());
+        int length = HEADER_BYTES + name.length() + valueLength;
         int kept = 0;
         while (length + kept < BUCKET_BYTES
                 && page[start + kept] != 0
@@ -126,10 +144,10 @@ final class BucketCache {
         int before = endOfRecords(page, start + kept, start + BUCKET_BYTES) - start;
         System.arraycopy(page, start, page, start + length, kept);
         Arrays.fill(page, start + length + kept, start + BUCKET_BYTES, (byte) 0);
-        page[start] = (byte) name.bytes.length;
-        page[start + 1] = (byte) value.length;
-        System.arraycopy(name.bytes, 0, page, start + HEADER_BYTES, name.bytes.length);
-        System.arraycopy(value, 0, page, start + length - value.length, value.length);
+        page[start] = (byte) name.length();
+        page[start + 1] = (byte) valueLength;
+        System.arraycopy(name.name(), 0, page, start + HEADER_BYTES, name.length());
+        System.arraycopy(value, 0, page, start + length - valueLength, valueLength);
         return length + kept - before;
     }
 
@@ -157,8 +175,8 @@ final class BucketCache {
         return HEADER_BYTES + (page[at] & 0xFF) + (page[at + 1] & 0xFF);
     }
 
-    private Page pageOf(Name name) {
-        return pages[(int) (((name.hash >>> 32) * pages.length) >>> 32)];
+    private Page pageOf(long hash) {
+        return pages[(int) (((hash >>> 32) * pages.length) >>> 32)];
     }
 
     private static int startOf(byte[] page, long hash) {

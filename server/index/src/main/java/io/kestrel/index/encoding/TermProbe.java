@@ -1,0 +1,64 @@
+package io.kestrel.index.encoding;
+
+import java.util.Arrays;
+
+/** One look-up of a tag or a type: its {@link Name}, what has been found so far, and room to work. One thread uses it again and again. */
+public final class TermProbe {
+    private static final byte[] NONE = {};
+
+    public final TypeCounts found = new TypeCounts();
+
+    private final Varints.Reader reader = new Varints.Reader(NONE);
+    private byte[] bytes = NONE;
+    private byte[] scratch = NONE;
+    private int length;
+    private long hash;
+
+    public TermProbe aimAtTag(byte[] utf8, int offset, int textLength) {
+        return aimed(Name.spell(Name.TAG, utf8, offset, textLength, roomFor(textLength + 1), 0));
+    }
+
+    public TermProbe aimAt(byte[] name, int offset, int nameLength) {
+        System.arraycopy(name, offset, roomFor(nameLength), 0, nameLength);
+        return aimed(nameLength);
+    }
+
+    private byte[] roomFor(int nameLength) {
+        if (nameLength > bytes.length) bytes = new byte[nameLength];
+        return bytes;
+    }
+
+    private TermProbe aimed(int nameLength) {
+        length = nameLength;
+        hash = Hashing.of(bytes, 0, length);
+        found.clear();
+        return this;
+    }
+
+    /** The name is the first {@link #length} of them. */
+    public byte[] name() {
+        return bytes;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    public long hash() {
+        return hash;
+    }
+
+    public Name toName() {
+        return new Name(Arrays.copyOf(bytes, length));
+    }
+
+    /** The same reader each time. */
+    public Varints.Reader read(byte[] stored, int from, int to) {
+        return reader.over(stored, from, to);
+    }
+
+    public byte[] scratch(int leastBytes) {
+        if (leastBytes > scratch.length) scratch = new byte[leastBytes];
+        return scratch;
+    }
+}

@@ -1,0 +1,139 @@
+package io.kestrel.index.tags;
+
+import io.kestrel.index.tags.RunPartition.Part;
+import io.kestrel.log.io.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** An open file of summaries: {@link RunPartition}s, each on a page boundary, and then a {@link RunFooter}. It never changes. */
+final class Run {
+    private static final AtomicInteger OPENED = new AtomicInteger();
+
+    /** Tells its pages from others' in a cache. */
+    final int number = OPENED.incrementAndGet();
+
+    final Path file;
+    final long bytes;
+
+    private final RunFooter footer;
+    private final long salt;
+    private volatile FileChannel channel;
+    private int holders = 1;
+
+    private Run(Path file, FileChannel channel) throws IOException {
+        this.file = file;
+        this.channel = channel;
+        this.bytes = channel.size();
+        this.footer = readFooter();
+        this.salt = footer.span().fingerprint();
+    }
+
+    static Run open(Path file) throws IOException {
+        FileChannel channel = FileChannel.open(file);
+        try {
+            return new Run(file, channel);
+        } catch (IOException | RuntimeException e) {
+            channel.close();
+            throw e;
+        }
+    }
+
+    private RunFooter readFooter() throws IOException {
+        if (bytes < RunFooter.LEAST_BYTES) throw new DamagedRunException(file, "it is cut short");
+        int length = Sections.intAt(fill(new byte[Integer.BYTES], bytes - Integer.BYTES), 0);
+        // The fence of a partition is one name. A damaged length must not ask for all of the heap.
+        long mostBytes = Math.min(bytes, bytes / 128 + RunPartition.USUAL_BLOCK_BYTES);
+        if (length < RunFooter.LEAST_BYTES || length > mostBytes || (bytes - length) % Sections.PAGE_BYTES != 0)
+            throw new DamagedRunException(file, "it has no footer");
+        byte[] stored = fill(new byte[length], bytes - length);
+        if (!Sections.isSound(stored, 0, length, bytes - length))
+            throw new DamagedRunException(file, "its footer fails its checksum");
+        RunFooter read = RunFooter.decode(stored);
+        if (read == null) throw new DamagedRunException(file, "another release has written it");
+        if (!file.endsWith(read.span().fileName())) throw new DamagedRunException(file, "it has another file's bytes");
+        return read;
+    }
+
+    Span span() {
+        return footer.span();
+    }
+
+    long digest() {
+        return footer.digest();
+    }
+
+    /** None if its span has no events. */
+    List<RunPartition> partitions() {
+        return footer.partitions();
+    }
+
+    int partitionFor(byte[] name, int length) {
+        return Fences.pieceFor(footer.fences(), 0, name, length);
+    }
+
+    /** Reads it from the file, and checks it. */
+    byte[] read(RunPartition partition, Part part) throws IOException {
+        byte[] target = new byte[partition.bytes(part)];
+        return part == Part.BLOCKS
+                ? readBlocks(partition, read(partition, Part.FENCES), target)
+                : readSection(target, partition.offset(part));
+    }
+
+    byte[] readBlocks(RunPartition partition, byte[] fences, byte[] target) throws IOException {
+        long offset = partition.offset(Part.BLOCKS);
+        fill(target, offset);
+        for (int block = 0; block < Fences.count(fences, 0); block++) {
+            int at = Fences.offset(fences, 0, block);
+            requireSound(target, at, Fences.offset(fences, 0, block + 1) - at, offset + at);
+        }
+        return target;
+    }
+
+    byte[] readSection(byte[] target, long offset) throws IOException {
+        requireSound(fill(target, offset), 0, target.length, offset);
+        return target;
+    }
+
+    private void requireSound(byte[] section, int at, int length, long offset) throws DamagedRunException {
+        if (!Sections.isSound(section, at, length, salt + offset))
+            throw new DamagedRunException(file, "the bytes at offset " + offset + " fail their checksum");
+    }
+
+    private byte[] fill(byte[] target, long offset) throws IOException {
+        int filled;
+        try {
+            filled = Disk.read(channel, offset, target, 0);
+        } catch (ClosedChannelException e) {
+            reopen();
+            throw e;
+        } catch (IOException e) {
+            throw Disk.isUnreadable(e) ? new DamagedRunException(file, "it cannot be read: " + e.getMessage()) : e;
+        }
+        if (filled < target.length) throw new DamagedRunException(file, "it is cut short");
+        return target;
+    }
+
+    /** A reader that is interrupted closes the channel for all. */
+    private synchronized void reopen() throws IOException {
+        if (holders > 0 && !channel.isOpen()) channel = FileChannel.open(file);
+    }
+
+    /** Keeps it readable until one more {@link #release}, even if its file is deleted. */
+    synchronized void retain() {
+        holders++;
+    }
+
+    /** A look-up that is still reading it then fails, and turns to the postings. */
+    synchronized void release() {
+        try {
+            if (--holders == 0) channel.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

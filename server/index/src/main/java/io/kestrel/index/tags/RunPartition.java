@@ -1,0 +1,63 @@
+package io.kestrel.index.tags;
+
+import org.jspecify.annotations.Nullable;
+
+/** Up to 256 KiB of a run's blocks, then their {@link Fences}, then their {@link PartitionFilter}. Each of the three may be held in memory. */
+final class RunPartition {
+    static final int USUAL_BLOCK_BYTES = 64 * Sections.PAGE_BYTES;
+
+    enum Part {
+        FENCES,
+        FILTER,
+        BLOCKS
+    }
+
+    private final long offset;
+    private final int blockBytes;
+    private final int fenceBytes;
+    private final int filterBytes;
+
+    private volatile byte @Nullable [] blocks;
+    private volatile byte @Nullable [] fences;
+    private volatile byte @Nullable [] filter;
+
+    RunPartition(long offset, int blockBytes, int fenceBytes, int filterBytes) {
+        this.offset = offset;
+        this.blockBytes = blockBytes;
+        this.fenceBytes = fenceBytes;
+        this.filterBytes = filterBytes;
+    }
+
+    long offset(Part part) {
+        return switch (part) {
+            case BLOCKS -> offset;
+            case FENCES -> offset + blockBytes;
+            case FILTER -> offset + blockBytes + fenceBytes;
+        };
+    }
+
+    int bytes(Part part) {
+        return switch (part) {
+            case BLOCKS -> blockBytes;
+            case FENCES -> fenceBytes;
+            case FILTER -> filterBytes;
+        };
+    }
+
+    /** Null unless it is in memory. */
+    byte @Nullable [] held(Part part) {
+        return switch (part) {
+            case BLOCKS -> blocks;
+            case FENCES -> fences;
+            case FILTER -> filter;
+        };
+    }
+
+    void hold(Part part, byte @Nullable [] bytes) {
+        switch (part) {
+            case BLOCKS -> blocks = bytes;
+            case FENCES -> fences = bytes;
+            case FILTER -> filter = bytes;
+        }
+    }
+}

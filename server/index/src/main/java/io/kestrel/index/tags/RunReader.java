@@ -1,0 +1,93 @@
+package io.kestrel.index.tags;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.encoding.TypeCounts;
+import io.kestrel.index.encoding.Varints;
+import io.kestrel.index.tags.RunPartition.Part;
+import java.io.IOException;
+import java.util.Arrays;
+
+/** Reads all entries of a {@link Run} from its file, and checks the checksums on the way. */
+final class RunReader implements Summaries {
+    private final Run run;
+    private final boolean audits;
+    private byte[] blocks = {};
+    private byte[] fences = {};
+    private byte[] filter = {};
+    private final Varints.Reader entries = new Varints.Reader(blocks);
+    private final Varints.Reader summary = new Varints.Reader(blocks);
+    private int partition = -1;
+    private int block;
+    private byte[] name = {};
+    private int nameLength;
+    private int summaryAt;
+
+    /** @param audits whether it also checks that a look-up would come to each entry, and that what memory holds is what the file does */
+    RunReader(Run run, boolean audits) {
+        this.run = run;
+        this.audits = audits;
+    }
+
+    @Override
+    public boolean next() throws IOException {
+        if (!entries.hasNext() && !nextBlock()) return false;
+        int shared = (int) entries.next();
+        int own = (int) entries.next();
+        int summaryBytes = (int) entries.next();
+        nameLength = shared + own;
+        if (nameLength > name.length) name = Arrays.copyOf(name, nameLength);
+        System.arraycopy(blocks, entries.position(), name, shared, own);
+        summaryAt = entries.position() + own;
+        entries.skip(own + summaryBytes);
+        if (audits && !isWithinReach())
+            throw new DamagedIndexException(run.file + ": a look-up would miss one of its tags");
+        return true;
+    }
+
+    private boolean nextBlock() throws IOException {
+        if (partition >= 0 && block + 1 < Fences.count(fences, 0)) block++;
+        else if (partition + 1 == run.partitions().size()) return false;
+        else load(run.partitions().get(++partition));
+        int at = Fences.offset(fences, 0, block);
+        entries.over(blocks, at + SummaryBlock.ENTRIES_AT, SummaryBlock.entriesEnd(blocks, at));
+        return true;
+    }
+
+    private void load(RunPartition next) throws IOException {
+        if (blocks.length != next.bytes(Part.BLOCKS)) blocks = new byte[next.bytes(Part.BLOCKS)];
+        fences = run.read(next, Part.FENCES);
+        run.readBlocks(next, fences, blocks);
+        block = 0;
+        if (!audits) return;
+        filter = run.read(next, Part.FILTER);
+        requireSameInMemory(next, Part.FENCES, fences);
+        requireSameInMemory(next, Part.FILTER, filter);
+        requireSameInMemory(next, Part.BLOCKS, blocks);
+    }
+
+    private void requireSameInMemory(RunPartition of, Part part, byte[] stored) {
+        if (of.held(part) instanceof byte[] held && !Arrays.equals(held, stored))
+            throw new DamagedIndexException(run.file + ": its copy in memory has changed");
+    }
+
+    private boolean isWithinReach() {
+        return PartitionFilter.mayHold(filter, PartitionFilter.hash(name, nameLength))
+                && Fences.pieceFor(fences, 0, name, nameLength) == block
+                && run.partitionFor(name, nameLength) == partition;
+    }
+
+    @Override
+    public byte[] name() {
+        return name;
+    }
+
+    @Override
+    public int nameLength() {
+        return nameLength;
+    }
+
+    @Override
+    public void addTo(TypeCounts sum) {
+        sum.addFrom(summary.over(blocks, summaryAt, entries.position()));
+    }
+}

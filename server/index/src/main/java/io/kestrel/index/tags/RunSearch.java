@@ -1,0 +1,91 @@
+package io.kestrel.index.tags;
+
+import static io.kestrel.index.tags.RunPageCache.MISS;
+import static io.kestrel.index.tags.Sections.PAGE_BYTES;
+
+import io.kestrel.index.encoding.TermProbe;
+import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.tags.RunPartition.Part;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Looks a name up in runs: in what they hold in memory, then in the cache of pages, and then on the disk. */
+final class RunSearch {
+    private static final ThreadLocal<byte[]> PAGE = ThreadLocal.withInitial(() -> new byte[PAGE_BYTES]);
+
+    private final IndexStore database;
+    private final RunPageCache cache;
+    private final LongAdder reads = new LongAdder();
+
+    RunSearch(IndexStore database, long cacheBytes) {
+        this.database = database;
+        this.cache = new RunPageCache(cacheBytes);
+    }
+
+    long reads() {
+        return reads.sum();
+    }
+
+    /** Adds each run's summary to what the probe has found. If it throws, or returns false for want of the disk, it may have added some. */
+    boolean sum(List<Run> runs, TermProbe probe, boolean mayRead) throws IOException {
+        long hash = PartitionFilter.hash(probe.name(), probe.length());
+        for (int i = 0; i < runs.size(); i++) {
+            Run run = runs.get(i);
+            if (run.partitions().isEmpty()) continue;
+            RunPartition partition = run.partitions().get(run.partitionFor(probe.name(), probe.length()));
+            if (partition.held(Part.FILTER) instanceof byte[] filter && !PartitionFilter.mayHold(filter, hash))
+                continue;
+            if (!search(run, partition, probe, mayRead)) return false;
+        }
+        return true;
+    }
+
+    private boolean search(Run run, RunPartition partition, TermProbe probe, boolean mayRead) throws IOException {
+        long block = partition.held(Part.FENCES) instanceof byte[] fences
+                ? findBlock(fences, 0, probe)
+                : searchSection(
+                        run,
+                        partition.offset(Part.FENCES),
+                        partition.bytes(Part.FENCES),
+                        RunSearch::findBlock,
+                        probe,
+                        mayRead);
+        if (block == MISS) return false;
+        int at = (int) (block >>> Integer.SIZE);
+        long searched = partition.held(Part.BLOCKS) instanceof byte[] blocks
+                ? searchBlock(blocks, at, probe)
+                : searchSection(
+                        run, partition.offset(Part.BLOCKS) + at, (int) block, RunSearch::searchBlock, probe, mayRead);
+        return searched != MISS;
+    }
+
+    /** Returns the block's offset in its partition, above its length. */
+    private static long findBlock(byte[] fences, int at, TermProbe probe) {
+        int block = Fences.pieceFor(fences, at, probe.name(), probe.length());
+        int start = Fences.offset(fences, at, block);
+        return ((long) start << Integer.SIZE) | (Fences.offset(fences, at, block + 1) - start);
+    }
+
+    private static long searchBlock(byte[] block, int at, TermProbe probe) {
+        SummaryBlock.search(block, at, probe);
+        return 0;
+    }
+
+    private long searchSection(
+            Run run, long offset, int length, RunPageCache.Search search, TermProbe probe, boolean mayRead)
+            throws IOException {
+        long found = cache.search(run, offset, search, probe);
+        if (found != MISS || !mayRead) return found;
+        byte[] section = length == PAGE_BYTES ? PAGE.get() : new byte[length];
+        reads.increment();
+        int noted = database.pendingReads().begin();
+        try {
+            run.readSection(section, offset);
+        } finally {
+            database.pendingReads().end(noted);
+        }
+        cache.put(run, offset, section);
+        return search.in(section, 0, probe);
+    }
+}

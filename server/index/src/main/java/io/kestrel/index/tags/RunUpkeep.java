@@ -1,0 +1,162 @@
+package io.kestrel.index.tags;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.files.IndexFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory's background work, in steps of about a millisecond: loading parts into memory, merging runs, and building the
+ * start of a chain that is not whole. A long job waits whenever runs that are younger than its own need merging.
+ */
+final class RunUpkeep {
+    private static final Logger LOG = LoggerFactory.getLogger(RunUpkeep.class);
+    private static final int ENTRIES_PER_STEP = 8192;
+    private static final int LOADED_BYTES_PER_STEP = 1 << 20;
+    /** A merge of this size is tried however full the disk is. */
+    private static final long SMALL_MERGE_BYTES = 1 << 20;
+
+    /** What a step has done. */
+    enum Work {
+        NONE,
+        LOADING,
+        BUILDING,
+        MERGING
+    }
+
+    /** Writes one run, from the inputs or else from the postings. */
+    private record Job(
+            List<Run> inputs,
+            Span span,
+            RunWriter writer,
+            @Nullable StoredSummaries postings) implements Closeable {
+        boolean fits(Chain chain) {
+            return postings == null
+                    ? chain.runs().containsAll(inputs)
+                    : span.through().equals(chain.start());
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (postings != null) postings.close();
+            writer.close();
+        }
+    }
+
+    private final TagDirectory directory;
+    private final Residency residency;
+    private final IndexFiles files;
+    /** The one with the youngest runs is first. */
+    private final Deque<Job> jobs = new ArrayDeque<>();
+
+    private Queue<Residency.Load> loads = new ArrayDeque<>();
+    private @Nullable Chain planned;
+    private boolean closed;
+
+    RunUpkeep(TagDirectory directory, Residency residency, IndexFiles files) {
+        this.directory = directory;
+        this.residency = residency;
+        this.files = files;
+    }
+
+    /** @throws UncheckedIOException if a file cannot be read or written. That job begins again at a later step. */
+    synchronized Work step() {
+        if (closed) return Work.NONE;
+        try {
+            plan();
+            if (!loads.isEmpty()) return load();
+            return jobs.peek() instanceof Job job ? advance(job) : Work.NONE;
+        } catch (DamagedRunException damage) {
+            directory.onDamage(damage);
+            return Work.LOADING;
+        } catch (IOException e) {
+            planned = null;
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void plan() throws IOException {
+        Chain chain = directory.chain();
+        if (chain == planned) return;
+        planned = chain;
+        loads = residency.plan(chain.runs());
+        while (jobs.peek() instanceof Job job && !job.fits(chain)) jobs.pop().close();
+        if (jobs.isEmpty() && !directory.isOrigin(chain.start())) beginBuild(chain.start());
+
+        List<Run> busy = jobs.peek() instanceof Job job ? job.inputs : List.of();
+        List<Run> runs = chain.runs();
+        List<Run> free = runs.subList(busy.isEmpty() ? 0 : runs.indexOf(busy.getLast()) + 1, runs.size());
+        List<Long> sizes = free.stream().map(run -> run.bytes).toList();
+        boolean areSmall = sizes.stream().mapToLong(Long::longValue).sum() <= SMALL_MERGE_BYTES;
+        long room = areSmall ? 0 : Files.getFileStore(directory.path()).getUsableSpace() / 2;
+        int count = MergePolicy.runsToMerge(sizes, jobs.isEmpty(), Math.max(room, SMALL_MERGE_BYTES));
+        if (count > 0) beginMerge(free.subList(free.size() - count, free.size()));
+    }
+
+    private void beginBuild(Boundary through) throws IOException {
+        var span = new Span(directory.origin(), through);
+        var postings = new StoredSummaries(files, through.position());
+        jobs.push(new Job(List.of(), span, new RunWriter(directory.path(), span, true, postings), postings));
+        LOG.info("Building tag summaries through position {}. Cold look-ups cost more until then.", through.position());
+    }
+
+    private void beginMerge(List<Run> inputs) throws IOException {
+        var span = new Span(
+                inputs.getFirst().span().after(), inputs.getLast().span().through());
+        var writer = new RunWriter(
+                directory.path(), span, directory.isOrigin(span.after()), new MergedSummaries(inputs, false));
+        jobs.push(new Job(inputs, span, writer, null));
+    }
+
+    private Work load() throws IOException {
+        int bytes = 0;
+        while (bytes < LOADED_BYTES_PER_STEP && loads.poll() instanceof Residency.Load load) bytes += load.perform();
+        return Work.LOADING;
+    }
+
+    private Work advance(Job job) throws IOException {
+        boolean goesOn = false;
+        try {
+            goesOn = job.writer.copy(ENTRIES_PER_STEP);
+            if (!goesOn) finish(job);
+        } finally {
+            if (!goesOn) {
+                planned = null;
+                jobs.pop().close();
+            }
+        }
+        return job.postings == null ? Work.MERGING : Work.BUILDING;
+    }
+
+    private void finish(Job job) throws IOException {
+        // An input that says something else than was written into it may have given wrong answers already.
+        if (job.postings == null
+                && job.writer.digest()
+                        != job.inputs.stream().mapToLong(Run::digest).sum())
+            throw files.remember(new DamagedIndexException("its tag summaries have changed since they were written"));
+        Run run = residency.open(job.writer.finish());
+        directory.replace(job.inputs, run);
+        if (job.postings != null) LOG.info("The tag summaries have been built, and take {} MiB.", run.bytes >> 20);
+    }
+
+    synchronized void close() {
+        closed = true;
+        while (jobs.poll() instanceof Job job) {
+            try {
+                job.close();
+            } catch (IOException e) {
+                LOG.debug("The next start will delete an unfinished file of tag summaries", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.kestrel.index.tags;
+
+import io.kestrel.index.encoding.NameTable;
+import io.kestrel.index.encoding.TermProbe;
+import io.kestrel.index.encoding.Varints;
+import io.kestrel.index.files.FlushRateLimiter;
+import io.kestrel.index.memtable.ImmutableMemtable;
+import io.kestrel.index.memtable.Memtable;
+import java.util.Arrays;
+
+/**
+ * The summaries of the terms that have been looked up, in about 45 bytes each. It is only a cache, but it is never stale: a flush
+ * brings every summary up to date before readers hear of that flush.
+ */
+final class SummaryCache {
+    /** So many terms' memory is asked for at once, so that their misses in the processor's cache overlap. */
+    private static final int GROUP = 16;
+
+    private static final ThreadLocal<Varints.Writer> ENCODED = ThreadLocal.withInitial(Varints.Writer::new);
+
+    private final BucketCache buckets;
+
+    /** Keeps the compiler from removing the touches. */
+    @SuppressWarnings("unused")
+    private long touched;
+
+    SummaryCache(long bytes, long flushedThrough) {
+        this.buckets = new BucketCache(bytes, flushedThrough);
+    }
+
+    /** Fills the probe's summary, which then reaches at least to the last flush that the caller had heard of. */
+    boolean get(TermProbe probe) {
+        int length = buckets.get(probe);
+        if (length == BucketCache.ABSENT) return false;
+        probe.found.addFrom(probe.read(probe.scratch(length), 0, length));
+        return true;
+    }
+
+    /** Takes the probe's summary, unless a later flush may have passed it by. */
+    void offer(TermProbe probe, long completeThrough) {
+        Varints.Writer value = ENCODED.get().clear();
+        probe.found.writeTo(value);
+        buckets.put(probe, value.bytes(), value.size(), completeThrough);
+    }
+
+    /** A summary's newest position shows whether it has the memtable already, so doing this twice changes nothing. */
+    void update(ImmutableMemtable frozen, FlushRateLimiter pace) {
+        buckets.moveToVersion(frozen.through());
+        if (buckets.isUnused()) return;
+        Memtable memtable = frozen.memtable();
+        NameTable terms = memtable.terms;
+        TermProbe[] group = new TermProbe[GROUP];
+        Arrays.setAll(group, _ -> new TermProbe());
+        for (int first = 0; first < terms.size(); first += GROUP) {
+            int count = Math.min(GROUP, terms.size() - first);
+            pace.step(count);
+            for (int i = 0; i < count; i++)
+                group[i].aimAt(terms.bytes(), terms.start(first + i), terms.length(first + i));
+            long sum = 0;
+            for (int i = 0; i < count; i++) sum += buckets.touch(group[i].hash());
+            touched = sum;
+            for (int i = 0; i < count; i++) {
+                if (!get(group[i]) || group[i].found.newest() > memtable.after) continue;
+                memtable.addCounts(first + i, Long.MAX_VALUE, group[i].found);
+                offer(group[i], frozen.through());
+            }
+        }
+    }
+}

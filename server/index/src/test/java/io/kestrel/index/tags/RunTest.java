@@ -1,0 +1,198 @@
+package io.kestrel.index.tags;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.index.SimulatedFiles;
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.TermProbe;
+import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.index.encoding.TypeCounts;
+import io.kestrel.index.tags.RunPartition.Part;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RunTest {
+    private static final long SPAN = 1L << 40;
+    /** So few that many names are each other's prefixes. */
+    private static final byte[] LETTERS = {0, 1, 'a', (byte) 0x80, (byte) 0xFF};
+
+    private record Posting(int code, long position) {}
+
+    @TempDir
+    Path folder;
+
+    private final List<Run> opened = new ArrayList<>();
+
+    @AfterEach
+    void close() {
+        opened.forEach(Run::release);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void runsOfManyPartitionsAndTheirMergeAgreeWithAPlainScanHoweverMuchIsInMemory(long seed) throws IOException {
+        var random = new SplittableRandom(seed);
+        NavigableMap<byte[], List<Posting>> all = new TreeMap<>(Arrays::compareUnsigned);
+        List<Run> runs = new ArrayList<>();
+        for (int names : List.of(30_000, 0, 3000, 1)) {
+            var postings = makeUp(random, names, runs.size() * SPAN);
+            postings.forEach((name, list) ->
+                    all.computeIfAbsent(name, _ -> new ArrayList<>()).addAll(list));
+            runs.add(write(runs.size(), runs.size() + 1, new Listed(postings)));
+        }
+        Run merged = write(0, runs.size(), new MergedSummaries(runs, true));
+        assertThat(merged.partitions()).hasSizeGreaterThan(2);
+        assertThat(merged.digest())
+                .isEqualTo(runs.stream().mapToLong(Run::digest).sum());
+
+        for (List<Run> chain : List.of(runs, List.of(merged))) {
+            for (var load : new Residency(IndexOptions.TINY, (seed - 1) * 300_000).plan(chain)) load.perform();
+            var search = new RunSearch(new SimulatedFiles().open(IndexOptions.TINY), 200_000);
+            for (byte[] known : all.keySet()) {
+                for (byte[] name : List.of(known, name(random))) {
+                    TermProbe probe = new TermProbe().aimAt(name, 0, name.length);
+                    search.sum(chain, probe, true);
+                    requireSummaryOf(all.getOrDefault(name, List.of()), probe.found);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aChainTakesNoRunTwiceAndNoneAfterAGap() throws IOException {
+        var nothing = new Listed(new TreeMap<>(Arrays::compareUnsigned));
+        Run first = write(0, 1, nothing);
+        Run third = write(2, 3, nothing);
+        Chain chain = new Chain(List.of(), boundary(0)).plus(first);
+
+        assertThatThrownBy(() -> chain.plus(first)).isInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(() -> chain.plus(third)).isInstanceOf(IllegalStateException.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anAuditNoticesABitThatHasFlippedInMemory(Part part) throws IOException {
+        Run run = write(0, 1, new Listed(makeUp(new SplittableRandom(1), 10, 0)));
+        RunPartition partition = run.partitions().getFirst();
+        byte[] held = run.read(partition, part);
+        held[held.length / 2] ^= 1;
+        partition.hold(part, held);
+
+        assertThatThrownBy(new RunReader(run, true)::next).isInstanceOf(DamagedIndexException.class);
+    }
+
+    /** The worst case, in which no tag is used twice, for as many flushes as 30 billion events take. */
+    @Test
+    void mergesKeepTheRunsFewAndRewriteEachEntryABoundedNumberOfTimes() {
+        var random = new SplittableRandom(1);
+        List<Long> sizes = new ArrayList<>();
+        long flushed = 0;
+        long merged = 0;
+        for (int flush = 0; flush < 75_000; flush++) {
+            sizes.add(flush / 1000 % 3 == 0 ? 10 : random.nextLong(9000, 11_000));
+            flushed += sizes.getLast();
+            while (MergePolicy.runsToMerge(sizes, true, Long.MAX_VALUE) > 0) {
+                List<Long> inputs = sizes.subList(
+                        sizes.size() - MergePolicy.runsToMerge(sizes, true, Long.MAX_VALUE), sizes.size());
+                long output = inputs.stream().mapToLong(Long::longValue).sum();
+                inputs.clear();
+                sizes.add(output);
+                merged += output;
+            }
+            assertThat(sizes.size()).isLessThan(26);
+        }
+        assertThat(merged).isLessThan(16 * flushed);
+    }
+
+    private static void requireSummaryOf(List<Posting> postings, TypeCounts found) {
+        var byType = postings.stream().collect(Collectors.groupingBy(Posting::code));
+        assertThat(found.size()).isEqualTo(byType.size());
+        for (int row = 0; row < found.size(); row++) {
+            List<Posting> ofType = byType.getOrDefault(found.code(row), List.of());
+            assertThat(found.count(row)).isEqualTo(ofType.size());
+            assertThat(found.last(row)).isEqualTo(ofType.getLast().position);
+        }
+        assertThat(new Posting(found.secondCode(), found.second()))
+                .isEqualTo(postings.size() < 2 ? new Posting(0, 0) : postings.get(postings.size() - 2));
+    }
+
+    private static NavigableMap<byte[], List<Posting>> makeUp(SplittableRandom random, int names, long after) {
+        NavigableMap<byte[], List<Posting>> postings = new TreeMap<>(Arrays::compareUnsigned);
+        long position = after;
+        for (int n = 0; n < names; n++) {
+            List<Posting> list = postings.computeIfAbsent(name(random), _ -> new ArrayList<>());
+            boolean fillsAPage = random.nextInt(5000) == 0;
+            for (int i = fillsAPage ? 3000 : random.nextInt(1, 4); i > 0; i--) {
+                position += 1 + random.nextInt(1 << random.nextInt(20));
+                list.add(new Posting(random.nextInt(fillsAPage ? TypeCodes.MAX + 1 : 3), position));
+            }
+        }
+        return postings;
+    }
+
+    private static byte[] name(SplittableRandom random) {
+        byte[] name = new byte[random.nextInt(1, random.nextInt(50) == 0 ? 1026 : 16)];
+        for (int i = 0; i < name.length; i++) name[i] = LETTERS[random.nextInt(LETTERS.length)];
+        return name;
+    }
+
+    private Run write(int from, int to, Summaries source) throws IOException {
+        try (var writer = new RunWriter(folder, new Span(boundary(from), boundary(to)), from == 0, source)) {
+            writer.copy(Integer.MAX_VALUE);
+            opened.add(Run.open(writer.finish()));
+            return opened.getLast();
+        }
+    }
+
+    private static Boundary boundary(int number) {
+        return new Boundary(number * SPAN, number);
+    }
+
+    private static final class Listed implements Summaries {
+        private final Iterator<Map.Entry<byte[], List<Posting>>> entries;
+        private Map.Entry<byte[], List<Posting>> entry = Map.entry(new byte[0], List.of());
+
+        Listed(NavigableMap<byte[], List<Posting>> postings) {
+            entries = postings.entrySet().iterator();
+        }
+
+        @Override
+        public boolean next() {
+            if (!entries.hasNext()) return false;
+            entry = entries.next();
+            return true;
+        }
+
+        @Override
+        public byte[] name() {
+            return entry.getKey();
+        }
+
+        @Override
+        public int nameLength() {
+            return name().length;
+        }
+
+        @Override
+        public void addTo(TypeCounts sum) {
+            entry.getValue().forEach(posting -> sum.add(posting.code, 1, posting.position));
+        }
+    }
+}
