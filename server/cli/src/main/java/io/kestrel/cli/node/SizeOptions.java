@@ -6,6 +6,8 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.log.segment.LogOptions.Compression;
 import io.kestrel.node.config.NodeSize;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -65,9 +67,19 @@ final class SizeOptions {
     @Option(
             names = "--tag-filter-mib",
             paramLabel = "MIB",
-            description = "The most of the index's heap that goes to a filter of all tags. 0 for none.")
+            description = "The most of the index's heap that goes to the filter of all old tags. 0 for none.")
     @Nullable
     Integer tagFilterMib;
+
+    // Spares each such tag's first look-up its disk read. Off because they take about 25 bytes of heap each. Turn it on
+    // if
+    // first look-ups of scattered tags fill the disk. See journal/tag-directory.md.
+    @Option(
+            names = "--keep-tags",
+            paramLabel = "PREFIX",
+            description =
+                    "Keeps the summaries of all tags that begin so in the index's heap, as far as they fit. Repeatable.")
+    List<String> keepTags = new ArrayList<>();
 
     @Option(
             names = "--worker-threads",
@@ -124,6 +136,7 @@ final class SizeOptions {
         if (tagFilterMib != null)
             size = size.withIndex(
                     size.index().withMostTagFilterBytes((long) atLeast(0, "--tag-filter-mib", tagFilterMib) << 20));
+        size = size.withIndex(size.index().withTags(size.index().tags().withKeptPrefixes(keepTags)));
         if (workerThreads != null) size = size.withWorkerThreads(atLeast(1, "--worker-threads", workerThreads));
         if (batchesInFlight != null)
             size = size.withBatching(

@@ -4,6 +4,7 @@ import io.kestrel.index.ContentScan;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.memtable.LogDigest;
+import io.kestrel.index.tags.TagAudit;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -30,6 +31,9 @@ final class IndexAudit implements AutoCloseable {
     /** Null unless an audit is under way. */
     private @Nullable ContentScan scan;
 
+    /** The last part, once the postings have passed. */
+    private @Nullable TagAudit summaries;
+
     private @Nullable BatchCursor batches;
     private boolean hadRoom;
     private boolean isDue;
@@ -55,7 +59,8 @@ final class IndexAudit implements AutoCloseable {
             if (open != index) passedThrough = -1;
             if (open != index || isDue) begin(open);
             if (scan != null) onBytesRead.accept(step(scan));
-            return scan != null;
+            else if (summaries != null) onBytesRead.accept(summaries.step());
+            return isUnderWay();
         } catch (RuntimeException failure) {
             close();
             // It may have been this digest whose bit flipped.
@@ -66,7 +71,11 @@ final class IndexAudit implements AutoCloseable {
 
     /** Has the next {@link #advance} begin another audit, unless one is under way. */
     void repeat() {
-        isDue = scan == null;
+        isDue = !isUnderWay();
+    }
+
+    private boolean isUnderWay() {
+        return scan != null || (summaries != null && !summaries.isOver());
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -105,6 +114,7 @@ final class IndexAudit implements AutoCloseable {
             passedThrough = digested.position();
         }
         endScan();
+        if (index != null) summaries = index.summaries().audit();
         return 0;
     }
 
@@ -132,6 +142,8 @@ final class IndexAudit implements AutoCloseable {
     @Override
     public void close() {
         endScan();
+        if (summaries != null) summaries.close();
+        summaries = null;
         index = null;
     }
 }

@@ -10,6 +10,7 @@ import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.index.rocks.SortedFile;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.plan.OnSalePlan;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,8 +75,9 @@ final class AgedIndex {
         }
     }
 
-    /** Lets compaction finish what the last flushes have set off, and returns how many sorted runs are left. */
-    static int settle(Path folder, AgedModel model) {
+    /** Builds the tag summaries, lets compaction finish what the last flushes have set off, and returns how many sorted runs are left. */
+    static int settle(Path folder, AgedModel model) throws IOException {
+        AgedTags.write(folder, options(model));
         try (var store = new RocksStore(folder, options(model))) {
             var idleLooks = new AtomicInteger();
             // It takes a moment to pick up its next job.

@@ -26,6 +26,7 @@ record AgedModel(long events) {
     private static final long REAL_CACHE_BYTES = 12L << 30;
 
     private static final long REAL_KEY_FILTER_BYTES = 36L << 30;
+    private static final long REAL_TAG_DIRECTORY_BYTES = 12L << 30;
 
     private static final long LEAST_CACHE_BYTES = 8 << 20;
     private static final long LEAST_INDEX_FILE_BYTES = 256 << 10;
@@ -61,12 +62,12 @@ record AgedModel(long events) {
         return usual.withOpenFiles(Math.max(LEAST_OPEN_LOG_FILES, (int) shrink(usual.openFiles())));
     }
 
-    /** Files are smaller, so there are as many. A real store has too many tags for the filter of all tags. */
+    /** Files are smaller, so there are as many. The cache of the tags in use stays, like the on-sale that fills it. */
     IndexOptions applyTo(IndexOptions usual) {
         return usual.withCacheBytes(cacheBytes())
                 .withKeyFilterBytes(Math.max(1, shrink(REAL_KEY_FILTER_BYTES)))
                 .withMostFileBytes(Math.max(LEAST_INDEX_FILE_BYTES, shrink(usual.mostFileBytes())))
-                .withMostTagFilterBytes(0);
+                .withTags(usual.tags().withMostBytes(shrink(REAL_TAG_DIRECTORY_BYTES)));
     }
 
     private long shrink(long real) {

@@ -8,11 +8,14 @@ import io.kestrel.index.EventIndex;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.LogDigest;
+import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.index.tags.TagAudit;
 import io.kestrel.lab.bench.load.Ids;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.tickets.TicketEvents;
@@ -45,6 +48,22 @@ class AgedHistoryTest {
             while (batches.next() instanceof Batch batch) digest.add(batch);
             ContentCheck.require(
                     folder.resolve("index"), AgedIndex.options(MODEL), log.head(), digest.value(), () -> {});
+        }
+    }
+
+    @Test
+    void itsTagSummariesAreThoseOfAllItsPostingsAndLieInSeveralRuns() {
+        history(MODEL, 1).provide(said::add);
+
+        try (var index = EventIndex.openWithoutFlushing(
+                        new RocksStore(folder.resolve("index"), AgedIndex.options(MODEL)),
+                        AgedIndex.options(MODEL),
+                        () -> 0,
+                        ChainHead.EMPTY);
+                TagAudit audit = index.summaries().audit()) {
+            assertThat(index.summaries().isWhole()).isTrue();
+            assertThat(index.summaries().runs()).isEqualTo(5);
+            while (!audit.isOver()) audit.step();
         }
     }
 
