@@ -203,6 +203,12 @@
         <version>1.14.1</version>
       </dependency>
       <dependency>
+        <groupId>io.airlift</groupId>
+        <artifactId>aircompressor</artifactId>
+        <!-- Version 3 needs Java 22, and the client runs on 17. -->
+        <version>2.0.3</version>
+      </dependency>
+      <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <!-- Later ones find zstd by its C names, which RocksDB exports too. See journal/native-crash.md. -->

@@ -77,6 +77,10 @@
               <shadedPattern>io.kestrel.shaded.com.google</shadedPattern>
             </relocation>
             <relocation>
+              <pattern>io.airlift</pattern>
+              <shadedPattern>io.kestrel.shaded.io.airlift</shadedPattern>
+            </relocation>
+            <relocation>
               <pattern>io.grpc</pattern>
               <shadedPattern>io.kestrel.shaded.io.grpc</shadedPattern>
             </relocation>

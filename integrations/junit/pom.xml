@@ -123,6 +123,10 @@
               <shadedPattern>io.kestrel.junit.shaded.com.lmax</shadedPattern>
             </relocation>
             <relocation>
+              <pattern>io.airlift</pattern>
+              <shadedPattern>io.kestrel.junit.shaded.io.airlift</shadedPattern>
+            </relocation>
+            <relocation>
               <pattern>io.grpc</pattern>
               <shadedPattern>io.kestrel.junit.shaded.io.grpc</shadedPattern>
             </relocation>

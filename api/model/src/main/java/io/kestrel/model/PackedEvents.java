@@ -7,7 +7,7 @@ import java.util.UUID;
 
 /**
  * An immutable list of events that are still the bytes which the log keeps. Each is decoded whenever it is asked for, so
- * an encoder that copies its {@link Fields} instead makes no objects at all.
+ * an encoder that has it {@linkplain #copyTo copied} instead makes no objects at all.
  */
 public abstract class PackedEvents extends AbstractList<StoredEvent> implements RandomAccess {
     /** One event's parts, in this order. Text is UTF-8. */
@@ -27,12 +27,24 @@ public abstract class PackedEvents extends AbstractList<StoredEvent> implements 
         void end();
     }
 
+    /** Is lent the stored bytes, in order. One list calls only one of the two methods. */
+    public interface Sink {
+        /** The bytes are a {@code kestrel.v1.Event}. */
+        void event(long position, long timestampMillis, byte[] bytes, int offset, int length);
+
+        /** Only for a reader that has asked for blocks. The bytes are the content of a {@code kestrel.v1.EventBlock}. */
+        void block(Block block, byte[] bytes, int offset, int length);
+    }
+
+    /** The other fields of a {@code kestrel.v1.EventBlock}. */
+    public record Block(long firstPosition, int count, int skipped, long timestampMillis, int plainBytes) {}
+
     /** What the events take as they are stored. */
     public abstract int sizeBytes();
 
     public abstract int sizeBytes(int index);
 
-    public abstract void forEachField(Fields fields);
+    public abstract void copyTo(Sink sink);
 
     @Override
     public abstract PackedEvents subList(int from, int to);

@@ -35,6 +35,17 @@ class ShadedJarTest {
         }
     }
 
+    /** Otherwise the client would ask for no blocks, and say nothing. */
+    @Test
+    void itsDecoderOfBlocksWorks() throws Exception {
+        try (URLClassLoader alone =
+                new URLClassLoader(new URL[] {JAR.toUri().toURL()}, ClassLoader.getPlatformClassLoader())) {
+            Class<?> reader = alone.loadClass("io.kestrel.shaded.protocol.direct.BlockReader");
+
+            assertThat(reader.getMethod("isAvailable").invoke(null)).isEqualTo(true);
+        }
+    }
+
     /** Otherwise the client would fall back to Java's own sockets, and say nothing. */
     @Test
     @EnabledOnOs(value = OS.LINUX, architectures = "amd64")

@@ -399,8 +399,12 @@ public final class MemoryStore implements EventStore, Administration {
         }
 
         @Override
-        public void offerTo(Predicate<Delivery> shortcut) {
-            shortcuts.add(shortcut);
+        public void offerTo(Shortcut shortcut) {
+            shortcuts.add(delivery -> {
+                boolean taken = shortcut.offer(delivery);
+                shortcut.flush();
+                return taken;
+            });
         }
 
         @Override

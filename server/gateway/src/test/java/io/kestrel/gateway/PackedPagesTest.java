@@ -14,6 +14,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.Wire;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,13 +86,9 @@ class PackedPagesTest extends GatewayTest {
         }
 
         @Override
-        public void forEachField(Fields fields) {
-            for (int i = from; i < to; i++) {
-                fields.begin(i + 1L, 0);
-                fields.type(new byte[] {'A'}, 0, 1);
-                fields.data(new byte[0], 0, 0);
-                fields.end();
-            }
+        public void copyTo(Sink sink) {
+            byte[] event = Wire.Event.newBuilder().setType("A").build().toByteArray();
+            for (int i = from; i < to; i++) sink.event(i + 1L, 0, event, 0, event.length);
         }
 
         @Override

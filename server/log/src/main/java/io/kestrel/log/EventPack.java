@@ -53,12 +53,10 @@ public final class EventPack extends PackedEvents {
     }
 
     @Override
-    public void forEachField(Fields fields) {
+    public void copyTo(Sink sink) {
         for (int at = first; at < first + size; at++) {
             int from = offsets[at] + Long.BYTES;
-            fields.begin(positions[at], Bytes.getLong(bytes, offsets[at]));
-            EventMessage.visit(bytes, from, offsets[at + 1] - from, fields);
-            fields.end();
+            sink.event(positions[at], Bytes.getLong(bytes, offsets[at]), bytes, from, offsets[at + 1] - from);
         }
     }
 
@@ -88,10 +86,6 @@ public final class EventPack extends PackedEvents {
             add(batch.blockAt(position), position);
         }
 
-        public void add(SegmentLog log, long position) {
-            add(log.blockAt(position), position);
-        }
-
         /** Adds nothing, and returns false, if reading the event might mean waiting for the disk. */
         public boolean addIfCached(SegmentLog log, long position) {
             EventBlock block = log.cachedBlockAt(position);
@@ -99,7 +93,7 @@ public final class EventPack extends PackedEvents {
             return block != null;
         }
 
-        private void add(EventBlock block, long position) {
+        public void add(EventBlock block, long position) {
             int length = Long.BYTES + block.length(position);
             if (size == positions.length) expect(size + 1, mostBytes - sizeBytes());
             if (sizeBytes() + length > bytes.length) grow(sizeBytes() + length);

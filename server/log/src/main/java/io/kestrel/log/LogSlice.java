@@ -1,11 +1,13 @@
 package io.kestrel.log;
 
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.EventBlock;
 import io.kestrel.model.PackedEvents;
 import io.kestrel.model.StoredEvent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Some events of a few batches, read in place. It keeps the batches in memory, so what is kept for long is an {@link EventPack}. */
 public final class LogSlice extends PackedEvents {
@@ -18,11 +20,8 @@ public final class LogSlice extends PackedEvents {
         this.batches = batches;
         this.positions = positions;
         long bytes = 0;
-        int at = 0;
-        for (long position : positions) {
-            while (batches.get(at).lastPosition() < position) at++;
-            bytes += lengthOf(batches.get(at), position);
-        }
+        var walk = new Walk(batches);
+        for (long position : positions) bytes += lengthOf(walk.blockAt(position), position);
         this.sizeBytes = Math.clamp(bytes, 0, Integer.MAX_VALUE);
     }
 
@@ -43,18 +42,20 @@ public final class LogSlice extends PackedEvents {
 
     @Override
     public int sizeBytes(int index) {
-        return lengthOf(batchAt(positions[index]), positions[index]);
+        return lengthOf(batchAt(positions[index]).blockAt(positions[index]), positions[index]);
     }
 
     @Override
-    public void forEachField(Fields fields) {
-        int next = 0;
-        for (int at = 0; next < positions.length; at++) {
-            Batch batch = batches.get(at);
-            long last = batch.lastPosition();
-            if (last < positions[next]) continue;
-            for (; next < positions.length && positions[next] <= last; next++)
-                batch.blockAt(positions[next]).visit(positions[next], fields);
+    public void copyTo(Sink sink) {
+        var walk = new Walk(batches);
+        for (long position : positions) {
+            EventBlock block = walk.blockAt(position);
+            sink.event(
+                    position,
+                    block.timestampMillis(position),
+                    block.array(),
+                    block.offset(position),
+                    block.length(position));
         }
     }
 
@@ -70,7 +71,25 @@ public final class LogSlice extends PackedEvents {
         return batches.get(at);
     }
 
-    private static int lengthOf(Batch batch, long position) {
-        return Long.BYTES + batch.blockAt(position).length(position);
+    private static int lengthOf(EventBlock block, long position) {
+        return Long.BYTES + block.length(position);
+    }
+
+    /** Finds the blocks of rising positions. */
+    private static final class Walk {
+        private final List<Batch> batches;
+        private int at;
+        private @Nullable EventBlock block;
+
+        Walk(List<Batch> batches) {
+            this.batches = batches;
+        }
+
+        EventBlock blockAt(long position) {
+            if (block != null && block.holds(position)) return block;
+            while (batches.get(at).lastPosition() < position) at++;
+            block = batches.get(at).blockAt(position);
+            return block;
+        }
     }
 }

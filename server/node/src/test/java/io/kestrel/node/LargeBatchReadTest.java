@@ -41,6 +41,21 @@ class LargeBatchReadTest {
         }
     }
 
+    @Test
+    void aStreamsPageEndsWhenItsTimeIsUpAndSaysThatMoreFollow(@TempDir Path folder) {
+        try (var node = new ScriptedNode(folder).committingAtOnce()) {
+            for (int i = 0; i < 3; i++) node.commit(Append.of(Event.of("Sold")));
+            LocalState state = node.node.state();
+            ScriptedNode.await(() -> state.indexed().head() == 3);
+
+            Matches page = PageReader.ofStream(state.indexed().view(), state.applied(), 0)
+                    .select(Selection.events(Query.ofTypes("Sold")));
+
+            assertThat(page.events()).hasSize(1);
+            assertThat(page.truncated()).isTrue();
+        }
+    }
+
     private static Matches firstPage(LocalState state) {
         return new PageReader(state.indexed().view(), state.applied(), 100_000).select(Selection.events(Query.ALL));
     }

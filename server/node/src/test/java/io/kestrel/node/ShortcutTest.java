@@ -23,7 +23,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -240,7 +239,7 @@ class ShortcutTest {
         return events;
     }
 
-    private CompletableFuture<Void> read(Predicate<Delivery> shortcut) {
+    private CompletableFuture<Void> read(Subscription.Shortcut shortcut) {
         subscription.offerTo(shortcut);
         Runnable reader = () -> {
             while (true) {

@@ -37,8 +37,8 @@ final class EventCodec {
         return bytes;
     }
 
-    static void write(ProtoWriter out, int field, List<StoredEvent> events) {
-        if (events instanceof PackedEvents packed) packed.forEachField(new PackedWriter(out, field));
+    static void write(ProtoWriter out, int field, int blocksField, List<StoredEvent> events) {
+        if (events instanceof PackedEvents packed) packed.copyTo(new PackedWriter(out, field, blocksField));
         else for (StoredEvent stored : events) write(out, field, stored);
     }
 

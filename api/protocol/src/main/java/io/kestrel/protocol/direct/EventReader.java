@@ -3,8 +3,6 @@ package io.kestrel.protocol.direct;
 import static io.kestrel.protocol.direct.ProtoReader.SIZED;
 import static io.kestrel.protocol.direct.ProtoReader.VARINT;
 
-import io.kestrel.model.Data;
-import io.kestrel.model.Event;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Newest;
 import io.kestrel.model.PackedEvents;
@@ -13,17 +11,12 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the events that a node sends: {@code Delivery}, {@code Page} and {@code Matches}. */
 public final class EventReader {
-    private static final int ENTRY_KEY = 1;
-    private static final int ENTRY_VALUE = 2;
     private static final Matches NOTHING = Matches.counted(0);
 
     private EventReader() {}
@@ -42,21 +35,29 @@ public final class EventReader {
         ProtoReader in = new ProtoReader(message, length);
         while (in.hasMore()) {
             int tag = in.tag();
-            if (tag == (Wire.Delivery.EVENTS_FIELD_NUMBER << 3 | SIZED)) visitStored(in, message, visitor);
-            else in.skip(tag);
+            switch (tag) {
+                case Wire.Delivery.EVENTS_FIELD_NUMBER << 3 | SIZED -> visitStored(in, visitor);
+                case Wire.Delivery.BLOCKS_FIELD_NUMBER << 3 | SIZED ->
+                    BlockReader.read(in, (position, millis, content) -> visitEvent(position, millis, content, visitor));
+                default -> in.skip(tag);
+            }
         }
     }
 
     private static EventPage delivery(byte[] message, int length, boolean withEvents) throws IOException {
         ProtoReader in = new ProtoReader(message, length);
-        List<StoredEvent> events = new ArrayList<>();
+        EventDecoder events = new EventDecoder();
         long through = 0;
         String history = "";
         while (in.hasMore()) {
             int tag = in.tag();
             switch (tag) {
                 case Wire.Delivery.EVENTS_FIELD_NUMBER << 3 | SIZED -> {
-                    if (withEvents) events.add(stored(in));
+                    if (withEvents) events.addStored(in);
+                    else in.skip(tag);
+                }
+                case Wire.Delivery.BLOCKS_FIELD_NUMBER << 3 | SIZED -> {
+                    if (withEvents) events.addBlock(in);
                     else in.skip(tag);
                 }
                 case Wire.Delivery.THROUGH_FIELD_NUMBER << 3 | VARINT -> through = in.number();
@@ -64,11 +65,13 @@ public final class EventReader {
                 default -> in.skip(tag);
             }
         }
-        return new EventPage(Matches.of(events, false), Position.of(through), history);
+        return new EventPage(
+                Matches.of(events.events(), false), Position.of(through), history, 0, events.unpackedBytes());
     }
 
     public static EventPage page(byte[] message, int length) throws IOException {
         ProtoReader in = new ProtoReader(message, length);
+        EventDecoder events = new EventDecoder();
         Matches matches = NOTHING;
         long head = 0;
         long searchedTo = 0;
@@ -77,17 +80,22 @@ public final class EventReader {
             int tag = in.tag();
             switch (tag) {
                 case Wire.Page.HEAD_FIELD_NUMBER << 3 | VARINT -> head = in.number();
-                case Wire.Page.MATCHES_FIELD_NUMBER << 3 | SIZED -> matches = matches(in);
+                case Wire.Page.MATCHES_FIELD_NUMBER << 3 | SIZED -> matches = matches(in, events);
                 case Wire.Page.SEARCHED_TO_FIELD_NUMBER << 3 | VARINT -> searchedTo = in.number();
                 case Wire.Page.HISTORY_FIELD_NUMBER << 3 | SIZED -> history = in.text();
                 default -> in.skip(tag);
             }
         }
-        return new EventPage(matches, Position.of(head), history, searchedTo);
+        return new EventPage(matches, Position.of(head), history, searchedTo, events.unpackedBytes());
     }
 
     static Matches matches(ProtoReader in) throws IOException {
-        List<StoredEvent> events = null;
+        return matches(in, null);
+    }
+
+    /** @param decoder if null, one is made only if there are events */
+    private static Matches matches(ProtoReader in, @Nullable EventDecoder decoder) throws IOException {
+        EventDecoder events = decoder;
         long count = 0;
         boolean truncated = false;
         Newest newest = null;
@@ -96,8 +104,12 @@ public final class EventReader {
             int tag = in.tag();
             switch (tag) {
                 case Wire.Matches.EVENTS_FIELD_NUMBER << 3 | SIZED -> {
-                    if (events == null) events = new ArrayList<>(1);
-                    events.add(stored(in));
+                    if (events == null) events = new EventDecoder();
+                    events.addStored(in);
+                }
+                case Wire.Matches.BLOCKS_FIELD_NUMBER << 3 | SIZED -> {
+                    if (events == null) events = new EventDecoder();
+                    events.addBlock(in);
                 }
                 case Wire.Matches.COUNT_FIELD_NUMBER << 3 | VARINT -> count = in.number();
                 case Wire.Matches.TRUNCATED_FIELD_NUMBER << 3 | VARINT -> truncated = in.number() != 0;
@@ -108,7 +120,7 @@ public final class EventReader {
         in.leave(outer);
         if (newest != null) return Matches.ofNewest(newest);
         if (events == null && count == 0 && !truncated) return NOTHING;
-        return new Matches(events == null ? List.of() : events, count, truncated);
+        return new Matches(events == null ? List.of() : events.events(), count, truncated);
     }
 
     private static Newest newest(ProtoReader in) throws IOException {
@@ -128,51 +140,11 @@ public final class EventReader {
     }
 
     static StoredEvent stored(ProtoReader in) throws IOException {
-        long position = 0;
-        long timestampMillis = 0;
-        Event event = null;
-        int outer = in.enter();
-        while (in.hasMore()) {
-            int tag = in.tag();
-            switch (tag) {
-                case Wire.StoredEvent.POSITION_FIELD_NUMBER << 3 | VARINT -> position = in.number();
-                case Wire.StoredEvent.TIMESTAMP_MILLIS_FIELD_NUMBER << 3 | VARINT -> timestampMillis = in.number();
-                case Wire.StoredEvent.EVENT_FIELD_NUMBER << 3 | SIZED -> event = event(in);
-                default -> in.skip(tag);
-            }
-        }
-        in.leave(outer);
-        if (event == null) throw new IOException("position " + position + " came without its event");
-        return new StoredEvent(Position.of(position), timestampMillis, event);
-    }
-
-    private static Event event(ProtoReader in) throws IOException {
-        String type = "";
-        List<String> tags = new ArrayList<>(4);
-        Data data = Data.EMPTY;
-        UUID id = null;
-        Map<String, String> metadata = null;
-        int outer = in.enter();
-        while (in.hasMore()) {
-            int tag = in.tag();
-            switch (tag) {
-                case Wire.Event.TYPE_FIELD_NUMBER << 3 | SIZED -> type = in.text();
-                case Wire.Event.TAGS_FIELD_NUMBER << 3 | SIZED -> tags.add(in.text());
-                case Wire.Event.DATA_FIELD_NUMBER << 3 | SIZED -> data = Data.wrap(in.bytes());
-                case Wire.Event.ID_FIELD_NUMBER << 3 | SIZED -> id = FromWire.uuid("id", in.text());
-                case Wire.Event.METADATA_FIELD_NUMBER << 3 | SIZED -> {
-                    if (metadata == null) metadata = new HashMap<>();
-                    entry(in, metadata::put);
-                }
-                default -> in.skip(tag);
-            }
-        }
-        in.leave(outer);
-        return new Event(type, frozen(tags), data, id, metadata == null ? Map.of() : metadata);
+        return new EventDecoder().stored(in);
     }
 
     /** It relies on the fields coming in the order of their numbers, as every protobuf encoder writes them. */
-    private static void visitStored(ProtoReader in, byte[] message, PackedEvents.Fields visitor) throws IOException {
+    private static void visitStored(ProtoReader in, PackedEvents.Fields visitor) throws IOException {
         long position = 0;
         long timestampMillis = 0;
         int outer = in.enter();
@@ -181,18 +153,18 @@ public final class EventReader {
             switch (tag) {
                 case Wire.StoredEvent.POSITION_FIELD_NUMBER << 3 | VARINT -> position = in.number();
                 case Wire.StoredEvent.TIMESTAMP_MILLIS_FIELD_NUMBER << 3 | VARINT -> timestampMillis = in.number();
-                case Wire.StoredEvent.EVENT_FIELD_NUMBER << 3 | SIZED -> {
-                    visitor.begin(position, timestampMillis);
-                    visitEvent(in, message, visitor);
-                    visitor.end();
-                }
+                case Wire.StoredEvent.EVENT_FIELD_NUMBER << 3 | SIZED ->
+                    visitEvent(position, timestampMillis, in, visitor);
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
     }
 
-    private static void visitEvent(ProtoReader in, byte[] message, PackedEvents.Fields visitor) throws IOException {
+    private static void visitEvent(long position, long timestampMillis, ProtoReader in, PackedEvents.Fields visitor)
+            throws IOException {
+        visitor.begin(position, timestampMillis);
+        byte[] message = in.array();
         boolean dataIsDue = true;
         int outer = in.enter();
         while (in.hasMore()) {
@@ -219,38 +191,12 @@ public final class EventReader {
                     UUID id = FromWire.uuid("id", in.text());
                     if (id != null) visitor.id(id);
                 }
-                case Wire.Event.METADATA_FIELD_NUMBER << 3 | SIZED -> entry(in, visitor::metadata);
+                case Wire.Event.METADATA_FIELD_NUMBER << 3 | SIZED -> EventDecoder.entry(in, visitor::metadata);
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
         if (dataIsDue) visitor.data(message, 0, 0);
-    }
-
-    /** The event would make a copy of its own, by way of two more arrays. */
-    private static List<String> frozen(List<String> tags) {
-        return switch (tags.size()) {
-            case 1 -> List.of(tags.get(0));
-            case 2 -> List.of(tags.get(0), tags.get(1));
-            case 3 -> List.of(tags.get(0), tags.get(1), tags.get(2));
-            case 4 -> List.of(tags.get(0), tags.get(1), tags.get(2), tags.get(3));
-            default -> tags;
-        };
-    }
-
-    private static void entry(ProtoReader in, BiConsumer<String, String> metadata) throws IOException {
-        String name = "";
-        String value = "";
-        int outer = in.enter();
-        while (in.hasMore()) {
-            int tag = in.tag();
-            switch (tag) {
-                case ENTRY_KEY << 3 | SIZED -> name = in.text();
-                case ENTRY_VALUE << 3 | SIZED -> value = in.text();
-                default -> in.skip(tag);
-            }
-        }
-        in.leave(outer);
-        metadata.accept(name, value);
+        visitor.end();
     }
 }

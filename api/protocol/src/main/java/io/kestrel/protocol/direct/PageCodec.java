@@ -18,6 +18,11 @@ public final class PageCodec {
     public static final MethodDescriptor<Wire.ScanRequest, EventPage> SCAN =
             answering(StoreGrpc.getScanMethod(), PageCodec::writePage, bytes -> EventReader.page(bytes, bytes.length));
 
+    /** With the value {@link #ZSTD}, this request header lets a node send an {@code EventBlock}. Older nodes ignore it. */
+    public static final String ACCEPT_BLOCKS = "kestrel-accept-blocks";
+
+    public static final String ZSTD = "zstd";
+
     private interface Reader {
         EventPage read(byte[] message) throws IOException;
     }
@@ -26,6 +31,12 @@ public final class PageCodec {
 
     private PageCodec() {}
 
+    /** @param method its full name */
+    public static boolean canTakeBlocks(String method) {
+        boolean streamsEvents = method.equals(SUBSCRIBE.getFullMethodName()) || method.equals(SCAN.getFullMethodName());
+        return streamsEvents && BlockReader.isAvailable();
+    }
+
     public static int expectedBytes(Delivery delivery) {
         return EventCodec.expectedBytes(delivery.events());
     }
@@ -33,13 +44,17 @@ public final class PageCodec {
     /** A message of {@link #SUBSCRIBE}, in an array that this thread's next call overwrites. */
     public static Encoded lend(Delivery delivery) {
         ProtoWriter out = LENT.get().rewind();
-        EventCodec.write(out, Wire.Delivery.EVENTS_FIELD_NUMBER, delivery.events());
+        EventCodec.write(out, Wire.Delivery.EVENTS_FIELD_NUMBER, Wire.Delivery.BLOCKS_FIELD_NUMBER, delivery.events());
         out.number(Wire.Delivery.THROUGH_FIELD_NUMBER, delivery.through().value());
         return out.finish();
     }
 
     private static void writeDelivery(ProtoWriter out, EventPage page) {
-        EventCodec.write(out, Wire.Delivery.EVENTS_FIELD_NUMBER, page.matches().events());
+        EventCodec.write(
+                out,
+                Wire.Delivery.EVENTS_FIELD_NUMBER,
+                Wire.Delivery.BLOCKS_FIELD_NUMBER,
+                page.matches().events());
         out.number(Wire.Delivery.THROUGH_FIELD_NUMBER, page.reach().value());
         out.text(Wire.Delivery.HISTORY_FIELD_NUMBER, page.history());
     }

@@ -56,6 +56,23 @@ final class ProtoReader {
         return new String(bytes, offset - length, length, StandardCharsets.UTF_8);
     }
 
+    /** Returns {@code likely} itself if that is the text, and it is ASCII. */
+    String text(String likely) throws IOException {
+        int length = length();
+        int from = offset;
+        offset += length;
+        int same = 0;
+        if (length == likely.length()) {
+            while (same < length && likely.charAt(same) == bytes[from + same]) same++;
+            if (same == length) return likely;
+        }
+        return new String(bytes, from, length, StandardCharsets.UTF_8);
+    }
+
+    byte[] array() {
+        return bytes;
+    }
+
     byte[] bytes() throws IOException {
         int length = length();
         offset += length;

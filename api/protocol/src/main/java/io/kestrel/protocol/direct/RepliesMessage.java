@@ -78,7 +78,7 @@ public final class RepliesMessage {
 
     static void write(ProtoWriter out, int field, Matches matches) {
         int mark = out.begin(field);
-        EventCodec.write(out, Wire.Matches.EVENTS_FIELD_NUMBER, matches.events());
+        EventCodec.write(out, Wire.Matches.EVENTS_FIELD_NUMBER, Wire.Matches.BLOCKS_FIELD_NUMBER, matches.events());
         out.number(Wire.Matches.COUNT_FIELD_NUMBER, matches.count());
         out.flag(Wire.Matches.TRUNCATED_FIELD_NUMBER, matches.truncated());
         Newest newest = matches.newest();

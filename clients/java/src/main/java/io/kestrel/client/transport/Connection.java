@@ -1,6 +1,7 @@
 package io.kestrel.client.transport;
 
 import io.grpc.Status;
+import io.kestrel.protocol.direct.PageCodec;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -78,6 +79,7 @@ public final class Connection {
         calls++;
         Http2Headers request = GrpcHeaders.request(scheme, authority, method, timeout);
         if (history != null) GrpcHeaders.pin(request, history);
+        if (PageCodec.canTakeBlocks(method)) request.add(PageCodec.ACCEPT_BLOCKS, PageCodec.ZSTD);
         Stream stream = new Stream(this, request, listener);
         try {
             if (token != null) GrpcHeaders.authorize(request, token.get());

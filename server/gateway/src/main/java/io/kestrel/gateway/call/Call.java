@@ -72,6 +72,8 @@ public final class Call {
     private volatile boolean cutOff;
     private volatile boolean awaitingRoom;
     private long largestRulePageBytes;
+    private boolean takesBlocks;
+    private boolean hasScanned;
 
     /** Takes each page of a long read, of which any may be empty. Only the last can be {@code truncated}, by the limit of the selection. */
     public interface PageSink {
@@ -270,6 +272,11 @@ public final class Call {
                 .join();
     }
 
+    /** Lets its scans and subscriptions of the whole log have the log's blocks as they are stored. */
+    public void takeBlocks() {
+        takesBlocks = true;
+    }
+
     /** A count in a stream, which may take longer than the call's timeout. */
     public Matches count(Snapshot snapshot, Selection selection) {
         try (PagePool.Slot slot = openSlot()) {
@@ -287,6 +294,9 @@ public final class Call {
             sentAtNanos.set(System.nanoTime());
         };
         try (PagePool.Slot slot = openSlot(whileSearching)) {
+            // The timeout bounds the wait for the start of an answer.
+            if (!hasScanned) slot.beginBy(caller.deadlineNanos());
+            hasScanned = true;
             Selection rest = selection;
             while (true) {
                 Snapshot.Page page = snapshot.search(rest, slot);
@@ -325,7 +335,7 @@ public final class Call {
             Position after,
             Runnable onOpen,
             Consumer<Delivery> sink,
-            @Nullable Consumer<Delivery> liveSink) {
+            Subscription.@Nullable Shortcut liveSink) {
         Limits.validate(query);
         long names = query.items().stream()
                 .mapToLong(item -> item.tags().size() + item.types().size())
@@ -338,7 +348,7 @@ public final class Call {
             markAnswered();
             ended.thenRun(subscription::close);
             onOpen.run();
-            if (liveSink != null) subscription.offerTo(delivery -> offer(delivery, slot, liveSink));
+            if (liveSink != null) subscription.offerTo(paced(liveSink, slot));
             while (true) {
                 Delivery delivery = subscription.next(slot);
                 permit.require();
@@ -385,11 +395,20 @@ public final class Call {
         check.run();
     }
 
-    private boolean offer(Delivery delivery, PagePool.Slot slot, Consumer<Delivery> sink) {
-        requireOpen();
-        if (!writable.getAsBoolean() || !slot.tryHold(delivery.events())) return false;
-        sink.accept(delivery);
-        return true;
+    /** Passes on only what the client has room for. */
+    private Subscription.Shortcut paced(Subscription.Shortcut sink, PagePool.Slot slot) {
+        return new Subscription.Shortcut() {
+            @Override
+            public boolean offer(Delivery delivery) {
+                requireOpen();
+                return writable.getAsBoolean() && slot.tryHold(delivery.events()) && sink.offer(delivery);
+            }
+
+            @Override
+            public void flush() {
+                sink.flush();
+            }
+        };
     }
 
     private CompletableFuture<List<AppendResult>> commit(Group group) {
@@ -421,10 +440,12 @@ public final class Call {
             requireOpen();
             whileWaiting.run();
         };
-        return admission.pages().open(goOn, this::awaitWritable, () -> {
+        PagePool.Slot slot = admission.pages().open(goOn, this::awaitWritable, () -> {
             cutOff = true;
             wake();
         });
+        slot.takesBlocks = takesBlocks;
+        return slot;
     }
 
     private void requireOpen() {

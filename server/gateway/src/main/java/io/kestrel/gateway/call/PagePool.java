@@ -7,6 +7,7 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.Subscription;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -21,6 +22,9 @@ import java.util.function.Supplier;
  *
  * <p>Room is taken before a page is read. A reader may sit on its page for as long as it likes while there is room.
  * Once others have to wait, the one that has sat longest is cut off, and can resume where it was.
+ *
+ * <p>Streams that are catching up first queue among themselves, and only as many of them go on as can read at once. So however many
+ * they are, a short read or a live subscriber finds at most a page of theirs ahead of it, for room and for a turn.
  */
 final class PagePool {
     /** The store ends a page at its size, with one event of up to a megabyte beyond that. */
@@ -36,13 +40,20 @@ final class PagePool {
     /** Whoever holds it is the next to get room. */
     private final ReentrantLock firstInLine = new ReentrantLock(true);
     /** Reading a page never gives up its carrier thread, so one carrier is kept free for the calls that are brief. */
-    private final Semaphore readers =
-            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() - 1), true);
+    private final Semaphore readers;
+    /** Taken before room and a turn, by a stream whose last page was not the end. */
+    private final Semaphore longReaders;
 
     private final Set<Slot> slots = ConcurrentHashMap.newKeySet();
 
     PagePool(MemoryAccount.Group group) {
+        this(group, Math.max(1, Runtime.getRuntime().availableProcessors() - 1));
+    }
+
+    PagePool(MemoryAccount.Group group, int mostReaders) {
         this.group = group;
+        this.readers = new Semaphore(mostReaders, true);
+        this.longReaders = new Semaphore(mostReaders, true);
     }
 
     /**
@@ -91,18 +102,17 @@ final class PagePool {
         return true;
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // Yielding is how a virtual thread gives up its carrier.
-    private Matches inTurn(Supplier<Matches> page) {
-        Matches matches;
-        readers.acquireUninterruptibly();
+    private Matches inTurn(Supplier<Matches> page, long mostWaitNanos) {
         try {
-            matches = page.get();
+            if (!readers.tryAcquire(mostWaitNanos, TimeUnit.NANOSECONDS)) throw AdmissionControl.waitedTooLong();
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("calls are never interrupted", e);
+        }
+        try {
+            return page.get();
         } finally {
             readers.release();
         }
-        // A reader far behind, with a fast client, would otherwise never wait for anything.
-        if (matches.truncated()) Thread.yield();
-        return matches;
     }
 
     private void cutOffTheSlowest() {
@@ -128,6 +138,9 @@ final class PagePool {
         private final Charge charge = group.newShare().open();
         private volatile long readAtNanos;
         private volatile boolean sending;
+        private boolean catchingUp;
+        private OptionalLong beginByNanos = OptionalLong.empty();
+        boolean takesBlocks;
 
         private Slot(Runnable requireOpen, Runnable awaitSent, Runnable cutOff) {
             this.requireOpen = requireOpen;
@@ -135,14 +148,47 @@ final class PagePool {
             this.cutOff = cutOff;
         }
 
+        /** Its first page is refused if it has not had its turn by then. */
+        void beginBy(long deadlineNanos) {
+            beginByNanos = OptionalLong.of(deadlineNanos);
+        }
+
         @Override
+        public boolean takesBlocks() {
+            return takesBlocks;
+        }
+
+        @Override
+        @SuppressWarnings("ThreadPriorityCheck") // Yielding is how a virtual thread gives up its carrier.
         public Matches read(Supplier<Matches> page) {
             awaitSent.run();
             sent();
-            while (!tryReserve(charge)) requireOpen.run();
+            Matches matches;
+            if (catchingUp) longReaders.acquireUninterruptibly();
+            try {
+                matches = readWithRoom(page);
+            } finally {
+                if (catchingUp) longReaders.release();
+                beginByNanos = OptionalLong.empty();
+            }
+            catchingUp = matches.truncated();
+            // A reader far behind, with a fast client, would otherwise never wait for anything.
+            if (catchingUp) Thread.yield();
+            return matches;
+        }
+
+        private long mostWaitNanos() {
+            return beginByNanos.isPresent() ? beginByNanos.getAsLong() - System.nanoTime() : Long.MAX_VALUE;
+        }
+
+        private Matches readWithRoom(Supplier<Matches> page) {
+            while (!tryReserve(charge)) {
+                requireOpen.run();
+                if (mostWaitNanos() <= 0) throw AdmissionControl.waitedTooLong();
+            }
             long heldBytes = 0;
             try {
-                Matches matches = inTurn(page);
+                Matches matches = inTurn(page, mostWaitNanos());
                 heldBytes = heldBy(AnswerSize.of(matches.events()));
                 readAtNanos = System.nanoTime();
                 sending = heldBytes > 0;

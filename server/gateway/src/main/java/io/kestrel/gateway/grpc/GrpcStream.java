@@ -144,12 +144,13 @@ final class GrpcStream {
     }
 
     /**
-     * From any thread. The message is made on the event loop, in an array that is only lent. If the socket takes it at once,
+     * From any thread. It counts as unsent at once, and returns the task that the event loop must run. That makes the message in an
+     * array that is only lent. If the socket takes it at once,
      * as it mostly does, nothing is allocated for it.
      */
-    void sendBorrowed(int expectedBytes, Supplier<Encoded> encoder) {
+    Runnable sendBorrowed(int expectedBytes, Supplier<Encoded> encoder) {
         heldBytes.addAndGet(MESSAGE_BYTES + expectedBytes);
-        onLoop(() -> {
+        return () -> {
             Encoded lent = encoder.get();
             heldBytes.addAndGet(lent.bytes().length - expectedBytes);
             enqueue(lent);
@@ -157,7 +158,7 @@ final class GrpcStream {
             unsent.removeLast();
             unsent.add(new Encoded(Arrays.copyOf(lent.bytes(), lent.length()), lent.length()));
             heldBytes.addAndGet(lent.length() - lent.bytes().length);
-        });
+        };
     }
 
     /** Ends the call once its messages have left. */

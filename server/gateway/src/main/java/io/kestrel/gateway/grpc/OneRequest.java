@@ -10,15 +10,16 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.LoadShedder;
+import io.kestrel.node.api.Subscription;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.direct.Encoded;
+import io.kestrel.protocol.direct.PageCodec;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,8 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
     private final AdmissionControl admission;
     private final @Nullable UUID pinned;
     private final Duration timeout;
+    private final boolean acceptsBlocks;
+    private final Outbox outbox;
     private @Nullable Call call;
     private volatile Charge charge = Charge.NONE;
     private boolean received;
@@ -59,6 +62,8 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
         this.admission = admission;
         this.pinned = GrpcHeaders.pinnedHistory(headers);
         this.timeout = GrpcHeaders.timeout(headers);
+        this.acceptsBlocks = headers.contains(PageCodec.ACCEPT_BLOCKS, PageCodec.ZSTD, false);
+        this.outbox = Outbox.of(stream.connection().channel.eventLoop());
     }
 
     @Override
@@ -143,9 +148,13 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
     }
 
     @Override
-    public void sendBorrowed(int expectedBytes, Supplier<Encoded> encoder) {
-        open();
-        stream.sendBorrowed(expectedBytes, encoder);
+    public Subscription.Shortcut liveDeliveries() {
+        return new LiveDeliveries(stream, outbox);
+    }
+
+    @Override
+    public boolean acceptsBlocks() {
+        return acceptsBlocks;
     }
 
     private void begin(Call started, byte[] bytes, boolean shed) {

@@ -9,7 +9,7 @@ import io.grpc.protobuf.ProtoFileDescriptorSupplier;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
-import io.kestrel.protocol.direct.Encoded;
+import io.kestrel.node.api.Subscription;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the methods of one gRPC service. */
@@ -47,8 +46,11 @@ public final class Service {
         /** Ends the call with this outcome, when it comes. */
         <R> void when(CompletableFuture<R> outcome, Function<R, A> toWire);
 
-        /** See {@link GrpcStream#sendBorrowed}. */
-        void sendBorrowed(int expectedBytes, Supplier<Encoded> encoder);
+        /** Sends live events as the messages of {@code Store.Subscribe}. */
+        Subscription.Shortcut liveDeliveries();
+
+        /** Whether the client has said that it can unpack an {@code EventBlock}. */
+        boolean acceptsBlocks();
     }
 
     public Service(

@@ -22,7 +22,6 @@ import io.kestrel.protocol.direct.EventPage;
 import io.kestrel.protocol.direct.PageCodec;
 import io.kestrel.protocol.direct.ReadCodec;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** {@code kestrel.v1.Store}. */
 final class StoreService {
@@ -83,7 +82,8 @@ final class StoreService {
                 call.rules(request.getAfter(), FromWire.consistency(request.hasAtLeast(), request.getAtLeast())));
     }
 
-    private static void scan(Wire.ScanRequest request, Call call, Consumer<EventPage> out) {
+    private static void scan(Wire.ScanRequest request, Call call, Service.Out<EventPage> out) {
+        if (out.acceptsBlocks()) call.takeBlocks();
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
         Selection selection = FromWire.selection(request.getSelection());
         Limits.validate(selection.query());
@@ -113,6 +113,7 @@ final class StoreService {
 
     private static void subscribe(Wire.SubscribeRequest request, Call call, Service.Out<EventPage> out) {
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
+        if (out.acceptsBlocks()) call.takeBlocks();
         Position after = FromWire.position("after", request.getAfter());
         call.subscribe(
                 FromWire.query(request.getQuery()),
@@ -123,6 +124,6 @@ final class StoreService {
                             last ? delivery.through() : piece.getLast().position();
                     out.accept(new EventPage(Matches.of(piece, false), through, ""));
                 }),
-                live -> out.sendBorrowed(PageCodec.expectedBytes(live), () -> PageCodec.lend(live)));
+                out.liveDeliveries());
     }
 }

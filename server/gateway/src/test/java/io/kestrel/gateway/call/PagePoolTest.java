@@ -4,10 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.Matches;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.MemoryAccount;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class PagePoolTest {
     private static final Matches PAGE = Matches.of(List.of(), false);
@@ -33,6 +40,61 @@ class PagePoolTest {
         }
 
         assertThat(memory.usedBytes()).isEqualTo(heldByTheToken);
+    }
+
+    @Test
+    @Timeout(60)
+    void aShortReadWaitsForOnePageHoweverManyStreamsAreCatchingUp() throws InterruptedException {
+        var pool = new PagePool(memory.newGroup(false), 1);
+        var mayFinish = new Semaphore(0);
+        var longPages = new AtomicInteger();
+        Matches notTheEnd = Matches.of(List.of(), true);
+        List<PagePool.Slot> slots = Stream.generate(() -> pool.open(() -> {}, () -> {}, () -> {}))
+                .limit(30)
+                .toList();
+        slots.forEach(slot -> slot.read(() -> notTheEnd));
+        List<Thread> threads = new ArrayList<>();
+        for (PagePool.Slot slot : slots) {
+            threads.add(startAndAwaitWaiting(() -> slot.read(() -> {
+                mayFinish.acquireUninterruptibly();
+                longPages.incrementAndGet();
+                return notTheEnd;
+            })));
+        }
+        var pagesAhead = new AtomicInteger(-1);
+        threads.add(startAndAwaitWaiting(
+                () -> pool.open(() -> {}, () -> {}, () -> {}).read(() -> {
+                    pagesAhead.set(longPages.get());
+                    return PAGE;
+                })));
+
+        mayFinish.release(slots.size());
+        for (Thread thread : threads) thread.join();
+
+        assertThat(pagesAhead).hasValue(1);
+        assertThat(longPages).hasValue(slots.size());
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aReadThatGetsNoTurnIsRefusedAtItsDeadline() {
+        var pool = new PagePool(memory.newGroup(false), 1);
+        try (PagePool.Slot hung = pool.open(() -> {}, () -> {}, () -> {});
+                PagePool.Slot read = pool.open(() -> {}, () -> {}, () -> {})) {
+            read.beginBy(System.nanoTime() + 20_000_000);
+            hung.read(() -> {
+                assertThatThrownBy(() -> read.read(() -> PAGE)).isInstanceOf(UnavailableException.class);
+                return PAGE;
+            });
+        }
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    private static Thread startAndAwaitWaiting(Runnable work) {
+        Thread thread = Thread.ofPlatform().daemon().start(work);
+        while (thread.getState() != Thread.State.WAITING && thread.getState() != Thread.State.TIMED_WAITING)
+            LockSupport.parkNanos(1_000_000);
+        return thread;
     }
 
     /** It is asked whether its call goes on only once it has waited in vain. */

@@ -1,33 +1,44 @@
 package io.kestrel.gateway.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
 import io.kestrel.log.EventPack;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.BlockRange;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Data;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Matches;
+import io.kestrel.model.PackedEvents;
 import io.kestrel.model.Position;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.direct.BlockReader;
 import io.kestrel.protocol.direct.Encoded;
 import io.kestrel.protocol.direct.EventPage;
+import io.kestrel.protocol.direct.EventReader;
 import io.kestrel.protocol.direct.PageCodec;
 import io.kestrel.protocol.direct.RepliesMessage;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -62,6 +73,103 @@ class PackedEventsTest {
             assertSame(packed, plain);
             assertSame(packed.subList(from, to), plain.subList(from, to));
         }
+    }
+
+    @Test
+    void anyRangeOfStoredBlocksIsUnpackedToItsEvents() throws IOException {
+        assertThat(BlockReader.isAvailable()).isTrue();
+        for (int round = 0; round < 100; round++) {
+            List<StoredEvent> plain = new ArrayList<>();
+            NavigableMap<Long, Batch> batches = new TreeMap<>();
+            ChainHead head = ChainHead.EMPTY;
+            for (long millis = MILLIS; millis < MILLIS + 3; millis++) {
+                Supplier<Event> any = () -> random.nextInt(200) == 0 ? event().withData("x".repeat(100_000)) : event();
+                List<Event> events = some(1, random.nextBoolean() ? 2 : 150, any);
+                for (Event event : events) plain.add(new StoredEvent(Position.of(plain.size() + 1L), millis, event));
+                Batch batch = Batch.seal(
+                        head,
+                        1,
+                        millis,
+                        List.of(EncodedAppend.of("key", events)),
+                        List.of(),
+                        EntryFormat.COMPRESSED_BATCHES);
+                batches.put(batch.firstPosition(), batch);
+                head = batch.head();
+            }
+            int after = random.nextInt(plain.size());
+            int through = random.nextInt(after, plain.size()) + 1;
+            BlockRange range = BlockRange.gather(
+                    position -> batches.floorEntry(position).getValue(), after, through, Long.MAX_VALUE, 0);
+            int from = random.nextInt(range.size());
+
+            assertUnpacksTo(range, plain.subList(after, through));
+            assertUnpacksTo(range.detached().subList(from, range.size()), plain.subList(after + from, through));
+        }
+    }
+
+    @Test
+    void aRangeOfBlocksEndsBeforeABatchOfAnEarlierFormat() {
+        List<EncodedAppend> one = List.of(EncodedAppend.of("key", List.of(event())));
+        Batch first = Batch.seal(ChainHead.EMPTY, 1, MILLIS, one, List.of(), EntryFormat.COMPRESSED_BATCHES);
+        Batch second = Batch.seal(first.head(), 1, MILLIS, one, List.of(), EntryFormat.COMPRESSED_SEGMENTS);
+
+        assertThat(BlockRange.gather(position -> position == 1 ? first : second, 0, 2, 1 << 20, 0))
+                .containsExactly(first.event(1));
+    }
+
+    @Test
+    void aBlockThatLacksEventsOrMisstatesItsSizeIsRejected() {
+        var content = Wire.BlockContent.newBuilder()
+                .addEvents(Wire.Event.newBuilder().setType("A"))
+                .build()
+                .toByteString();
+        var sound = Wire.EventBlock.newBuilder()
+                .setFirstPosition(5)
+                .setCount(1)
+                .setPlainBytes(content.size())
+                .setContent(content)
+                .build();
+        for (var block : List.of(
+                sound.toBuilder().setCount(2),
+                sound.toBuilder().setSkipped(1),
+                sound.toBuilder().setPlainBytes(1),
+                sound.toBuilder().setPlainBytes(99),
+                sound.toBuilder().setPlainBytes(-1))) {
+            byte[] message = Wire.Delivery.newBuilder().addBlocks(block).build().toByteArray();
+            assertThatThrownBy(() -> EventReader.delivery(message, message.length))
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
+    private static void assertUnpacksTo(BlockRange range, List<StoredEvent> plain) throws IOException {
+        var page = new EventPage(Matches.of(range, false), Position.of(77), "");
+        byte[] delivery = Encoded.readAll(PageCodec.SUBSCRIBE.streamResponse(page));
+        byte[] scanned = Encoded.readAll(PageCodec.SCAN.streamResponse(page));
+
+        assertThat(range.getLast()).isEqualTo(plain.getLast());
+        assertThat(Wire.Delivery.parseFrom(delivery).getEventsList()).isEmpty();
+        assertThat(EventReader.delivery(delivery, delivery.length).matches().events())
+                .isEqualTo(plain);
+        assertThat(EventReader.page(scanned, scanned.length).matches()).isEqualTo(Matches.of(plain, false));
+        assertThat(visit(delivery)).isEqualTo(visit(bytesOf(ToWire.delivery(new Delivery(plain, page.reach())))));
+    }
+
+    /** Every call that a visitor gets, with the bytes that it is lent. */
+    private static List<Object> visit(byte[] delivery) throws IOException {
+        List<Object> calls = new ArrayList<>();
+        InvocationHandler record = (_, method, given) -> {
+            calls.add(method.getName());
+            if (given != null && given[0] instanceof byte[] lent)
+                calls.add(ByteString.copyFrom(lent, (int) given[1], (int) given[2]));
+            else if (given != null) calls.addAll(List.of(given));
+            return null;
+        };
+        Class<PackedEvents.Fields> fields = PackedEvents.Fields.class;
+        EventReader.visit(
+                delivery,
+                delivery.length,
+                fields.cast(Proxy.newProxyInstance(fields.getClassLoader(), new Class<?>[] {fields}, record)));
+        return calls;
     }
 
     private static void assertSame(EventPack packed, List<StoredEvent> plain) throws IOException {

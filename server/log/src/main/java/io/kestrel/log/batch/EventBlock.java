@@ -1,6 +1,5 @@
 package io.kestrel.log.batch;
 
-import io.kestrel.model.PackedEvents;
 import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import java.util.Objects;
@@ -85,12 +84,6 @@ public final class EventBlock {
                 new Position(position),
                 timestampMillis(position),
                 EventMessage.decode(array, offset(position), length(position)));
-    }
-
-    public void visit(long position, PackedEvents.Fields fields) {
-        fields.begin(position, timestampMillis(position));
-        EventMessage.visit(array, offset(position), length(position), fields);
-        fields.end();
     }
 
     /** @param in over this block's array */

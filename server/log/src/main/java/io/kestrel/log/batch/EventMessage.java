@@ -2,7 +2,6 @@ package io.kestrel.log.batch;
 
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
-import io.kestrel.model.PackedEvents;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -93,22 +92,6 @@ public final class EventMessage {
         }
         Data data = Data.wrap(Arrays.copyOfRange(bytes, dataAt, dataAt + dataBytes));
         return new Event(type, tags, data, id.isEmpty() ? null : parseId(id), metadata);
-    }
-
-    /** Gives the fields that come between {@code begin} and {@code end}. */
-    public static void visit(byte[] bytes, int at, int length, PackedEvents.Fields fields) {
-        var in = new FieldReader(bytes, at, at + length);
-        int typeBytes = in.lengthOf(TYPE);
-        fields.type(bytes, in.take(typeBytes), typeBytes);
-        while (in.skipIf(TAG)) {
-            int tagBytes = in.varint();
-            fields.tag(bytes, in.take(tagBytes), tagBytes);
-        }
-        int dataBytes = in.lengthOf(DATA);
-        fields.data(bytes, in.take(dataBytes), dataBytes);
-        String id = in.skipIf(ID) ? in.text() : "";
-        if (!id.isEmpty()) fields.id(parseId(id));
-        if (in.hasMore()) readMetadata(bytes, in, fields::metadata);
     }
 
     /** @param in over one message */

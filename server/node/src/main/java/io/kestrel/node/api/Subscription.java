@@ -2,7 +2,6 @@ package io.kestrel.node.api;
 
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Matches;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** History and then live events, with no seam. It reads only when asked, so a slow subscriber slows only itself. */
@@ -13,6 +12,23 @@ public interface Subscription extends AutoCloseable {
 
         /** Throws if the reader has gone, so that a long search for its next page is ended. */
         default void requireOpen() {}
+
+        /** Whether the reader can unpack the log's blocks by itself. */
+        default boolean takesBlocks() {
+            return false;
+        }
+    }
+
+    /** Takes live events on the node's own thread, which spares waking the reader's. It must not block. */
+    interface Shortcut {
+        /**
+         * Returns whether it has taken the delivery, whose events are a view of whole batches and not to be kept for long. What it
+         * throws, {@link #next} throws.
+         */
+        boolean offer(Delivery delivery);
+
+        /** Follows an offer that was taken, once all subscribers have had theirs and before {@link #next} can return. */
+        default void flush() {}
     }
 
     /**
@@ -22,11 +38,8 @@ public interface Subscription extends AutoCloseable {
      */
     Delivery next(PageGate gate);
 
-    /**
-     * While {@link #next} waits, the node may offer new events to {@code shortcut} on a thread of its own, which spares
-     * waking the reader's. They are a view of whole batches, and not to be kept. It must not block, and returns whether it has sent the delivery. What it throws, {@code next} throws.
-     */
-    default void offerTo(Predicate<Delivery> shortcut) {}
+    /** The node may use it while {@link #next} waits. */
+    default void offerTo(Shortcut shortcut) {}
 
     default Delivery next() {
         return next(Supplier::get);

@@ -7,7 +7,6 @@ import io.kestrel.node.work.Unavailable;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 
 /** The reader's side of a subscription: it reads pages from the index until it has caught up, and then waits in the hub. */
 final class LiveSubscription implements Subscription {
@@ -23,12 +22,13 @@ final class LiveSubscription implements Subscription {
     }
 
     @Override
-    public void offerTo(Predicate<Delivery> shortcut) {
+    public void offerTo(Shortcut shortcut) {
         subscriber.shortcut = shortcut;
     }
 
     @Override
     public Delivery next(PageGate gate) {
+        subscriber.takesBlocks = gate.takesBlocks();
         // Rounded to 17 ms, so that many idle subscriptions report together and share the waking of threads.
         long progressDueNanos = (System.nanoTime() + PROGRESS_NANOS) & -(1L << 24);
         while (true) {

@@ -8,7 +8,6 @@ import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
-import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
 import io.kestrel.node.state.AppliedLog;
@@ -19,6 +18,11 @@ import java.util.function.Supplier;
 
 record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures failures) implements Snapshot {
     private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** For reading a page's events. A full page takes a fraction of this if they lie together. */
+    private static final long PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** The same after a long search, since the matches that are not read must be searched for again. */
+    private static final long SEARCHED_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long PAUSE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     @Override
@@ -50,7 +54,8 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
             } catch (OutOfTimeException _) {
                 BackgroundScan walk = new BackgroundScan(view, rest, pool, gate::requireOpen);
                 long[] positions = walk.positionsUntil(dueNanos);
-                return delivery(gate.read(() -> reader().page(positions, false)), walk.searchedThrough());
+                return delivery(
+                        gate.read(() -> reader(SEARCHED_PAGE_NANOS).page(positions, false)), walk.searchedThrough());
             }
         } catch (RuntimeException failure) {
             throw failures.explain(failure);
@@ -67,8 +72,12 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
         Runnable giveUp = () -> {
             throw new OutOfTimeException();
         };
-        return gate.read(
-                () -> TimeLimit.until(System.nanoTime() + QUICK_NANOS, giveUp, () -> reader().select(selection)));
+        return gate.read(() -> TimeLimit.until(
+                System.nanoTime() + QUICK_NANOS,
+                giveUp,
+                () -> gate.takesBlocks()
+                        ? reader(PAGE_NANOS).selectBlocks(selection)
+                        : reader(PAGE_NANOS).select(selection)));
     }
 
     private Page search(Selection selection, Subscription.PageGate gate, long mostNanos) {
@@ -79,7 +88,7 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
                 BackgroundScan walk = new BackgroundScan(view, selection, pool, gate::requireOpen);
                 if (selection.mode() == Selection.Mode.COUNT) return new Page(Matches.counted(walk.count()), null);
                 long[] positions = walk.positionsUntil(System.nanoTime() + mostNanos);
-                Matches page = gate.read(() -> reader().page(positions, walk.isFull()));
+                Matches page = gate.read(() -> reader(SEARCHED_PAGE_NANOS).page(positions, walk.isFull()));
                 return new Page(page, page.truncated() ? null : walk.pausedAt());
             }
         } catch (RuntimeException failure) {
@@ -87,7 +96,7 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
         }
     }
 
-    private PageReader reader() {
-        return new PageReader(view, applied, HeapLimits.PAGE_BYTES);
+    private PageReader reader(long mostNanos) {
+        return PageReader.ofStream(view, applied, mostNanos);
     }
 }

@@ -4,12 +4,15 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.log.EventPack;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.BlockRange;
+import io.kestrel.log.batch.EventBlock;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.state.AppliedLog;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers selections from one view, until a budget of bytes is spent. It always has room for a first event. */
@@ -34,6 +37,8 @@ public final class PageReader {
     private final boolean memoryOnly;
     private long bytesLeft;
     private @Nullable Batch batch;
+    private @Nullable EventBlock block;
+    private BooleanSupplier timeIsUp = () -> false;
     private boolean metLargeBatch;
     private @Nullable Newest fetched;
 
@@ -44,6 +49,14 @@ public final class PageReader {
     /** Where another would wait for the disk, or have a large answer, this one throws {@link OutOfTimeException}. */
     static PageReader fromMemory(IndexView view, AppliedLog applied) {
         return new PageReader(view.withoutFileReads(), applied, SMALL_ANSWER_BYTES, true);
+    }
+
+    /** For one page of a stream. Other streams wait while it reads, so it also cuts the page short when it has had its time. */
+    public static PageReader ofStream(IndexView view, AppliedLog applied, long mostNanos) {
+        var reader = new PageReader(view, applied, HeapLimits.PAGE_BYTES);
+        long endNanos = System.nanoTime() + mostNanos;
+        reader.timeIsUp = () -> System.nanoTime() - endNanos >= 0;
+        return reader;
     }
 
     private PageReader(IndexView view, AppliedLog applied, long budgetBytes, boolean memoryOnly) {
@@ -77,16 +90,31 @@ public final class PageReader {
         }
     }
 
+    /** As {@link #select}, but a walk forwards through the whole log gets blocks as they are stored, where the log has them. */
+    Matches selectBlocks(Selection selection) {
+        long after = selection.after().value();
+        long through = Math.min(view.head(), selection.before().value() - 1);
+        if (selection.mode() != Selection.Mode.FORWARDS || !selection.query().matchesEverything() || after >= through)
+            return select(selection);
+        BlockRange blocks = BlockRange.gather(
+                position -> position > after + 1 && timeIsUp.getAsBoolean()
+                        ? null
+                        : applied.batchAt(position, MOST_BATCH_BYTES),
+                after,
+                after + Math.min(selection.limit(), through - after),
+                bytesLeft,
+                FRAMING_BYTES);
+        return blocks.isEmpty() ? select(selection) : Matches.of(blocks.detached(), after + blocks.size() < through);
+    }
+
     private @Nullable Newest newest(Query query, long after, long through) {
         Newest newest = view.newest(query, after, through);
         if (newest == null || !newest.type().isEmpty()) return newest;
         // Only its type is kept, so the event is not held to the budget.
         if (memoryOnly) throw new OutOfTimeException();
-        if (fetched == null || !fetched.position().equals(newest.position())) {
-            var events = new EventPack.Builder();
-            add(new long[] {newest.position().value()}, 0, events);
-            fetched = Newest.of(events.build().getFirst());
-        }
+        long position = newest.position().value();
+        if (fetched == null || fetched.position().value() != position)
+            fetched = Newest.of(blockFor(new long[] {position}, 0).event(position));
         return fetched;
     }
 
@@ -104,17 +132,21 @@ public final class PageReader {
         int done = 0;
         for (; done < wanted && bytesLeft > 0; done++) {
             int before = events.sizeBytes();
-            add(positions, done, events);
+            if (done > 0 && block != null && !block.holds(positions[done]) && timeIsUp.getAsBoolean()) break;
+            events.add(blockFor(positions, done), positions[done]);
             bytesLeft -= FRAMING_BYTES + events.sizeBytes() - before;
         }
         if (memoryOnly && bytesLeft <= 0) throw new OutOfTimeException();
         return done;
     }
 
-    private void add(long[] positions, int i, EventPack.Builder events) {
-        if (batchFor(positions, i) instanceof Batch whole) events.add(whole, positions[i]);
-        else if (!memoryOnly) applied.addStoredEvent(events, positions[i]);
-        else if (!applied.addCachedEvent(events, positions[i])) throw new OutOfTimeException();
+    private EventBlock blockFor(long[] positions, int i) {
+        long position = positions[i];
+        if (block != null && block.holds(position)) return block;
+        if (batchFor(positions, i) instanceof Batch whole) block = whole.blockAt(position);
+        else block = memoryOnly ? applied.cachedBlockAt(position) : applied.storedBlockAt(position);
+        if (block == null) throw new OutOfTimeException();
+        return block;
     }
 
     /** Null if the event is on the disk, and best read alone. */

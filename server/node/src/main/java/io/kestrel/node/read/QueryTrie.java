@@ -130,6 +130,7 @@ final class QueryTrie<T> {
         }
         matched.clear();
         gaveUp = false;
+        if (isUnused(root)) return matched;
         var walker = new Walker();
         for (Batch batch : batches) batch.scan(walker);
         walker.finishEvent();

@@ -3,7 +3,9 @@ package io.kestrel.node.read;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.LogSlice;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.BlockRange;
 import io.kestrel.model.Delivery;
+import io.kestrel.model.PackedEvents;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.node.api.HeapLimits;
@@ -18,14 +20,16 @@ import io.kestrel.node.work.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +43,9 @@ public final class Subscriptions implements AutoCloseable {
     /** For a reader that the hub has passed while it was sending. One that is further back reads another page. */
     private static final int MOST_EVENTS_GONE_BACK = 4096;
 
+    /** A larger batch is not kept unpacked, so each subscriber's slice of it would unpack it again. */
+    private static final int LARGE_BATCH_BYTES = 1 << 20;
+
     private final Readiness readiness;
     private final AppliedLog applied;
     private final IndexedLog indexed;
@@ -51,6 +58,10 @@ public final class Subscriptions implements AutoCloseable {
 
     // Guarded by this.
     private final QueryTrie<Subscriber> trie = new QueryTrie<>();
+    private final Set<Subscriber> ofWholeLog = new LinkedHashSet<>();
+    /** Those that have taken a delivery in the round under way. */
+    private final List<Subscription.Shortcut> taken = new ArrayList<>();
+
     private int waiting;
     private long rounds;
     private long lastRoundThrough;
@@ -105,6 +116,8 @@ public final class Subscriptions implements AutoCloseable {
         }
         long after = subscriber.through;
         synchronized (this) {
+            if (subscriber.closed) return false;
+            if (subscriber.wantsEverything) ofWholeLog.add(subscriber);
             if (waiting == 0) nextRoundAfter = after;
             if (after < nextRoundAfter) {
                 if (lastRoundThrough - after > MOST_EVENTS_GONE_BACK || applied.recentBatchAt(after + 1) == null)
@@ -135,7 +148,10 @@ public final class Subscriptions implements AutoCloseable {
     }
 
     private synchronized long round() {
-        while (closed.poll() instanceof Subscriber gone) gone.ends.forEach(end -> trie.remove(end, gone));
+        while (closed.poll() instanceof Subscriber gone) {
+            gone.ends.forEach(end -> trie.remove(end, gone));
+            ofWholeLog.remove(gone);
+        }
         if (waiting == 0 || !(indexed.current() instanceof IndexView view) || view.head() <= nextRoundAfter)
             return Loop.UNTIL_SIGNALLED;
 
@@ -160,6 +176,19 @@ public final class Subscriptions implements AutoCloseable {
     }
 
     private void deliver(List<Batch> batches, long head) {
+        boolean large = batches.stream().anyMatch(batch -> batch.plainBytes() > LARGE_BATCH_BYTES);
+        for (Subscriber subscriber : ofWholeLog) {
+            if (subscriber.waiter != null && (large || !tookEverything(subscriber, batches, head))) wake(subscriber);
+        }
+        for (Subscriber subscriber : match(batches)) {
+            if (large || !tookMatches(subscriber, batches, head)) wake(subscriber);
+            subscriber.reached.clear();
+        }
+        taken.forEach(Subscription.Shortcut::flush);
+        taken.clear();
+    }
+
+    private List<Subscriber> match(List<Batch> batches) {
         List<Vertex<Subscriber>> ends = trie.match(batches);
         if (trie.gaveUp())
             open.values().stream().filter(Subscriber::hasItemWithSeveralTags).forEach(this::wake);
@@ -172,14 +201,23 @@ public final class Subscriptions implements AutoCloseable {
                 subscriber.reached.add(end);
             }
         }
-        for (Subscriber subscriber : matched) {
-            if (!tookShortcut(subscriber, batches, head)) wake(subscriber);
-            subscriber.reached.clear();
-        }
+        return matched;
     }
 
-    /** Returns whether every match through the head has been sent. If not, none has. */
-    private boolean tookShortcut(Subscriber subscriber, List<Batch> batches, long head) {
+    private boolean tookEverything(Subscriber subscriber, List<Batch> batches, long head) {
+        long after = deliveredThrough(subscriber);
+        if (after >= head) return true;
+        if (subscriber.takesBlocks) {
+            BlockRange blocks = BlockRange.gather(applied::recentBatchAt, after, head, MOST_SLICE_BYTES, 0);
+            if (blocks.size() == head - after) return took(subscriber, blocks, head);
+        }
+        return took(
+                subscriber,
+                new LogSlice(batches, LongStream.rangeClosed(after + 1, head).toArray()),
+                head);
+    }
+
+    private boolean tookMatches(Subscriber subscriber, List<Batch> batches, long head) {
         long matches = 0;
         for (Vertex<Subscriber> end : subscriber.reached) {
             if (end.lostMatches()) return false;
@@ -189,11 +227,15 @@ public final class Subscriptions implements AutoCloseable {
         if (matches > 4 * (head - nextRoundAfter)) return false;
 
         long[] positions = union(subscriber.reached, deliveredThrough(subscriber));
-        if (positions.length == 0) return true;
-        if (!(subscriber.shortcut instanceof Predicate<Delivery> shortcut)) return false;
-        var slice = new LogSlice(batches, positions);
+        return positions.length == 0 || took(subscriber, new LogSlice(batches, positions), head);
+    }
+
+    /** Returns whether every match through the head has been sent. If not, none has. */
+    private boolean took(Subscriber subscriber, PackedEvents matches, long head) {
+        if (!(subscriber.shortcut instanceof Subscription.Shortcut shortcut) || matches.sizeBytes() > MOST_SLICE_BYTES)
+            return false;
         try {
-            return slice.sizeBytes() <= MOST_SLICE_BYTES && shortcut.test(new Delivery(slice, Position.of(head)));
+            return shortcut.offer(new Delivery(matches, Position.of(head))) && taken.add(shortcut);
         } catch (RuntimeException failure) {
             subscriber.shortcutFailure = failure;
             return false;

@@ -2,11 +2,11 @@ package io.kestrel.node.state;
 
 import static io.kestrel.model.Invariants.check;
 
-import io.kestrel.log.EventPack;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EventBlock;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayDeque;
@@ -122,14 +122,14 @@ public final class AppliedLog {
         return recentBatchAt(position) instanceof Batch recent ? recent.event(position) : log.event(position);
     }
 
-    /** Reads the event alone. The caller has found that its batch is no longer in memory. */
-    public void addStoredEvent(EventPack.Builder pack, long position) {
-        pack.add(log, position);
+    /** Reads that event's block alone. The caller has found that its batch is no longer in memory. */
+    public EventBlock storedBlockAt(long position) {
+        return log.blockAt(position);
     }
 
-    /** The same if the page cache has the event. Returns whether it had. */
-    public boolean addCachedEvent(EventPack.Builder pack, long position) {
-        return pack.addIfCached(log, position);
+    /** The same if the page cache has the block, and otherwise null. */
+    public @Nullable EventBlock cachedBlockAt(long position) {
+        return log.cachedBlockAt(position);
     }
 
     /** Only for batches through {@link #durableHead()}. */

@@ -1,0 +1,43 @@
+package io.kestrel.gateway.grpc;
+
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+
+/** Gathers a round's live deliveries for one event loop, and hands them over as one task. */
+final class Outbox implements Executor {
+    private static final FastThreadLocal<Outbox> OF_THIS_LOOP = new FastThreadLocal<>();
+
+    private final Executor loop;
+    private List<Runnable> tasks = new ArrayList<>();
+
+    private Outbox(Executor loop) {
+        this.loop = loop;
+    }
+
+    /** To be called on the loop. */
+    static Outbox of(Executor loop) {
+        if (!OF_THIS_LOOP.isSet()) OF_THIS_LOOP.set(new Outbox(loop));
+        return OF_THIS_LOOP.get();
+    }
+
+    /** The task must not throw, or those after it would be lost. */
+    @Override
+    public synchronized void execute(Runnable task) {
+        tasks.add(task);
+    }
+
+    /** What it has gathered runs before anything that the loop is given later, and what it gathers later runs after that. */
+    synchronized void flush() {
+        if (tasks.isEmpty()) return;
+        List<Runnable> round = tasks;
+        tasks = new ArrayList<>(round.size());
+        try {
+            loop.execute(() -> round.forEach(Runnable::run));
+        } catch (RejectedExecutionException stopped) {
+            // The gateway has closed, and its connections with it.
+        }
+    }
+}
