@@ -23,5 +23,9 @@
       <groupId>io.kestrel</groupId>
       <artifactId>kestrel-model</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-protocol</artifactId>
+    </dependency>
   </dependencies>
 </project>

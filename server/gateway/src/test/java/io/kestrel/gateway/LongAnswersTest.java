@@ -2,7 +2,6 @@ package io.kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.gateway.call.AnswerSize;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Condition;
@@ -10,6 +9,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
+import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.admission.ReasonSize;

@@ -1,5 +1,6 @@
 package io.kestrel.gateway;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -36,6 +37,10 @@ import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.Wire;
+import io.kestrel.sequencer.flat.FlatGroup;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -107,8 +112,20 @@ public final class MemoryStore implements EventStore, Administration {
         notifyAll();
     }
 
+    public static Group decode(FlatGroup group) {
+        try {
+            ByteBuffer bytes = ByteBuffer.wrap(group.bytes(), group.offset(), group.length());
+            return group.isLone()
+                    ? Group.of(FromWire.append(Wire.Append.parseFrom(bytes)))
+                    : FromWire.group(Wire.Group.parseFrom(bytes));
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
+    }
+
     @Override
-    public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
+    public CompletableFuture<List<AppendResult>> append(FlatGroup flat, Caller caller) {
+        Group group = decode(flat);
         lastCaller = caller;
         AppendResult forced = nextAnswers.poll();
         if (forced == null) forced = ready ? forcedAnswer : notReady().asRefusal();

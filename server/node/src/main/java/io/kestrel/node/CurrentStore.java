@@ -2,7 +2,6 @@ package io.kestrel.node;
 
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
-import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -18,6 +17,7 @@ import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The store of whichever {@link NodeRuntime} the node runs now. One that has been stopped refuses every call. */
 record CurrentStore(Supplier<EventStore> current) implements EventStore {
     @Override
-    public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
+    public CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {
         return current.get().append(group, caller);
     }
 

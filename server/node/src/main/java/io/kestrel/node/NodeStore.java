@@ -4,7 +4,6 @@ import io.kestrel.consensus.Consensus;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
-import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -24,6 +23,7 @@ import io.kestrel.node.commit.Appends;
 import io.kestrel.node.read.Reads;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.watch.CallCounters;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -41,7 +41,7 @@ record NodeStore(
         MemoryAccount memory)
         implements EventStore, IndexAccess {
     @Override
-    public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
+    public CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {
         return traffic.append(appends.append(group, caller));
     }
 

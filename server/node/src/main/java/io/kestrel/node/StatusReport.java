@@ -105,6 +105,7 @@ record StatusReport(
             details.put("archive", archive.details());
         }
         warnings.addAll(cuts.warnings());
+        warnings.addAll(appends.warnings());
         details.put("warnings", warnings);
         details.put("cutSuffixes", cuts.details());
         details.put("timestampAheadMs", clockSkew.aheadMillis());
@@ -121,6 +122,7 @@ record StatusReport(
         details.put("tree", tree.details());
 
         details.put("subscriptions", subscriptions.count());
+        details.put("fronts", appends.frontDetails());
         details.put("hottestTags", appends.hottestTags());
         if (state.indexed().current() instanceof IndexView view)
             details.put("rules", appends.ruleDetails(view.end().rules()));

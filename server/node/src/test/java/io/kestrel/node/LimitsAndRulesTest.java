@@ -14,7 +14,6 @@ import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.FailedMember;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
-import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
@@ -186,22 +185,6 @@ class LimitsAndRulesTest {
         node.node.state().indexer().hold(false);
 
         assertThat(lookUp.join().declined()).isNotNull();
-    }
-
-    @Test
-    void aFollowerConfirmsTheHeadBeforeItAnswersConflict() {
-        node.commit(Append.of(held("seat:A1")));
-        node.read();
-        node.node.state().indexer().hold(true);
-        node.commit(Append.of(held("seat:A1")).withKey("committed"));
-        abandon("closed");
-        node.consensus.stopSequencing();
-
-        Append doomed = Append.of(held("seat:A1")).onlyIf(Clause.noneEver(Query.tagged("seat:A1")));
-        for (String key : List.of("committed", "closed"))
-            assertThat(node.send(doomed.withKey(key), BRIEFLY).join()).isNotInstanceOf(Conflict.class);
-        node.node.state().indexer().hold(false);
-        assertThat(send(doomed)).isInstanceOf(Conflict.class);
     }
 
     @Test

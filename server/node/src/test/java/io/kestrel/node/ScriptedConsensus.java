@@ -18,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's worth of consensus in the test's hands: it decides which proposals commit, and when the disk has them. */
@@ -25,7 +26,7 @@ final class ScriptedConsensus implements Consensus {
     record Proposal(byte[] batch, Runnable onDropped) {}
 
     private final SegmentLog log;
-    private final Member self;
+    final Member self;
     private final BlockingQueue<Proposal> proposals = new LinkedBlockingQueue<>();
     private final List<LogEntry> unwritten = new ArrayList<>();
     private final List<CompletableFuture<Long>> barriers = new ArrayList<>();
@@ -35,6 +36,9 @@ final class ScriptedConsensus implements Consensus {
     private volatile long durableIndex;
     private volatile long term = 1;
     private volatile boolean leading;
+    private volatile @Nullable Member followed;
+
+    volatile List<Member> otherVoters = List.of();
     volatile boolean commitsAtOnce;
     volatile boolean diskStalled;
     volatile boolean standing;
@@ -94,9 +98,11 @@ final class ScriptedConsensus implements Consensus {
         listener().onLeaderStop();
     }
 
-    /** It takes appends as a follower does, but still gives fresh heads, so that it can stand in for its own leader. */
-    void stopSequencing() {
-        listener().onLeaderStop();
+    /** In a new term. It gets only the batches that the test commits here. */
+    synchronized void follow(Member leader) {
+        term++;
+        followed = leader;
+        stepDown();
     }
 
     synchronized void lead() {
@@ -182,12 +188,12 @@ final class ScriptedConsensus implements Consensus {
 
     @Override
     public @Nullable Member leader() {
-        return leading ? self : null;
+        return leading ? self : followed;
     }
 
     @Override
     public List<Member> members() {
-        return List.of(self);
+        return Stream.concat(Stream.of(self), otherVoters.stream()).toList();
     }
 
     @Override

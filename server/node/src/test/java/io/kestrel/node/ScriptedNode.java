@@ -46,10 +46,13 @@ final class ScriptedNode implements AutoCloseable {
     }
 
     ScriptedNode(Path folder, NodeSize size) {
-        Member self = new Member("n1", "127.0.0.1:0", "", "", true);
+        this(folder, size, new Member("n1", "127.0.0.1:0", "", "", true));
+    }
+
+    ScriptedNode(Path folder, NodeSize size, Member self) {
         NodeConfig config = NodeConfig.of(
                 PeerOptions.of("test", self, self.peerAddress()),
-                ConsensusOptions.of(folder, Map.of("n1", self.peerAddress())));
+                ConsensusOptions.of(folder, Map.of(self.id(), self.peerAddress())));
         AtomicReference<ScriptedConsensus> scripted = new AtomicReference<>();
         node = KestrelNode.start(
                 config.withSize(size).withOnFatal(fatal::add),

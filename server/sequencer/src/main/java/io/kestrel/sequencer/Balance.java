@@ -6,6 +6,8 @@ import io.kestrel.model.AppendResult.Reason;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
+import io.kestrel.sequencer.flat.Decoded;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,19 +23,21 @@ abstract sealed class Balance extends RunningCount {
     }
 
     @Override
-    final void add(History history, long after) {
+    void add(History history, long after) {
         value += in(history, after);
     }
 
     /** Adds what the window holds beyond the index, which makes it the balance of every event that will precede the append. */
     final boolean allowsAtTip(Window window) {
-        atTip = value + in(window, through());
+        atTip = value + (mayHaveMoved(window) ? in(window, through()) : 0);
         return Limit.allows(atTip, change, atMost());
     }
 
     final long atTip() {
         return atTip;
     }
+
+    abstract boolean mayHaveMoved(Window window);
 
     abstract long in(EventCounts events, long after);
 
@@ -46,13 +50,16 @@ abstract sealed class Balance extends RunningCount {
 
         final Rule rule;
         final String tag;
+        private final int tagHash;
+
         /** The balance of the same tag under another rule. */
         @Nullable
         OfRule sameTag;
 
-        OfRule(Rule rule, String tag) {
+        OfRule(Rule rule, String tag, int tagHash) {
             this.rule = rule;
             this.tag = tag;
+            this.tagHash = tagHash;
         }
 
         @Override
@@ -64,6 +71,11 @@ abstract sealed class Balance extends RunningCount {
         @Override
         long questionBytes() {
             return CheckProgress.bytesOf(List.of(tag));
+        }
+
+        @Override
+        boolean mayHaveMoved(Window window) {
+            return window.mayHaveTag(tagHash, through());
         }
 
         @Override
@@ -83,16 +95,39 @@ abstract sealed class Balance extends RunningCount {
     }
 
     static final class OfLimit extends Balance {
+        private final FlatGroup group;
         private final int number;
-        private final Limit limit;
+        private final int place;
+        private @Nullable Limit decoded;
 
-        OfLimit(int number, Limit limit) {
+        OfLimit(FlatGroup group, int number, int place) {
+            this.group = group;
             this.number = number;
-            this.limit = limit;
+            this.place = place;
+            this.change = group.change(place);
+        }
+
+        Limit limit() {
+            if (decoded == null) decoded = Decoded.limit(group, place);
+            return decoded;
+        }
+
+        @Override
+        void add(History history, long after) {
+            long summarized = after == 0 ? history.balanceBySummary(group, place) : History.UNSUMMARIZED;
+            value += summarized == History.UNSUMMARIZED ? in(history, after) : summarized;
+        }
+
+        @Override
+        boolean mayHaveMoved(Window window) {
+            int returned = group.returned(place);
+            return window.mayMatch(group, group.taken(place), through())
+                    || (group.hasItems(returned) && window.mayMatch(group, returned, through()));
         }
 
         @Override
         long in(EventCounts events, long after) {
+            Limit limit = limit();
             List<Query.Item> taken = limit.taken().items();
             List<Query.Item> returned = limit.returned().items();
             List<String> tags = taken.getFirst().tags();
@@ -107,12 +142,12 @@ abstract sealed class Balance extends RunningCount {
 
         @Override
         Object question() {
-            return limit;
+            return limit();
         }
 
         @Override
         long questionBytes() {
-            return CheckProgress.bytesOf(limit.taken()) + CheckProgress.bytesOf(limit.returned());
+            return CheckProgress.bytesOf(limit().taken()) + CheckProgress.bytesOf(limit().returned());
         }
 
         private static boolean isTypesOn(List<String> tags, List<Query.Item> items) {
@@ -123,12 +158,12 @@ abstract sealed class Balance extends RunningCount {
 
         @Override
         long atMost() {
-            return limit.atMost();
+            return group.atMost(place);
         }
 
         @Override
         Reason broken(long balance) {
-            return new BrokenLimit(number, limit.tag(), balance, limit.atMost());
+            return new BrokenLimit(number, limit().tag(), balance, atMost());
         }
     }
 }

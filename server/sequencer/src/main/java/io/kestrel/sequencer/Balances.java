@@ -1,10 +1,8 @@
 package io.kestrel.sequencer;
 
-import io.kestrel.model.Append;
-import io.kestrel.model.Event;
-import io.kestrel.model.Limit;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,18 +14,19 @@ final class Balances {
     /** Up to this many, looking through them is cheaper than a map. */
     private static final int FEW = 16;
 
-    private final Append append;
-    private final List<Balance> all = new ArrayList<>(4);
+    private final FlatGroup group;
+    private final int member;
+    private final List<Balance> all = new ArrayList<>(2);
     private final int ofLimits;
     private @Nullable Map<String, Balance.OfRule> byTag;
 
-    Balances(Append append, RuleSet rules) {
-        this.append = append;
-        for (int number = 0; number < append.limits().size(); number++) {
-            Limit limit = append.limits().get(number);
-            Balance balance = new Balance.OfLimit(number, limit);
-            balance.change = limit.change(append.events());
-            if (balance.change != 0) all.add(balance);
+    Balances(FlatGroup group, int member, RuleSet rules) {
+        this.group = group;
+        this.member = member;
+        for (int number = 0, at = group.firstLimit(member);
+                at < group.endOfLimits(member);
+                number++, at = group.end(at)) {
+            if (group.change(at) != 0) all.add(new Balance.OfLimit(group, number, at));
         }
         ofLimits = all.size();
         derive(rules);
@@ -64,14 +63,14 @@ final class Balances {
 
     private void derive(RuleSet rules) {
         if (rules.size() == 0) return;
-        for (int e = 0; e < append.events().size(); e++) {
-            Event event = append.events().get(e);
-            for (int t = 0; t < event.tags().size(); t++) {
-                String tag = event.tags().get(t);
+        for (int event = group.firstEvent(member); event < group.endOfEvents(member); event = group.next(event)) {
+            String type = group.text(group.type(event, 0));
+            for (int t = 0; t < group.tags(event); t++) {
+                String tag = group.text(group.tag(event, t));
                 List<Rule> covering = rules.covering(tag);
                 for (int r = 0; r < covering.size(); r++) {
-                    int change = covering.get(r).change(event.type());
-                    if (change != 0) balanceOf(covering.get(r), tag).change += change;
+                    int change = covering.get(r).change(type);
+                    if (change != 0) balanceOf(covering.get(r), tag, group.hash(group.tag(event, t))).change += change;
                 }
             }
         }
@@ -80,14 +79,14 @@ final class Balances {
         all.removeIf(balance -> balance.change == 0);
     }
 
-    private Balance balanceOf(Rule rule, String tag) {
+    private Balance balanceOf(Rule rule, String tag, int tagHash) {
         if (byTag == null && all.size() - ofLimits > FEW) {
             Map<String, Balance.OfRule> map = new HashMap<>();
             for (Balance balance : all.subList(ofLimits, all.size())) link((Balance.OfRule) balance, map);
             byTag = map;
         }
         if (find(rule, tag) instanceof Balance known) return known;
-        var added = new Balance.OfRule(rule, tag);
+        var added = new Balance.OfRule(rule, tag, tagHash);
         all.add(added);
         if (byTag != null) link(added, byTag);
         return added;

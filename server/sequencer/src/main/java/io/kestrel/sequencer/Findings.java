@@ -1,16 +1,15 @@
 package io.kestrel.sequencer;
 
-import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
-import io.kestrel.model.Clause;
-import io.kestrel.model.Condition;
-import io.kestrel.model.Group;
 import io.kestrel.model.RuleSet;
+import io.kestrel.sequencer.flat.FlatGroup;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,10 @@ public final class Findings {
     /** With more, deriving the balances again after a change of the rules would hold up the serial step. */
     private static final int MOST_TAGS_DERIVED_SERIALLY = 256;
 
-    private final Group group;
+    /** A value, and the position that decided it. */
+    private static final int COUNT_BYTES = 2 * Long.BYTES;
+
+    private final FlatGroup group;
     private final Consumer<AppendResult> beforeKeeping;
     private final @Nullable AppendResult[] earlier;
     private final Tally[] shared;
@@ -35,60 +37,19 @@ public final class Findings {
 
     private @Nullable RuleSet rules;
     private boolean mayCopyBalances = true;
-    private boolean hasBrokenClause;
-    private Footprint @Nullable [] footprints;
-
-    /** One clause's matches so far. Counts only grow, so a clause that is broken stays broken. */
-    static final class Tally extends RunningCount {
-        final Clause clause;
-
-        private Tally(Clause clause) {
-            super(clause.after().value());
-            this.clause = clause;
-        }
-
-        long matches() {
-            return value;
-        }
-
-        /** A position that breaks the clause, or 0. */
-        long brokenAt() {
-            return decidedAt;
-        }
-
-        @Override
-        void add(History history, long after) {
-            long counted = clause.tolerate() == 0 ? 0 : value + history.count(clause.query(), after);
-            if (clause.tolerate() == 0 || counted > clause.tolerate())
-                decidedAt = history.newest(clause.query(), after);
-            value = counted;
-        }
-
-        @Override
-        Object question() {
-            return clause;
-        }
-
-        @Override
-        long questionBytes() {
-            return CheckProgress.bytesOf(clause.query());
-        }
-    }
-
     /** Findings as of the start of the log, where nothing is known yet. */
-    public Findings(Group group) {
+    public Findings(FlatGroup group) {
         this(group, _ -> {});
     }
 
     /** @param beforeKeeping sees the earlier answer of each key that is used up, and throws if there is no room for it */
-    public Findings(Group group, Consumer<AppendResult> beforeKeeping) {
+    public Findings(FlatGroup group, Consumer<AppendResult> beforeKeeping) {
         this.beforeKeeping = beforeKeeping;
         this.group = group;
-        this.earlier = new AppendResult[group.members().size()];
-        this.shared = tallies(group.shared());
+        this.earlier = new AppendResult[group.members()];
+        this.shared = Tally.of(group, FlatGroup.SHARED);
         this.own = new Tally[earlier.length][];
-        for (int member = 0; member < own.length; member++)
-            own[member] = tallies(group.members().get(member).condition());
+        for (int member = 0; member < own.length; member++) own[member] = Tally.of(group, member);
         long furthest = furthestAfter(shared);
         for (Tally[] tallies : own) furthest = Math.max(furthest, furthestAfter(tallies));
         this.furthestAfter = furthest;
@@ -102,8 +63,7 @@ public final class Findings {
     public Findings advance(History history) {
         if (history.head() <= asOf && history.closedKeys() <= closedKeys) return this;
         for (int member = 0; member < earlier.length; member++) {
-            if (earlier[member] == null
-                    && history.lookUp(group.members().get(member).key()) instanceof AppendResult answer) {
+            if (earlier[member] == null && history.lookUp(group, group.key(member)) instanceof AppendResult answer) {
                 beforeKeeping.accept(answer);
                 earlier[member] = answer;
             }
@@ -119,7 +79,7 @@ public final class Findings {
     }
 
     /**
-     * The same, and with the balances too, which only the leader needs.
+     * The same, and with the balances too.
      *
      * @param expected the rules that will probably be in force when the group is judged. A wrong guess costs only time.
      */
@@ -128,6 +88,70 @@ public final class Findings {
         if (isRepeat() || isDoomed()) return this;
         for (Balances member : balancesUnder(expected)) member.advance(history);
         return this;
+    }
+
+    /** Whether another node can {@link #adopt} them. A key that is used up is for the leader to find. */
+    public boolean canBeHandedOn() {
+        for (AppendResult answer : earlier) {
+            if (answer != null) return false;
+        }
+        return true;
+    }
+
+    /** Whether one of the keys was certainly used up by the time that the log reached this position. */
+    public boolean hadKeyUsedBy(long position) {
+        for (AppendResult answer : earlier) {
+            if (answer instanceof AppendResult.Committed done && done.last().value() <= position) return true;
+            if (answer instanceof AppendResult.Declined closed
+                    && closed.position().value() < position) return true;
+        }
+        return false;
+    }
+
+    /** What another node needs, beside the group and the head, to have the same findings. They must be advanced with rules. */
+    public byte[] countsToBytes() {
+        List<RunningCount> counts = isDoomed() ? tallies() : counts();
+        ByteBuffer out = ByteBuffer.allocate(COUNT_BYTES * counts.size());
+        for (int i = 0; i < counts.size(); i++) out.putLong(counts.get(i).value).putLong(counts.get(i).decidedAt);
+        return out.array();
+    }
+
+    /**
+     * Takes what another node found, in place of a first {@link #advance}. The caller has proved that its log was this one, and so
+     * knows the closed keys and the rules at its head.
+     *
+     * @throws RuntimeException if the counts are not those of this group under those rules. The findings are then of no use.
+     */
+    public void adopt(ByteBuffer counts, long itsHead, long itsClosedKeys, RuleSet itsRules) {
+        for (Tally tally : shared) tally.adopt(itsHead, counts.getLong(), counts.getLong());
+        for (Tally[] tallies : own) {
+            for (Tally tally : tallies) tally.adopt(itsHead, counts.getLong(), counts.getLong());
+        }
+        if (!isDoomed()) {
+            for (Balances member : balancesUnder(itsRules)) {
+                for (int i = 0; i < member.size(); i++)
+                    member.get(i).adopt(itsHead, counts.getLong(), counts.getLong());
+            }
+        }
+        if (counts.hasRemaining()) throw new IllegalArgumentException("more counts than the group has questions");
+        asOf = itsHead;
+        closedKeys = itsClosedKeys;
+    }
+
+    /** Whether each question takes one look-up for each tag in it, however long the log is. */
+    public static boolean areQuickToGather(FlatGroup group) {
+        for (int member = FlatGroup.SHARED; member < group.members(); member++) {
+            for (int at = group.firstClause(member); at < group.endOfClauses(member); at = group.end(at)) {
+                int query = group.query(at);
+                if (!(group.tolerate(at) == 0 ? group.hasOneTagAnItem(query) : group.isOnOneTag(query))) return false;
+            }
+        }
+        for (int member = 0; member < group.members(); member++) {
+            for (int at = group.firstLimit(member); at < group.endOfLimits(member); at = group.end(at)) {
+                if (!group.isLimitOnOneTag(at)) return false;
+            }
+        }
+        return true;
     }
 
     /**
@@ -153,7 +177,8 @@ public final class Findings {
     }
 
     private List<RunningCount> tallies() {
-        List<RunningCount> counts = new ArrayList<>(List.of(shared));
+        List<RunningCount> counts = new ArrayList<>();
+        Collections.addAll(counts, shared);
         for (Tally[] tallies : own) Collections.addAll(counts, tallies);
         return counts;
     }
@@ -190,9 +215,11 @@ public final class Findings {
     }
 
     private Stream<String> tags() {
-        return group.members().stream()
-                .flatMap(member -> member.events().stream())
-                .flatMap(event -> event.tags().stream());
+        return IntStream.range(0, group.members())
+                .flatMap(member ->
+                        IntStream.iterate(group.firstEvent(member), at -> at < group.endOfEvents(member), group::next))
+                .flatMap(event -> IntStream.range(0, group.tags(event)).map(number -> group.tag(event, number)))
+                .mapToObj(group::text);
     }
 
     private Balances[] balancesUnder(RuleSet wanted) {
@@ -202,8 +229,7 @@ public final class Findings {
         }
         if (balances == null) {
             Balances[] made = new Balances[earlier.length];
-            for (int member = 0; member < made.length; member++)
-                made[member] = new Balances(group.members().get(member), wanted);
+            for (int member = 0; member < made.length; member++) made[member] = new Balances(group, member, wanted);
             balances = made;
         } else if (!wanted.equals(rules)) {
             for (Balances member : balances) member.switchTo(wanted);
@@ -212,19 +238,19 @@ public final class Findings {
         return balances;
     }
 
-    private void advance(Tally[] tallies, History history) {
-        for (Tally tally : tallies) {
-            tally.advance(history);
-            if (tally.brokenAt() != 0) hasBrokenClause = true;
+    private static void advance(Tally[] tallies, History history) {
+        for (Tally tally : tallies) tally.advance(history);
+    }
+
+    /** For a large group. It decodes the queries that the serial step would otherwise have to, if they had rivals in the window. */
+    public void prepare() {
+        for (RunningCount count : counts()) {
+            if (count instanceof Tally tally) tally.clause();
+            else if (count instanceof Balance.OfLimit balance) balance.limit();
         }
     }
 
-    /** Does ahead of time what the serial step would otherwise have to. */
-    public void prepare() {
-        footprints();
-    }
-
-    public Group group() {
+    public FlatGroup group() {
         return group;
     }
 
@@ -243,29 +269,12 @@ public final class Findings {
 
     /** Whether committed events alone break the first member's condition, so that nothing here can ever commit. */
     public boolean isDoomed() {
-        return hasBrokenClause && !isRepeat() && (anyBroken(shared) || anyBroken(own[0]));
+        return !isRepeat() && (anyBroken(shared) || anyBroken(own[0]));
     }
 
     /** The furthest {@code after} of any clause. Beyond {@link #asOf()} it would switch that clause's check off. */
     public long furthestAfter() {
         return furthestAfter;
-    }
-
-    boolean hasBrokenClause() {
-        return hasBrokenClause;
-    }
-
-    Footprint[] footprints() {
-        if (footprints != null) return footprints;
-        Footprint[] made = new Footprint[earlier.length];
-        for (int member = 0; member < made.length; member++) {
-            Append append = group.members().get(member);
-            // The shared clauses are checked only before the first member.
-            made[member] = new Footprint(
-                    append, member == 0 ? group.clauses(0) : append.condition().clauses());
-        }
-        footprints = made;
-        return made;
     }
 
     @Nullable
@@ -287,22 +296,14 @@ public final class Findings {
 
     private static long furthestAfter(Tally[] tallies) {
         long furthest = 0;
-        for (Tally tally : tallies)
-            furthest = Math.max(furthest, tally.clause.after().value());
+        for (Tally tally : tallies) furthest = Math.max(furthest, tally.after());
         return furthest;
     }
 
     private static boolean anyBroken(Tally[] tallies) {
         for (Tally tally : tallies) {
-            if (tally.brokenAt() != 0) return true;
+            if (tally.decidedAt != 0) return true;
         }
         return false;
-    }
-
-    private static Tally[] tallies(Condition condition) {
-        Tally[] tallies = new Tally[condition.clauses().size()];
-        for (int i = 0; i < tallies.length; i++)
-            tallies[i] = new Tally(condition.clauses().get(i));
-        return tallies;
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.sequencer;
 
 import io.kestrel.model.Query;
+import io.kestrel.sequencer.flat.NameHash;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,6 @@ final class HashedQuery {
             items.add(new Item(item.types(), numbered));
         }
         hashes = new int[tags.size()];
-        for (int i = 0; i < hashes.length; i++) hashes[i] = Footprint.hash(tags.get(i));
+        for (int i = 0; i < hashes.length; i++) hashes[i] = NameHash.of(tags.get(i));
     }
 }

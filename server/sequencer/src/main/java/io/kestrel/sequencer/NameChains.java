@@ -1,20 +1,27 @@
 package io.kestrel.sequencer;
 
+import io.kestrel.sequencer.flat.FlatGroup;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * The names of a {@link Slice} in the order they came, each linked to the last one before it with the same hash. Adding
- * one looks at no string. A hash can only rule a name out, so whoever follows a chain compares the names in it.
+ * The names of a {@link Slice} in the order they came, each linked to the last one before it with the same hash. A hash can only
+ * rule a name out, so whoever follows a chain compares the bytes in it.
  */
 final class NameChains {
     static final int NONE = -1;
+
+    private static final int TYPICAL_NAME_BYTES = 16;
 
     private final int hashMask;
 
     /** Each holds a hash, then the newest entry that has it, plus one. Zero is free. */
     private long[] slots;
 
-    private String[] names;
+    private byte[] text;
+    /** An entry's text ends where the next one's starts. */
+    private int[] starts;
+
     private int[] previous;
     private int[] values;
     private int size;
@@ -24,23 +31,34 @@ final class NameChains {
         this.hashMask = hashMask;
         int capacity = expected + expected / 16 + 1;
         slots = new long[slotsFor(expected)];
-        names = new String[capacity];
+        text = new byte[TYPICAL_NAME_BYTES * capacity];
+        starts = new int[capacity + 1];
         previous = new int[capacity];
         values = new int[capacity];
     }
 
-    /** Takes the names in, and returns the entry of the first. Each must then be given to {@link #link}, in order. */
-    int addAll(String[] more) {
-        int needed = size + more.length;
-        if (needed > names.length) {
-            names = Arrays.copyOf(names, needed + needed / 2);
-            previous = Arrays.copyOf(previous, names.length);
-            values = Arrays.copyOf(values, names.length);
+    /** Empties it for another slice. */
+    NameChains cleared() {
+        Arrays.fill(slots, 0);
+        size = 0;
+        return this;
+    }
+
+    /** Copies the name in, and returns its entry. It is in no chain until it is given to {@link #link}. */
+    int add(FlatGroup group, int name) {
+        if (size == values.length) {
+            values = Arrays.copyOf(values, size + size / 2 + 1);
+            previous = Arrays.copyOf(previous, values.length);
+            starts = Arrays.copyOf(starts, values.length + 1);
         }
-        if (needed > slots.length / 4 * 3) rehash(slotsFor(needed));
-        System.arraycopy(more, 0, names, size, more.length);
-        size = needed;
-        return needed - more.length;
+        if (size >= slots.length / 4 * 3) rehash(2 * slots.length);
+
+        int start = starts[size];
+        int end = start + group.length(name);
+        if (end > text.length) text = Arrays.copyOf(text, end + end / 4);
+        System.arraycopy(group.bytes(), group.offset(name), text, start, end - start);
+        starts[size + 1] = end;
+        return size++;
     }
 
     void link(int entry, int hash, int value) {
@@ -59,8 +77,14 @@ final class NameChains {
         return previous[entry];
     }
 
+    boolean is(int entry, FlatGroup group, int name) {
+        int offset = group.offset(name);
+        return Arrays.equals(
+                text, starts[entry], starts[entry + 1], group.bytes(), offset, offset + group.length(name));
+    }
+
     String name(int entry) {
-        return names[entry];
+        return new String(text, starts[entry], starts[entry + 1] - starts[entry], StandardCharsets.UTF_8);
     }
 
     int value(int entry) {

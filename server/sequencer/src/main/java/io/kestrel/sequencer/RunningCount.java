@@ -56,6 +56,13 @@ abstract class RunningCount {
         return through;
     }
 
+    /** Takes another node's word for the log through this position. */
+    final void adopt(long position, long itsValue, long itsDecidedAt) {
+        through = Math.max(through, position);
+        value = itsValue;
+        decidedAt = itsDecidedAt;
+    }
+
     final State state() {
         // A stretch that followed another had only the rest of the attempt's time, so it gets a try with all of it.
         long next = unfinished == 0 || gotFurther ? stretch : Math.ceilDiv(unfinished, SHORTER_AFTER_A_FAILURE);

@@ -2,7 +2,6 @@ package io.kestrel.sequencer;
 
 import static io.kestrel.model.Invariants.check;
 
-import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Abandoned;
 import io.kestrel.model.AppendResult.BrokenClause;
@@ -11,10 +10,9 @@ import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.FailedMember;
 import io.kestrel.model.AppendResult.Reason;
-import io.kestrel.model.Clause;
 import io.kestrel.model.Position;
 import io.kestrel.model.RuleSet;
-import io.kestrel.sequencer.Findings.Tally;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,18 +41,14 @@ public final class Sequencer {
         this.activity = activity;
     }
 
-    /** The answers to a group that is doomed or a repeat. Any replica can give them, from its committed prefix alone. */
-    public static List<AppendResult> turnAway(Findings findings) {
-        check(findings.isDoomed() || findings.isRepeat(), "only the leader may accept or decline an append");
-        var nothingFollows = new Window(findings.asOf(), findings.closedKeys(), WindowSize.SMALLEST, ~0);
-        return new Sequencer(nothingFollows, RuleSet.EMPTY, RuleActivity.UNUSED)
-                .admit(findings)
-                .answers();
-    }
-
     /** The last position assigned. */
     public long tip() {
         return window.tip();
+    }
+
+    /** How many keys the log has closed by the tip. */
+    public long closedKeys() {
+        return window.closedAtTip();
     }
 
     /** In force at the tip. */
@@ -83,8 +77,7 @@ public final class Sequencer {
 
     /** Whether the first member's key has been used up, by the tip. The findings must be such as it {@link #canAdmit}. */
     public boolean isRepeat(Findings findings) {
-        return findings.isRepeat()
-                || window.lookUp(findings.footprints()[0], findings.asOf(), findings.closedKeys()) != null;
+        return findings.isRepeat() || recentAnswer(findings, 0) != null;
     }
 
     public Verdict admit(Findings findings) {
@@ -98,16 +91,15 @@ public final class Sequencer {
                 findings.furthestAfter() <= findings.asOf() || findings.isRepeat(),
                 "a clause starts beyond the findings");
 
-        Footprint[] members = findings.footprints();
-        AppendResult[] answers = new AppendResult[members.length];
+        FlatGroup group = findings.group();
+        AppendResult[] answers = new AppendResult[group.members()];
         int accepted = 0;
         boolean closesKey = false;
         long restsOn = 0;
         for (int member = 0; member < answers.length; member++) {
             if (findings.earlier(member) instanceof AppendResult indexed) {
                 answers[member] = indexed;
-            } else if (window.lookUp(members[member], findings.asOf(), findings.closedKeys())
-                    instanceof AppendResult recent) {
+            } else if (recentAnswer(findings, member) instanceof AppendResult recent) {
                 answers[member] = recent;
                 restsOn = Math.max(
                         restsOn, recent instanceof Committed done ? done.last().value() : Verdict.EVERYTHING);
@@ -119,14 +111,13 @@ public final class Sequencer {
             } else if (reasonToDecline(findings, member) instanceof Reason reason) {
                 var declined = new Declined(reason, Position.of(window.tip()), false);
                 answers[member] = declined;
-                Append append = findings.group().members().get(member);
-                closesKey = !append.neverSent();
-                if (closesKey) window.close(append.key(), declined.asDuplicate());
+                closesKey = !group.neverSent(member);
+                if (closesKey) window.close(group.text(group.key(member)), declined.asDuplicate());
                 restsOn = Verdict.EVERYTHING;
             } else {
                 // Record the tags now, before the batch commits. The next buyer of this seat may be in the same
                 // batch, where the index cannot see this sale.
-                answers[member] = window.add(members[member]);
+                answers[member] = window.add(group, member);
                 restsOn = window.tip();
                 accepted++;
             }
@@ -134,30 +125,25 @@ public final class Sequencer {
         return new Verdict(List.of(answers), accepted, closesKey, restsOn > findings.asOf() ? restsOn : 0);
     }
 
-    private @Nullable BrokenClause brokenClause(Findings findings, int member) {
-        if (!findings.hasBrokenClause() && !window.mayRival(findings.footprints()[member], findings.asOf()))
-            return null;
-        BrokenClause shared = member == 0 ? firstBroken(findings.shared(), 0, findings.asOf()) : null;
-        return shared != null ? shared : firstBroken(findings.own(member), findings.shared().length, findings.asOf());
+    private @Nullable AppendResult recentAnswer(Findings findings, int member) {
+        return window.lookUp(findings.group(), findings.group().key(member), findings.asOf(), findings.closedKeys());
     }
 
-    private @Nullable BrokenClause firstBroken(Tally[] tallies, int firstNumber, long asOf) {
+    private @Nullable BrokenClause brokenClause(Findings findings, int member) {
+        BrokenClause shared = member == 0 ? firstBroken(findings.shared(), 0) : null;
+        return shared != null ? shared : firstBroken(findings.own(member), findings.shared().length);
+    }
+
+    private @Nullable BrokenClause firstBroken(Tally[] tallies, int firstNumber) {
         for (int i = 0; i < tallies.length; i++) {
-            Tally tally = tallies[i];
-            Clause clause = tally.clause;
-            long position = tally.brokenAt() != 0
-                    ? tally.brokenAt()
-                    : window.exceeds(
-                            clause.query(),
-                            Math.max(asOf, clause.after().value()),
-                            clause.tolerate() - tally.matches());
+            long position = tallies[i].brokenAt(window);
             if (position != 0) return new BrokenClause(firstNumber + i, Position.of(position));
         }
         return null;
     }
 
     private @Nullable Reason reasonToDecline(Findings findings, int member) {
-        if (findings.group().members().get(member).isAbandon()) return new Abandoned();
+        if (findings.group().isAbandon(member)) return new Abandoned();
         Balances balances = findings.balances(member);
         for (int i = 0; i < balances.size(); i++) {
             Balance balance = balances.get(i);

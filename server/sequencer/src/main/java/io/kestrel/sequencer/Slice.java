@@ -4,6 +4,8 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Position;
+import io.kestrel.sequencer.flat.FlatGroup;
+import io.kestrel.sequencer.flat.NameHash;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,6 +32,8 @@ final class Slice {
     /** In the names of {@link WindowSize}: an answer, its reason and an entry in a map. */
     private static final int CLOSED_KEY_WEIGHT = 2;
 
+    private static final int BYTES_A_NAME = 64;
+
     /** A balance of up to this many events is found by looking at them. */
     private static final int MOST_WALKED = 4;
 
@@ -47,10 +51,15 @@ final class Slice {
     private int events;
     private long names;
 
-    Slice(long after, long closedBefore, int expectedNames, int hashMask) {
+    Slice(long after, long closedBefore, NameChains empty) {
         this.closedBefore = closedBefore;
         this.first = after + 1;
-        this.chains = new NameChains(expectedNames, hashMask);
+        this.chains = empty;
+    }
+
+    /** Ends this slice, so that another can have its memory. */
+    NameChains recycled() {
+        return chains.cleared();
     }
 
     long last() {
@@ -68,20 +77,34 @@ final class Slice {
 
     void close(String key, Declined answer) {
         closed.put(key, answer);
-        names += CLOSED_KEY_WEIGHT + Footprint.weightOf(key) + Footprint.weightOf(answer.tag());
+        names += CLOSED_KEY_WEIGHT
+                + weightOf(key.length())
+                + weightOf(answer.tag().length());
     }
 
-    Committed add(Footprint append) {
+    Committed add(FlatGroup group, int member) {
         long from = last() + 1;
         appendStarts.set(events);
-        int entry = chains.addAll(append.names);
-        for (int i = 0; i < append.names.length - 1; i++, entry++) {
-            if (append.hashes[i] == Footprint.TYPE) beginEvent(entry);
-            else chains.link(entry, append.hashes[i], events - 1);
+        for (int event = group.firstEvent(member); event < group.endOfEvents(member); event = group.next(event)) {
+            beginEvent(copy(group, group.type(event, 0)));
+            for (int number = 0; number < group.tags(event); number++) {
+                int tag = group.tag(event, number);
+                chains.link(copy(group, tag), group.hash(tag), events - 1);
+            }
         }
-        chains.link(entry, append.keyHash, ~(events - 1));
-        names += append.weight;
+
+        int key = group.key(member);
+        chains.link(copy(group, key), group.hash(key), ~(events - 1));
         return new Committed(Position.of(from), Position.of(last()), false);
+    }
+
+    private int copy(FlatGroup group, int name) {
+        names += weightOf(group.length(name));
+        return chains.add(group, name);
+    }
+
+    private static int weightOf(int nameBytes) {
+        return 1 + nameBytes / BYTES_A_NAME;
     }
 
     private void beginEvent(int typeEntry) {
@@ -90,18 +113,18 @@ final class Slice {
         everything.add(events++);
     }
 
-    /** What became of the append's key, marked as a duplicate. */
+    /** What became of the key, marked as a duplicate. */
     @Nullable
-    AppendResult lookUp(Footprint append) {
-        for (int entry = chains.newest(append.keyHash); entry != NameChains.NONE; entry = chains.previous(entry)) {
-            if (chains.value(entry) >= 0 || !chains.name(entry).equals(append.key())) continue;
+    AppendResult lookUp(FlatGroup group, int key) {
+        for (int entry = chains.newest(group.hash(key)); entry != NameChains.NONE; entry = chains.previous(entry)) {
+            if (chains.value(entry) >= 0 || !chains.is(entry, group, key)) continue;
             int lastOffset = ~chains.value(entry);
             return new Committed(
                     Position.of(first + appendStarts.previousSetBit(lastOffset)),
                     Position.of(first + lastOffset),
                     true);
         }
-        return closed.isEmpty() ? null : closed.get(append.key());
+        return closed.isEmpty() ? null : closed.get(group.text(key));
     }
 
     /** False only if no event after position {@code after} has a tag with this hash. */
@@ -139,7 +162,7 @@ final class Slice {
     int balance(String tag, List<String> taken, List<String> returned, long after) {
         int from = (int) Math.max(0, after + 1 - first);
         int balance = 0;
-        int hash = Footprint.hash(tag);
+        int hash = NameHash.of(tag);
         int entry = chains.newest(hash);
         for (int left = MOST_WALKED; left > 0 && entry != NameChains.NONE; left--, entry = chains.previous(entry)) {
             int offset = chains.value(entry);

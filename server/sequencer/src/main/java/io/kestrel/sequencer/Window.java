@@ -4,6 +4,8 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Query;
+import io.kestrel.sequencer.flat.FlatGroup;
+import io.kestrel.sequencer.flat.NameHash;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ final class Window implements EventCounts {
 
     private boolean allIndexed;
     private long names;
+    private @Nullable NameChains spare;
 
     Window(long head, long closedKeys, WindowSize size, int hashMask) {
         this.closedAtStart = closedKeys;
@@ -40,15 +43,19 @@ final class Window implements EventCounts {
         return tip;
     }
 
+    long closedAtTip() {
+        return closedAtTip;
+    }
+
     boolean hasRoom() {
         // With everything indexed there is nothing left to wait for, however small the window is.
         return allIndexed || names < (long) size.keep() + size.most();
     }
 
-    Committed add(Footprint append) {
+    Committed add(FlatGroup group, int member) {
         Slice slice = sliceWithRoom();
         names -= slice.names();
-        Committed positions = slice.add(append);
+        Committed positions = slice.add(group, member);
         names += slice.names();
         tip = slice.last();
         return positions;
@@ -64,8 +71,10 @@ final class Window implements EventCounts {
 
     private Slice sliceWithRoom() {
         allIndexed = false;
-        if (slices.isEmpty() || slices.getLast().names() >= size.slice())
-            slices.addLast(new Slice(tip, closedAtTip, size.slice(), hashMask));
+        if (slices.isEmpty() || slices.getLast().names() >= size.slice()) {
+            slices.addLast(new Slice(tip, closedAtTip, spare != null ? spare : new NameChains(size.slice(), hashMask)));
+            spare = null;
+        }
         return slices.getLast();
     }
 
@@ -81,6 +90,7 @@ final class Window implements EventCounts {
             names -= oldest.names();
             start = oldest.last();
             closedAtStart = oldest.closedThrough();
+            if (oldest.names() < 2L * size.slice()) spare = oldest.recycled();
         }
     }
 
@@ -89,13 +99,13 @@ final class Window implements EventCounts {
         return slice.names() > (long) size.slice() + size.most();
     }
 
-    /** What became of the append's key, marked as a duplicate. It may overlook what findings that reach so far would know. */
+    /** What became of the key, marked as a duplicate. It may overlook what findings that reach so far would know. */
     @Nullable
-    AppendResult lookUp(Footprint append, long after, long closedAfter) {
+    AppendResult lookUp(FlatGroup group, int key, long after, long closedAfter) {
         for (int i = slices.size() - 1; i >= 0; i--) {
             Slice slice = slices.get(i);
             if (slice.last() <= after && slice.closedThrough() <= closedAfter) break;
-            if (slice.lookUp(append) instanceof AppendResult earlier) return earlier;
+            if (slice.lookUp(group, key) instanceof AppendResult earlier) return earlier;
         }
         return null;
     }
@@ -112,7 +122,7 @@ final class Window implements EventCounts {
 
     @Override
     public long balance(String tag, List<String> taken, List<String> returned, long after) {
-        int hash = Footprint.hash(tag);
+        int hash = NameHash.of(tag);
         long balance = 0;
         for (int i = slices.size() - 1; i >= 0 && slices.get(i).last() > after; i--) {
             if (slices.get(i).mayHaveTag(hash, after)) balance += slices.get(i).balance(tag, taken, returned, after);
@@ -120,13 +130,17 @@ final class Window implements EventCounts {
         return balance;
     }
 
-    /** False only if no event after {@code after} matches any clause of the append. That is the usual case, and it takes no string to tell. */
-    boolean mayRival(Footprint append, long after) {
-        if (!append.watchesTagsOnly) return true;
+    /** False only if no event after {@code after} matches. That is the usual case, and it takes only hashes to tell. */
+    boolean mayMatch(FlatGroup group, int query, long after) {
+        for (int item = group.firstItem(query); item < group.end(query); item = group.next(item)) {
+            if (group.tags(item) == 0 || mayHaveTag(group.hash(group.tag(item, 0)), after)) return true;
+        }
+        return !group.hasItems(query);
+    }
+
+    boolean mayHaveTag(int hash, long after) {
         for (int i = slices.size() - 1; i >= 0 && slices.get(i).last() > after; i--) {
-            for (int watched = append.names.length; watched < append.hashes.length; watched++) {
-                if (slices.get(i).mayHaveTag(append.hashes[watched], after)) return true;
-            }
+            if (slices.get(i).mayHaveTag(hash, after)) return true;
         }
         return false;
     }

@@ -2,10 +2,10 @@ package io.kestrel.sequencer;
 
 /**
  * How much the window holds, counted in names: an event's type and tags and an append's key are one each, and a long
- * one counts for more. A name takes about 150 bytes.
+ * one counts for more. A name takes about 50 bytes.
  *
  * @param slice the window forgets this many at a time
- * @param keep how many it keeps although the index has them, so that findings a moment old still reach it
+ * @param keep how many it keeps although the index has them, so that the findings of a front that lags still reach it
  * @param most with this many that the index lacks, the next batch waits
  */
 public record WindowSize(int slice, int keep, int most) {
@@ -13,6 +13,10 @@ public record WindowSize(int slice, int keep, int most) {
 
     public WindowSize {
         if (slice < 1 || keep < 0 || most < 1) throw new IllegalArgumentException("a window needs room for one name");
+    }
+
+    public WindowSize keeping(int names) {
+        return new WindowSize(slice, names, most);
     }
 
     /** A window of at most {@code names}, in the proportions that suit a busy leader. */

@@ -1,5 +1,6 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.Groups.findingsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Append;
@@ -94,13 +95,22 @@ class BalanceSimulationTest {
         void run() {
             for (int step = 0; step < STEPS; step++) {
                 int choice = random.nextInt(100);
-                if (choice < 30) resolved.add(resolve(new Findings(request())));
+                if (choice < 15) resolveOnAFront();
+                else if (choice < 30) resolved.add(resolve(findingsOf(request())));
                 else if (choice < 72) sequence();
                 else if (choice < 77) changeARule();
                 else if (choice < 88) committed = random.nextInt(committed, steps.size());
                 else if (choice < 98) indexed = random.nextInt(indexed, committed + 1);
                 else loseWhatIsInFlight();
             }
+        }
+
+        /** It may lag by any amount, or be ahead of the leader's own index, and knows only the rules at its own head. */
+        private void resolveOnAFront() {
+            Step front = steps.get(random.nextInt(committed + 1));
+            Findings findings =
+                    Groups.throughAFront(request(), log.asOf(front.head(), front.closedKeys()), front.ruleSet());
+            resolved.add(findings.furthestAfter() > findings.asOf() ? resolve(findings) : findings);
         }
 
         private Findings resolve(Findings findings) {
@@ -163,7 +173,7 @@ class BalanceSimulationTest {
             int accepted = 0;
             boolean closes = false;
             for (int member = 0; member < verdict.answers().size(); member++) {
-                Append append = findings.group().members().get(member);
+                Append append = Groups.decode(findings.group()).members().get(member);
                 AppendResult answer = verdict.answers().get(member);
                 if (log.asOf(log.head()).lookUp(append.key()) instanceof AppendResult earlier) {
                     assertThat(answer).isEqualTo(earlier);

@@ -1,5 +1,6 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.Groups.findingsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Append;
@@ -62,7 +63,7 @@ class BalancesTest {
 
     @Test
     void aLargeBookingHasOneBalanceForEachSeat() {
-        assertThat(new Balances(holdABlockAnd(Event.of("Held", "seat:3")), rules(SEAT)).size())
+        assertThat(new Balances(Groups.flat(holdABlockAnd(Event.of("Held", "seat:3"))), 0, rules(SEAT)).size())
                 .isEqualTo(BLOCK);
     }
 
@@ -79,7 +80,7 @@ class BalancesTest {
     void aBalanceIsCountedOnceAndThenOnlyWhereTheLogHasGrown() {
         log.add(Append.of(Event.of("Used", "promo:X")));
         RuleSet rules = rules(PROMO);
-        Findings findings = new Findings(Group.of(USE)).advance(index, rules).advance(index, rules);
+        Findings findings = findingsOf(Group.of(USE)).advance(index, rules).advance(index, rules);
         assertThat(index.questions()).containsExactly("key", "balance of promo:X after 0");
 
         log.add(Append.of(Event.of("Used", "promo:X")));
@@ -94,7 +95,7 @@ class BalancesTest {
         log.add(Append.of(Event.of("Used", "promo:X")));
         Append use = Append.of(Event.of("Held", "seat:1"), Event.of("Used", "promo:X"))
                 .within(Limit.atMost(9, USED));
-        Findings findings = new Findings(Group.of(use)).advance(index, rules(SEAT, PROMO));
+        Findings findings = findingsOf(Group.of(use)).advance(index, rules(SEAT, PROMO));
 
         RuleSet lowered = rules(SEAT, Rule.onTag("promo", "promo:X", 1, "Used").less("Refunded"));
 
@@ -142,7 +143,7 @@ class BalancesTest {
     }
 
     private void assertCountedAfreshAndDeclined(Append append, Rule changed) {
-        Findings findings = new Findings(Group.of(append)).advance(index, rules(PROMO));
+        Findings findings = findingsOf(Group.of(append)).advance(index, rules(PROMO));
         RuleSet rules = rules(changed);
 
         assertThat(sequencer(rules).canAdmit(findings)).isFalse();
@@ -151,7 +152,7 @@ class BalancesTest {
     }
 
     private AppendResult judge(Append append, RuleSet rules) {
-        return admit(new Findings(Group.of(append)).advance(index, rules), rules);
+        return admit(findingsOf(Group.of(append)).advance(index, rules), rules);
     }
 
     private AppendResult admit(Findings findings, RuleSet rules) {

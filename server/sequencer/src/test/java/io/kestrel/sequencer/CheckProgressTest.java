@@ -1,5 +1,6 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.Groups.findingsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -106,7 +107,7 @@ class CheckProgressTest {
     @Test
     void balancesThatAreNeverCopiedLeaveNoProgressAndStillFollowTheRules() {
         History whole = log.asOf(log.head());
-        Findings findings = new Findings(Group.of(SALE));
+        Findings findings = findingsOf(Group.of(SALE));
         findings.neverCopyBalances();
         rules = RuleSet.EMPTY.with(Rule.onPrefix("roomy", "show:", 2 * SOLD, "Sold"));
         assertThat(findings.advance(whole, rules).progress().size()).isZero();
@@ -131,7 +132,8 @@ class CheckProgressTest {
     @Test
     void whateverWasSavedTheAnswerIsThatOfACountFromNothing() {
         var random = new Random(1);
-        List<CheckProgress> earlier = new ArrayList<>(List.of(new Findings(Group.of(SALE)).progress()));
+        List<CheckProgress> earlier =
+                new ArrayList<>(List.of(findingsOf(Group.of(SALE)).progress()));
         int answered = 0;
         for (int attempt = 0; attempt < 3000; attempt++) {
             if (random.nextInt(20) == 0)
@@ -139,12 +141,12 @@ class CheckProgressTest {
             if (random.nextInt(20) == 0) rules = anyRules(random);
             Group request = Group.of(anyAppend(random));
             History whole = log.asOf(log.head());
-            Findings findings = new Findings(request);
+            Findings findings = findingsOf(request);
             findings.continueFrom(earlier.get(Math.max(0, earlier.size() - 1 - random.nextInt(3))), rules);
             try {
                 findings.advance(new Hurried(whole, new AtomicLong(random.nextInt(2000))), rules);
                 AppendResult answer = judge(whole, findings);
-                AppendResult fromNothing = judge(whole, new Findings(request).advance(whole, rules));
+                AppendResult fromNothing = judge(whole, findingsOf(request).advance(whole, rules));
                 // Stretches may stop at an older event that breaks the clause.
                 if (answer instanceof Conflict) assertThat(fromNothing).isInstanceOf(Conflict.class);
                 else assertThat(answer).isEqualTo(fromNothing);
@@ -188,7 +190,7 @@ class CheckProgressTest {
     private AppendResult resend(Append append, UnaryOperator<History> forOneAttempt) {
         for (int attempt = 0; attempt < 1000; attempt++) {
             log.add(Append.of(Event.of("Seen", "show:1")));
-            Findings findings = new Findings(Group.of(append));
+            Findings findings = findingsOf(Group.of(append));
             if (saved != null) findings.continueFrom(saved, rules);
             History whole = log.asOf(log.head());
             try {

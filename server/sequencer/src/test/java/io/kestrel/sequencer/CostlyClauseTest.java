@@ -1,5 +1,7 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.Groups.findingsOf;
+import static io.kestrel.sequencer.Groups.flat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Append;
@@ -9,6 +11,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
+import io.kestrel.sequencer.flat.NameHash;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
@@ -28,13 +31,13 @@ class CostlyClauseTest {
             Append halves = Append.of(
                     Event.of("Seen", tags.subList(0, 8).toArray(String[]::new)),
                     Event.of("Seen", tags.subList(8, 16).toArray(String[]::new)));
-            window.add(new Footprint(halves, List.of()));
+            window.add(flat(halves), 0);
         }
         Query wide = new Query(Collections.nCopies(1000, new Query.Item(List.of(), tags)));
 
         long onePass = leastNanos(() -> wide.items().stream()
                 .flatMap(item -> item.tags().stream())
-                .mapToLong(Footprint::hash)
+                .mapToLong(NameHash::of)
                 .sum());
 
         assertThat(leastNanos(() -> window.exceeds(wide, 0, 0))).isLessThan(20 * onePass);
@@ -46,7 +49,7 @@ class CostlyClauseTest {
         History log = new PlainLog().asOf(0);
         RuleSet rules = RuleSet.EMPTY.with(Rule.onPrefix("seats", "seat:", 1000, "Sold"));
         Append wide = Append.of(Collections.nCopies(500, Event.of("Sold", "seat:A1")));
-        Findings findings = new Findings(Group.of(wide)).advance(log, rules);
+        Findings findings = findingsOf(Group.of(wide)).advance(log, rules);
         var sequencer = new Sequencer(log, rules, WindowSize.of(1024), new RuleActivity());
 
         sequencer.changeRules(rules.with(Rule.onPrefix("fans", "fan:", 6, "Sold")));

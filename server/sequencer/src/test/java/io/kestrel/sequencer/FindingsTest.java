@@ -1,9 +1,11 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.Groups.findingsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Abandoned;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Committed;
@@ -17,6 +19,8 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +36,7 @@ class FindingsTest {
     void theIndexIsAskedOnlyAboutWhatIsNew() {
         log.add(buy("seat:1"));
         Clause fewSold = new Clause(Query.ofTypes("Sold"), Position.START, 5);
-        Findings findings = new Findings(Group.of(buy("seat:9").onlyIf(fewSold)));
+        Findings findings = findingsOf(Group.of(buy("seat:9").onlyIf(fewSold)));
 
         findings.advance(index).advance(index);
         assertThat(index.questions()).containsExactly("key", "newest after 0", "count after 0");
@@ -50,24 +54,24 @@ class FindingsTest {
     void aKeyThatWasClosedWhileNoEventCameIsFound() {
         log.add(buy("seat:1"));
         Append late = buy("seat:2");
-        Findings findings = new Findings(Group.of(late)).advance(index);
+        Findings findings = findingsOf(Group.of(late)).advance(index);
 
         log.close(late.key(), abandoned());
 
-        assertThat(Sequencer.turnAway(findings.advance(index)))
+        assertThat(answersTo(findings.advance(index)))
                 .containsExactly(abandoned().asDuplicate());
     }
 
     @Test
-    void aRepeatCostsOneLookUpAndAnyReplicaAnswersIt() {
+    void aRepeatCostsOneLookUp() {
         Append sale = buy("seat:1");
         log.add(sale);
-        Findings findings = new Findings(Group.of(sale)).advance(index, RULES);
+        Findings findings = findingsOf(Group.of(sale)).advance(index, RULES);
         log.add(buy("seat:2"));
         findings.advance(index, RULES);
 
         assertThat(index.questions()).containsExactly("key");
-        assertThat(Sequencer.turnAway(findings)).containsExactly(FIRST_AGAIN);
+        assertThat(answersTo(findings)).containsExactly(FIRST_AGAIN);
         assertThat(leader().admit(findings)).isEqualTo(new Verdict(List.of(FIRST_AGAIN), 0, false, 0));
     }
 
@@ -78,14 +82,14 @@ class FindingsTest {
         Append resent =
                 Append.of(sale.events()).withKey(sale.key()).onlyIf(Clause.noneAfter(Query.ALL, Position.of(7)));
 
-        assertThat(Sequencer.turnAway(find(Group.of(resent)))).containsExactly(FIRST_AGAIN);
+        assertThat(answersTo(find(Group.of(resent)))).containsExactly(FIRST_AGAIN);
     }
 
     @Test
     void aBuyerOfASoldSeatIsDoomedAndNoBalanceIsCounted() {
         log.add(buy("seat:1"));
 
-        Findings findings = new Findings(Group.of(buy("seat:1"))).advance(index, RULES);
+        Findings findings = findingsOf(Group.of(buy("seat:1"))).advance(index, RULES);
 
         assertThat(findings.isDoomed()).isTrue();
         assertThat(index.questions()).containsExactly("key", "newest after 0");
@@ -119,16 +123,45 @@ class FindingsTest {
     }
 
     @Test
-    void onlyTheLeaderJudgesAnAppendThatMayCommit() {
-        assertThatThrownBy(() -> Sequencer.turnAway(find(Group.of(buy("seat:1")))))
-                .hasMessageContaining("only the leader");
+    void aFrontLeavesAKeyThatIsUsedUpToTheLeader() {
+        Append sale = buy("seat:1");
+        log.add(sale);
+
+        Findings findings = find(new Group(Condition.NONE, List.of(buy("seat:2"), sale)));
+
+        assertThat(findings.canBeHandedOn()).isFalse();
+        assertThat(findings.hadKeyUsedBy(1)).isTrue();
+        assertThat(findings.hadKeyUsedBy(0)).isFalse();
+    }
+
+    @Test
+    void aFrontsFindingsAreAdvancedByAskingOnlyAboutWhatIsNewer() {
+        log.add(buy("seat:1"));
+        Findings adopted = Groups.throughAFront(Group.of(buy("seat:9")), log.asOf(1), RULES);
+        log.add(buy("seat:2"));
+
+        adopted.advance(index, RULES);
+
+        assertThat(index.questions()).containsExactly("key", "newest after 1", "balance of seat:9 after 1");
+    }
+
+    @Test
+    void countsThatWereMadeUnderOtherRulesAreNotAdopted() {
+        Group sale = Group.of(buy("seat:1"));
+        byte[] withRules = findingsOf(sale).advance(index, RULES).countsToBytes();
+        byte[] without = findingsOf(sale).advance(index, RuleSet.EMPTY).countsToBytes();
+
+        assertThatThrownBy(() -> findingsOf(sale).adopt(ByteBuffer.wrap(withRules), 0, 0, RuleSet.EMPTY))
+                .isInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> findingsOf(sale).adopt(ByteBuffer.wrap(without), 0, 0, RULES))
+                .isInstanceOf(BufferUnderflowException.class);
     }
 
     @Test
     void aLeaderWhoseTipTheIndexHasPassedJudgesNothing() {
         Sequencer overtaken = leader();
         log.add(buy("seat:1"));
-        Findings findings = new Findings(Group.of(buy("seat:2"))).advance(index, RULES);
+        Findings findings = findingsOf(Group.of(buy("seat:2"))).advance(index, RULES);
 
         assertThatThrownBy(() -> overtaken.admit(findings)).hasMessageContaining("beyond the tip");
     }
@@ -144,7 +177,11 @@ class FindingsTest {
     }
 
     private Findings find(Group group) {
-        return new Findings(group).advance(index);
+        return findingsOf(group).advance(index);
+    }
+
+    private List<AppendResult> answersTo(Findings findings) {
+        return leader().admit(findings).answers();
     }
 
     private Sequencer leader() {

@@ -1,5 +1,6 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.Groups.findingsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Append;
@@ -77,7 +78,7 @@ class RuleActivityTest {
     }
 
     private void append(int times, String type, String tag) {
-        for (int i = 0; i < times; i++) sequencer.admit(new Findings(Group.of(Append.of(Event.of(type, tag)))));
+        for (int i = 0; i < times; i++) sequencer.admit(findingsOf(Group.of(Append.of(Event.of(type, tag)))));
     }
 
     private List<OfRule> report(int mostRules, int mostTags) {

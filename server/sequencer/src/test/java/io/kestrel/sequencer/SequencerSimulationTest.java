@@ -1,5 +1,6 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.Groups.findingsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Append;
@@ -51,7 +52,16 @@ class SequencerSimulationTest {
         });
         if (Long.getLong("seed") == null)
             assertThat(seen)
-                    .contains("committed", "duplicate", "broken", "failed member", "outrun", "full", "turned away");
+                    .contains(
+                            "committed",
+                            "duplicate",
+                            "broken",
+                            "failed member",
+                            "outrun",
+                            "full",
+                            "doomed",
+                            "front ahead",
+                            "front behind");
     }
 
     private static final class Run {
@@ -86,12 +96,14 @@ class SequencerSimulationTest {
         }
 
         private void resolve() {
-            Findings findings = new Findings(group()).advance(log.asOf(indexed));
-            if (findings.isDoomed()) {
-                seen.add("turned away");
-                assertBreaks(findings.group(), 0, Sequencer.turnAway(findings).getFirst());
-            }
-            resolved.add(findings);
+            // A front may lag by any amount, or be ahead of the leader's own index.
+            Findings findings = random.nextBoolean()
+                    ? findingsOf(group()).advance(log.asOf(indexed))
+                    : Groups.throughAFront(group(), log.asOf(groupEndBetween(0, committed)), RuleSet.EMPTY);
+            if (findings.asOf() > indexed) seen.add("front ahead");
+            if (findings.asOf() < indexed && findings.furthestAfter() <= findings.asOf()) seen.add("front behind");
+            if (findings.isDoomed()) seen.add("doomed");
+            resolved.add(findings.furthestAfter() > findings.asOf() ? findings.advance(log.asOf(indexed)) : findings);
         }
 
         private void sequence() {
@@ -117,7 +129,7 @@ class SequencerSimulationTest {
         }
 
         private void judge(Findings findings, Verdict verdict) {
-            Group group = findings.group();
+            Group group = Groups.decode(findings.group());
             long certainThrough = Math.max(findings.asOf(), verdict.restsOn());
             int accepted = 0;
             for (int member = 0; member < group.members().size(); member++) {

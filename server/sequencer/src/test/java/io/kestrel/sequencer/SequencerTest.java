@@ -1,5 +1,6 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.Groups.findingsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,13 +82,13 @@ class SequencerTest {
     @Test
     void theWindowFillsRatherThanForgetWhatTheIndexLacks() {
         Sequencer small = sequencer(WindowSize.of(16));
-        while (small.hasRoom()) small.admit(new Findings(Group.of(Append.of(Event.of("Seen", "fan:ada")))));
-        assertThat(small.canAdmit(new Findings(Group.of(buy("seat:A1"))))).isTrue();
+        while (small.hasRoom()) small.admit(findingsOf(Group.of(Append.of(Event.of("Seen", "fan:ada")))));
+        assertThat(small.canAdmit(findingsOf(Group.of(buy("seat:A1"))))).isTrue();
 
         small.onIndexed(small.tip(), 0);
 
         assertThat(small.hasRoom()).isTrue();
-        assertThatThrownBy(() -> small.admit(new Findings(Group.of(buy("seat:A1")))))
+        assertThatThrownBy(() -> small.admit(findingsOf(Group.of(buy("seat:A1")))))
                 .hasMessageContaining("unchecked");
     }
 
@@ -105,8 +106,8 @@ class SequencerTest {
                 .mapToObj(i ->
                         i % 1000 == 0 ? Event.of("Met", "odd", "even") : Event.of("Seen", i % 2 == 0 ? "even" : "odd"))
                 .toList();
-        large.admit(new Findings(Group.of(Append.of(events))));
-        Function<Integer, Findings> tolerating = meetings -> new Findings(Group.of(Append.of(Event.of("Sold"))
+        large.admit(findingsOf(Group.of(Append.of(events))));
+        Function<Integer, Findings> tolerating = meetings -> findingsOf(Group.of(Append.of(Event.of("Sold"))
                 .onlyIf(new Condition(Collections.nCopies(1000, new Clause(both, Position.START, meetings))))));
         assertThat(large.admit(tolerating.apply(9)).answers()).containsExactly(broken(0, 9001));
 
@@ -127,10 +128,10 @@ class SequencerTest {
         Clause fifty = new Clause(Query.typeAndTags("Used", "promo:X", "show:1"), Position.START, 49);
         int sold = 0;
         for (int buyer = 0; buyer < 100; buyer++) {
-            large.admit(new Findings(
+            large.admit(findingsOf(
                     Group.of(Append.of(Event.of("Used", "promo:X"), Event.of("Seen", "promo:X", "show:1")))));
             Append sale = Append.of(Event.of("Used", "promo:X", "show:1")).onlyIf(fifty);
-            sold += large.admit(new Findings(Group.of(sale))).accepted();
+            sold += large.admit(findingsOf(Group.of(sale))).accepted();
         }
         assertThat(sold).isEqualTo(50);
     }
@@ -140,7 +141,7 @@ class SequencerTest {
     }
 
     private Verdict admit(Group group) {
-        return sequencer.admit(new Findings(group).advance(index.asOf(0)));
+        return sequencer.admit(findingsOf(group).advance(index.asOf(0)));
     }
 
     private static Append buy(String seat) {

@@ -1,5 +1,6 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.Groups.flat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Append;
@@ -13,10 +14,9 @@ class SliceTest {
 
     @Test
     void onlyTheBalanceOfAHotTagTakesMemory() {
-        var slice = new Slice(0, 0, 16, ~0);
-        for (int seat = 0; seat < 100; seat++)
-            slice.add(new Footprint(Append.of(Event.of("Held", "seat:" + seat, "show")), List.of()));
-        slice.add(new Footprint(Append.of(Event.of("Released", "seat:0", "show")), List.of()));
+        var slice = new Slice(0, 0, new NameChains(16, ~0));
+        for (int seat = 0; seat < 100; seat++) slice.add(flat(Append.of(Event.of("Held", "seat:" + seat, "show"))), 0);
+        slice.add(flat(Append.of(Event.of("Released", "seat:0", "show"))), 0);
 
         for (int seat = 0; seat < 100; seat++)
             assertThat(slice.balance("seat:" + seat, TAKEN, RETURNED, 0)).isEqualTo(seat == 0 ? 0 : 1);

@@ -1,9 +1,11 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.Groups.flat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenRule;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
@@ -11,8 +13,10 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the window holds and forgets. Here a sale weighs three names, and a closed key four. */
@@ -58,7 +62,7 @@ class WindowTest {
     @Test
     void anAppendThatIsLargerThanTheWindowIsForgottenOnceTheIndexHasIt() {
         Window window = window(3, 6, 9);
-        window.add(sale("x".repeat(1024), "order"));
+        window.add(sale("x".repeat(1024), "order"), 0);
 
         window.forgetThrough(0, 0);
         assertThat(window.meets(0, 0)).isTrue();
@@ -74,7 +78,7 @@ class WindowTest {
         window.close("order", DECLINED);
 
         window.forgetThrough(0, 0);
-        assertThat(window.lookUp(sale("seat:1", "order"), 0, 0)).isEqualTo(DECLINED);
+        assertThat(lookUp(window, "order")).isEqualTo(DECLINED);
         assertThat(window.hasRoom()).isFalse();
 
         window.forgetThrough(0, 1);
@@ -85,7 +89,7 @@ class WindowTest {
     @Test
     void oneSliceThatOverfillsItHoldsAppendsUpOnlyUntilItIsIndexed() {
         Window window = window(100, 1, 1);
-        window.add(sale("seat:1", "order"));
+        window.add(sale("seat:1", "order"), 0);
         assertThat(window.hasRoom()).isFalse();
 
         window.forgetThrough(1, 0);
@@ -100,7 +104,10 @@ class WindowTest {
         String[] seats =
                 IntStream.range(0, 1000).mapToObj(seat -> "seat:" + seat).toArray(String[]::new);
 
-        window.add(new Footprint(Append.of(Event.of("Sold", seats)), List.of()));
+        window.add(
+                flat(Append.of(
+                        Stream.of(seats).map(seat -> Event.of("Sold", seat)).toList())),
+                0);
 
         assertThat(seats).allMatch(seat -> window.count(Query.tagged(seat), 0) == 1);
     }
@@ -108,36 +115,35 @@ class WindowTest {
     @Test
     void aTagIsNotTakenForAKeyOfTheSameName() {
         Window window = window(100, 0, 100);
-        window.add(sale("first", "order-1"));
-        window.add(sale("second", "order-2"));
+        window.add(sale("first", "order-1"), 0);
+        window.add(sale("second", "order-2"), 0);
 
-        assertThat(window.lookUp(sale("seat:1", "first"), 0, 0)).isNull();
-        assertThat(window.lookUp(sale("seat:1", "second"), 0, 0)).isNull();
+        assertThat(lookUp(window, "first")).isNull();
+        assertThat(lookUp(window, "second")).isNull();
     }
 
     @Test
     void aKeyNeitherCountsAsATagOfTheSameNameNorHidesIt() {
         Window window = window(100, 0, 100);
-        window.add(sale("seat:1", "order-1"));
-        window.add(sale("seat:2", "seat:1"));
+        window.add(sale("seat:1", "order-1"), 0);
+        window.add(sale("seat:2", "seat:1"), 0);
 
-        assertThat(window.mayRival(watching("seat:1"), 0)).isTrue();
+        assertThat(mayRival(window, "seat:1", 0)).isTrue();
         assertThat(window.count(Query.tagged("seat:1"), 0)).isEqualTo(1);
         assertThat(window.count(Query.tagged("order-1"), 0)).isZero();
         assertThat(window.balance("seat:1", List.of("Sold"), List.of(), 0)).isEqualTo(1);
-        assertThat(window.lookUp(sale("seat:3", "seat:1"), 0, 0))
-                .isEqualTo(new Committed(Position.of(2), Position.of(2), true));
+        assertThat(lookUp(window, "seat:1")).isEqualTo(new Committed(Position.of(2), Position.of(2), true));
     }
 
     @Test
     void hashesAloneClearNearlyEveryBuyerWhoseSeatNobodyHasTouchedSince() {
         Window window = window(1000, 0, 1000);
-        for (int seat = 1; seat <= 100; seat++) window.add(sale("seat:" + seat, "order-" + seat));
+        for (int seat = 1; seat <= 100; seat++) window.add(sale("seat:" + seat, "order-" + seat), 0);
 
         // The hash is drawn anew in each process, so a rare pair may share one.
-        assertThat(IntStream.rangeClosed(101, 200).filter(seat -> window.mayRival(watching("seat:" + seat), 0)))
+        assertThat(IntStream.rangeClosed(101, 200).filter(seat -> mayRival(window, "seat:" + seat, 0)))
                 .hasSizeLessThan(50);
-        assertThat(IntStream.rangeClosed(1, 99).filter(seat -> window.mayRival(watching("seat:" + seat), seat)))
+        assertThat(IntStream.rangeClosed(1, 99).filter(seat -> mayRival(window, "seat:" + seat, seat)))
                 .hasSizeLessThan(50);
     }
 
@@ -151,7 +157,7 @@ class WindowTest {
 
     private static int salesThatFit(Window window, String seat) {
         int sales = 0;
-        for (; window.hasRoom() && sales < 1000; sales++) window.add(sale(seat, "order-" + window.tip()));
+        for (; window.hasRoom() && sales < 1000; sales++) window.add(sale(seat, "order-" + window.tip()), 0);
         return sales;
     }
 
@@ -159,11 +165,17 @@ class WindowTest {
         return new Window(0, 0, new WindowSize(slice, keep, most), ~0);
     }
 
-    private static Footprint sale(String seat, String key) {
-        return new Footprint(Append.of(Event.of("Sold", seat)).withKey(key), List.of());
+    private static FlatGroup sale(String seat, String key) {
+        return flat(Append.of(Event.of("Sold", seat)).withKey(key));
     }
 
-    private static Footprint watching(String seat) {
-        return new Footprint(Append.of(Event.of("Sold", seat)), List.of(Clause.noneEver(Query.tagged(seat))));
+    private static AppendResult lookUp(Window window, String key) {
+        FlatGroup sale = sale("seat:1", key);
+        return window.lookUp(sale, sale.key(0), 0, 0);
+    }
+
+    private static boolean mayRival(Window window, String seat, long after) {
+        FlatGroup sale = flat(Append.of(Event.of("Sold", seat)).onlyIf(Clause.noneEver(Query.tagged(seat))));
+        return window.mayMatch(sale, sale.query(sale.firstClause(0)), after);
     }
 }

@@ -41,17 +41,16 @@ class EveryNodeTest extends RealProcessTest {
     }
 
     @Test
-    void aFollowerTurnsADoomedAppendAwayItself() {
+    void aFollowerResolvesItsOwnClientsAppends() {
         start(3);
         LocalNode follower = cluster.followers().getFirst();
         committed(at(follower).settle(sale("A1", "ada")));
         AtomicInteger rivals = new AtomicInteger();
 
-        // A node counts the conflicts that it decides. This one passes appends on while it has not seen the sale.
-        follower.await("a conflict of its own", status -> {
+        cluster.leader().await("a follower's findings", status -> {
             assertThat(at(follower).settle(sale("A1", "rival" + rivals.incrementAndGet())))
                     .isInstanceOf(Conflict.class);
-            return String.valueOf(status.details().get("hottestTags")).contains("seat:A1");
+            return String.valueOf(status.details().get("fronts")).matches(".*adopted=[1-9].*");
         });
     }
 

@@ -21,6 +21,9 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.bundle.Bundle;
+import io.kestrel.node.bundle.Forwarded;
+import io.kestrel.node.previous.SingleCalls;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.ToWire;
 import java.nio.ByteBuffer;
@@ -77,7 +80,7 @@ class PeerFuzzTest extends RealProcessTest {
         }
 
         byte[] malformed = ruleChange(RuleChange.set(RULE.less("Taken")));
-        attacker.call(address, PeerServices.APPEND, malformed, PATIENCE)
+        attacker.call(address, SingleCalls.APPEND, malformed, PATIENCE)
                 .exceptionally(_ -> null)
                 .join();
 
@@ -102,12 +105,14 @@ class PeerFuzzTest extends RealProcessTest {
                 new Sample(
                         PeerServices.SUBTREE_SUMMARY,
                         branch(new Encoder().text("n9")).toBytes()),
-                new Sample(PeerServices.APPEND, append()),
-                new Sample(PeerServices.RELAYED_APPEND, append()),
-                new Sample(PeerServices.APPEND, forwarded(GROUP, ToWire.group(Group.of(limited)))),
-                new Sample(PeerServices.APPEND, forwarded(GROUP, ToWire.group(Group.abandoning("order-1")))),
-                new Sample(PeerServices.APPEND, ruleChange(new RuleChange(RULE.name(), RULE, "set"))),
-                new Sample(PeerServices.RELAYED_APPEND, ruleChange(new RuleChange(RULE.name(), null, "remove"))));
+                new Sample(PeerServices.BUNDLE, bundle(tip, limited)),
+                new Sample(PeerServices.RELAYED_BUNDLE, bundle(tip, limited)),
+                new Sample(SingleCalls.APPEND, append()),
+                new Sample(SingleCalls.RELAYED_APPEND, append()),
+                new Sample(SingleCalls.APPEND, forwarded(GROUP, ToWire.group(Group.of(limited)))),
+                new Sample(SingleCalls.APPEND, forwarded(GROUP, ToWire.group(Group.abandoning("order-1")))),
+                new Sample(SingleCalls.APPEND, ruleChange(new RuleChange(RULE.name(), RULE, "set"))),
+                new Sample(SingleCalls.RELAYED_APPEND, ruleChange(new RuleChange(RULE.name(), null, "remove"))));
     }
 
     private enum Wish {
@@ -134,6 +139,17 @@ class PeerFuzzTest extends RealProcessTest {
                 .text("127.0.0.1:2")
                 .text("127.0.0.1:3")
                 .flag(false);
+    }
+
+    private static byte[] bundle(Fingerprint tip, Append withOneLimit) {
+        var findings = new Forwarded.Resolved(tip.chain().hash(), ByteBuffer.allocate(2 * Long.BYTES));
+        ByteBuffer append = ByteBuffer.wrap(ToWire.append(withOneLimit).toByteArray());
+        ByteBuffer change =
+                ByteBuffer.wrap(RuleWire.toWire(RuleChange.set(RULE)).toByteArray());
+        List<Forwarded> requests = List.of(
+                new Forwarded(7, PATIENCE.toNanos(), Forwarded.Kind.APPEND, append, findings),
+                new Forwarded(7, PATIENCE.toNanos(), Forwarded.Kind.RULE_CHANGE, change, null));
+        return new Bundle("n1", 0, requests).encode();
     }
 
     private static byte[] append() {

@@ -5,7 +5,6 @@ import io.kestrel.gateway.access.TokenState;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
-import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.LoadShedder;
@@ -13,6 +12,7 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -208,7 +208,7 @@ public final class AdmissionControl {
     }
 
     /** The store promises that this neither throws nor fails. If it ever does, only Unknown is sure to be true. */
-    public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
+    public CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {
         try {
             return store.append(group, caller);
         } catch (RuntimeException e) {

@@ -23,6 +23,7 @@ import io.kestrel.model.RuleViolations;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
@@ -30,6 +31,7 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -412,8 +414,9 @@ public final class Call {
     }
 
     private CompletableFuture<List<AppendResult>> commit(Group group) {
+        FlatGroup flat = FlatGroup.of(group);
         Charge charge = caller.charge().retain();
-        return admission.append(group, caller).handle((answers, failure) -> {
+        return admission.append(flat, caller).handle((answers, failure) -> {
             try {
                 if (failure != null) return group.answerAll(AdmissionControl.unknownAfter(failure));
                 return AnswerSize.charge(charge, answers);

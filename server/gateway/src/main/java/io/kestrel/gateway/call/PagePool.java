@@ -2,6 +2,7 @@ package io.kestrel.gateway.call;
 
 import io.kestrel.model.Matches;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.HeapLimits;

@@ -6,6 +6,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Read;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +19,7 @@ import java.util.Set;
 record ExchangeRequest(long id, long timeoutMillis, Ask ask) {
     sealed interface Ask {
         default boolean writes() {
-            return this instanceof Appending || this instanceof Abandoning;
+            return this instanceof Flat || this instanceof Appending || this instanceof Abandoning;
         }
     }
 
@@ -27,6 +28,9 @@ record ExchangeRequest(long id, long timeoutMillis, Ask ask) {
      * @param keyless the members whose keys were made here, which their answers must carry
      */
     record Appending(Group group, boolean lone, Set<Integer> keyless) implements Ask {}
+
+    /** An append or a group that is certainly within the limits. */
+    record Flat(FlatGroup group) implements Ask {}
 
     record Abandoning(String key) implements Ask {}
 

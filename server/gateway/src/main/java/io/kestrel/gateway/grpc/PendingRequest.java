@@ -3,7 +3,6 @@ package io.kestrel.gateway.grpc;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.AdmissionControl;
-import io.kestrel.gateway.call.AnswerSize;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
@@ -13,11 +12,13 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.Caller;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.RepliesMessage;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -97,18 +98,23 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
     /** Throws only if the request has not reached the store. */
     private CompletableFuture<?> ask(ExchangeRequest request, Permit permit, Caller caller) {
         return switch (request.ask()) {
+            case ExchangeRequest.Flat(FlatGroup group) -> {
+                lone = group.isLone();
+                members = group.members();
+                yield admission.append(group, caller);
+            }
             case ExchangeRequest.Appending appending -> {
                 Group group = appending.group();
                 if (appending.lone()) Limits.validate(group.members().getFirst());
                 else Limits.validate(group);
                 noteMembers(appending);
-                yield admission.append(group, caller);
+                yield admission.append(FlatGroup.of(group), caller);
             }
             case ExchangeRequest.Abandoning(String key) -> {
                 Limits.validateKey(key);
                 Group group = Group.abandoning(key);
                 noteMembers(new ExchangeRequest.Appending(group, true, Set.of()));
-                yield admission.append(group, caller);
+                yield admission.append(FlatGroup.of(group), caller);
             }
             case ExchangeRequest.Reading(Read read) -> {
                 Limits.validate(read);

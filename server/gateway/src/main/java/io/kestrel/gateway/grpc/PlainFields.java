@@ -1,8 +1,9 @@
 package io.kestrel.gateway.grpc;
 
+import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.RequestSize;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /** Walks protobuf fields as every common encoder writes them, and throws {@link Unusual} at anything else. */
 final class PlainFields {
@@ -60,10 +61,6 @@ final class PlainFields {
         return moreBytes;
     }
 
-    void holds(int bytes) {
-        moreBytes += bytes;
-    }
-
     long number() {
         if (wireType != VARINT) throw new Unusual();
         return varint();
@@ -73,10 +70,6 @@ final class PlainFields {
         long number = number();
         if (number > most) throw new Unusual();
         return number;
-    }
-
-    String text() {
-        return text(length());
     }
 
     /** A type or a tag. */
@@ -96,10 +89,13 @@ final class PlainFields {
         return text;
     }
 
-    byte[] bytes() {
+    /** @param lone whether the field is an append and not a group */
+    FlatGroup group(boolean lone) {
         int length = length();
+        if (!(FlatGroup.readIfPlain(bytes, at, length, lone) instanceof FlatGroup group)) throw new Unusual();
+        moreBytes += RequestSize.of(group) - Charge.ofRequest(length, 0);
         at += length;
-        return Arrays.copyOfRange(bytes, at - length, at);
+        return group;
     }
 
     /** Steps into a nested message. Pass the result to {@link #leave} at its end. */

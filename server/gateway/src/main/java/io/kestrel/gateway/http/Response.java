@@ -1,10 +1,10 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.call.AdmissionControl;
-import io.kestrel.gateway.call.AnswerSize;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.AnswerSize;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.kestrel.gateway.MemoryStore;
 import io.kestrel.gateway.Mutator;
 import io.kestrel.model.Append;
 import io.kestrel.model.Clause;
@@ -22,17 +23,19 @@ import io.kestrel.node.admission.Charge;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
+import io.kestrel.sequencer.flat.FlatGroup;
 import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -40,8 +43,10 @@ import org.junit.jupiter.api.Test;
 
 class ProtobufFuzzTest {
     private static final Query QUERY = Query.typeAndTags("Sold", "seat:é");
-    private static final Event EVENT =
-            Event.of("Sold", "a", "b").withData("data").withId(new UUID(1, 2)).withMetadata(Map.of("k", "v"));
+    private static final Event EVENT = Event.of("Sold", "seat:é", "a")
+            .withData("data")
+            .withId(new UUID(1, 2))
+            .withMetadata(Map.of("k", "v"));
     private static final Append APPEND = Append.of(EVENT).withKey("k").onlyIf(new Clause(QUERY, Position.of(41), 2));
     private static final List<byte[]> FRAGMENTS = Stream.of(
                     "00",
@@ -160,7 +165,11 @@ class ProtobufFuzzTest {
                                                 Limit.atMost(6, QUERY).less(Query.tagged("b")), Limit.atMost(0, QUERY))
                                         .withNeverSent(true))),
                         Wire.Request.newBuilder()
-                                .setGroup(ToWire.group(new Group(APPEND.condition(), Collections.nCopies(5, APPEND)))),
+                                .setGroup(ToWire.group(new Group(
+                                        APPEND.condition(),
+                                        IntStream.range(0, 5)
+                                                .mapToObj(i -> APPEND.withKey("k" + i))
+                                                .toList()))),
                         Wire.Request.newBuilder().setRead(ToWire.read(read)),
                         Wire.Request.newBuilder().setRead(ToWire.read(read.with(Consistency.ANY))))
                 .map(request ->
@@ -173,9 +182,16 @@ class ProtobufFuzzTest {
         Mutator.fuzz(requests, FRAGMENTS, input -> {
             ExchangeRequest plain = PlainRequest.tryRead(input, 0, input.length, Charge.NONE);
             if (plain == null) throw InvalidRequestException.malformed("request", "is left to the generated parser");
-            assertThatCode(() -> assertThat(plain).isEqualTo(ExchangeRequest.of(Wire.Request.parseFrom(input))))
+            assertThatCode(() ->
+                            assertThat(inTheModel(plain)).isEqualTo(ExchangeRequest.of(Wire.Request.parseFrom(input))))
                     .doesNotThrowAnyException();
         });
+    }
+
+    private static ExchangeRequest inTheModel(ExchangeRequest request) {
+        if (!(request.ask() instanceof ExchangeRequest.Flat(FlatGroup flat))) return request;
+        var ask = new ExchangeRequest.Appending(MemoryStore.decode(flat), flat.isLone(), Set.of());
+        return new ExchangeRequest(request.id(), request.timeoutMillis(), ask);
     }
 
     @Test

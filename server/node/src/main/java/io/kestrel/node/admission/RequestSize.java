@@ -1,11 +1,13 @@
 package io.kestrel.node.admission;
 
+import io.kestrel.sequencer.flat.FlatGroup;
+
 /**
  * What some parts of a request hold beyond {@link Charge#ofRequest}, which knows only of bytes and fields. {@code
  * ChargedMemoryTest} holds these figures against a node's live heap.
  */
 public final class RequestSize {
-    /** Its findings, its footprint, its place in the encoded batch, and the key that it may be given. */
+    /** Its findings, its answer, its place in the encoded batch, and the key that it may be given. */
     public static final int MEMBER_BYTES = 256;
     /** As a message and in the model, with its lists. */
     public static final int EVENT_BYTES = 128;
@@ -19,6 +21,12 @@ public final class RequestSize {
     private static final int FIRST_WIDE_IN_UTF8 = 0xC4;
 
     private RequestSize() {}
+
+    public static long of(FlatGroup group) {
+        return Charge.ofRequest(group.length(), group.fields())
+                + (long) MEMBER_BYTES * group.members()
+                + (long) EVENT_BYTES * group.eventCount();
+    }
 
     public static boolean isWide(byte utf8) {
         return Byte.toUnsignedInt(utf8) >= FIRST_WIDE_IN_UTF8;

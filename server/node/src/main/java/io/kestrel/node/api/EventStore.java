@@ -12,6 +12,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.RuleList;
 import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -27,7 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 public interface EventStore {
     /** One answer for each member, by the caller's deadline. This future never fails. It also takes {@link Group#abandoning}. */
-    CompletableFuture<List<AppendResult>> append(Group group, Caller caller);
+    CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller);
+
+    /** The same, for a group that did not arrive as plain protobuf. It is encoded on this thread. */
+    default CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
+        return append(FlatGroup.of(group), caller);
+    }
 
     /**
      * Answers in one piece. A selection is cut short, and says so, once the answer holds a few megabytes; the rest is

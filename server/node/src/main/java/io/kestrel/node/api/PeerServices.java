@@ -4,7 +4,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 
 /** The numbers of the calls that nodes make to each other. They are part of the peer protocol, so none is ever reused. */
 public final class PeerServices {
-    public static final int APPEND = PeerNetwork.FIRST_NODE_SERVICE;
+    // Protocol 3 has the first number, and the 33rd after it, for single appends.
     public static final int FRESH_HEAD = PeerNetwork.FIRST_NODE_SERVICE + 1;
     public static final int CALLER_GONE = PeerNetwork.FIRST_NODE_SERVICE + 5;
 
@@ -21,7 +21,6 @@ public final class PeerServices {
     public static final int INDEX_REJECTED = PeerNetwork.FIRST_NODE_SERVICE + 21;
     public static final int OUTLINE_DIGEST = PeerNetwork.FIRST_NODE_SERVICE + 24;
     public static final int FEED = PeerNetwork.FIRST_NODE_SERVICE + 32;
-    public static final int RELAYED_APPEND = PeerNetwork.FIRST_NODE_SERVICE + 33;
     public static final int RELAYED_FRESH_HEAD = PeerNetwork.FIRST_NODE_SERVICE + 34;
     public static final int SUBTREE_SUMMARY = PeerNetwork.FIRST_NODE_SERVICE + 35;
     public static final int IS_BEHIND_ARCHIVE = PeerNetwork.FIRST_NODE_SERVICE + 38;
@@ -30,6 +29,10 @@ public final class PeerServices {
     public static final int ARCHIVE_END = PeerNetwork.FIRST_NODE_SERVICE + 56;
     public static final int CHAIN_REPORT_OF_ANY_LOG = PeerNetwork.FIRST_NODE_SERVICE + 57;
     public static final int UNLINKED_OUTLINE = PeerNetwork.FIRST_NODE_SERVICE + 25;
+
+    public static final int BUNDLE = PeerNetwork.FIRST_NODE_SERVICE + 64;
+    public static final int RELAYED_BUNDLE = PeerNetwork.FIRST_NODE_SERVICE + 65;
+    public static final int MORE_VERDICTS = PeerNetwork.FIRST_NODE_SERVICE + 66;
 
     private PeerServices() {}
 }

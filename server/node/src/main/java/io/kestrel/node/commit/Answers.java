@@ -1,16 +1,17 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.log.batch.EventMessage;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Event;
-import io.kestrel.model.Group;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -83,13 +84,13 @@ final class Answers {
     }
 
     /** A known key is a resend only if the events are the same. The log itself says, so no hash has to be trusted. */
-    private List<AppendResult> compareDuplicates(Group group, List<AppendResult> answers) {
+    private List<AppendResult> compareDuplicates(FlatGroup group, List<AppendResult> answers) {
         List<AppendResult> compared = new ArrayList<>(answers);
         for (int member = 0; member < answers.size(); member++) {
             if (answers.get(member) instanceof Committed earlier
                     && earlier.duplicate()
-                    && !group.members().get(member).isAbandon()
-                    && !holds(earlier, group.members().get(member).events())) {
+                    && !group.isAbandon(member)
+                    && !holds(earlier, group, member)) {
                 String message =
                         "has already committed the events at positions %s to %s, and they stand. This request has other events,"
                                 + " and appended nothing. If it is a retry, read those positions: sending it with another key would append twice.";
@@ -102,11 +103,12 @@ final class Answers {
         return compared;
     }
 
-    private boolean holds(Committed earlier, List<Event> events) {
-        long first = earlier.first().value();
-        if (earlier.last().value() - first + 1 != events.size()) return false;
-        for (int i = 0; i < events.size(); i++) {
-            if (!applied.event(first + i).event().sameAs(events.get(i))) return false;
+    private boolean holds(Committed earlier, FlatGroup group, int member) {
+        long position = earlier.first().value();
+        if (earlier.last().value() - position + 1 != group.eventCount(member)) return false;
+
+        for (Event event : EventMessage.decodeAll(group.bytes(), group.eventsAt(member), group.eventsLength(member))) {
+            if (!applied.event(position++).event().sameAs(event)) return false;
         }
         return true;
     }

@@ -4,7 +4,6 @@ import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.AppendResult;
-import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.RuleChange;
@@ -14,11 +13,13 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.previous.SingleCalls;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,9 +38,13 @@ public final class Appends implements AutoCloseable {
     private final TurnKeeper turns;
     private final CommitLoop commitLoop;
     private final Resolver resolver;
-    private final LargeAppendLimiter largeAppends;
-    private final FollowerPrecheck precheck;
 
+    private final Uplink uplink;
+    private final SpotChecks spotChecks;
+    private final Consumer<PendingAppend> asFront;
+    private final Consumer<PendingAppend> asLeader;
+
+    /** @param auditIndex has this node audit its index, and does not block */
     public Appends(
             CommitTuning tuning,
             ClusterClock clock,
@@ -48,15 +53,16 @@ public final class Appends implements AutoCloseable {
             LocalState state,
             ReadIndex readIndex,
             Workers workers,
-            MemoryAccount memory) {
+            MemoryAccount memory,
+            Runnable auditIndex) {
         this.readiness = state.readiness();
         this.diskHasRoom = state.log()::hasRoom;
         this.workers = workers;
 
-        this.turns = new TurnKeeper(tuning.mostHeldConflicts(), state, workers, readIndex::announceQueued);
+        this.turns = new TurnKeeper(tuning.mostHeldConflicts(), state, workers);
 
         Answers answers =
-                new Answers(consensus, state.applied(), workers.reads(), workers.failures(), turns, workers.answers());
+                new Answers(consensus, state.applied(), workers.reads(), workers.failures(), turns, workers.verdicts());
         this.commitLoop = new CommitLoop(
                 tuning,
                 consensus,
@@ -71,35 +77,41 @@ public final class Appends implements AutoCloseable {
         this.resolver = new Resolver(
                 state.indexed(), state.applied(), readIndex, workers.resolves(), workers.failures(), commitLoop);
 
-        this.largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
-        Forwarder forwarder = new Forwarder(consensus, network, workers, memory);
-        var closedKeys =
-                new ClosedKeyCheck(state.indexed(), workers.resolves(), workers.failures(), forwarder::forward);
-        this.precheck = new FollowerPrecheck(state.indexed(), readIndex, answers, workers.failures(), closedKeys::pass);
+        var largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
+        this.asLeader = largeAppends::pass;
+
+        this.uplink = new Uplink(tuning.batchInterval().dividedBy(2), consensus, network, state.indexed(), workers);
+        var closedKeys = new ClosedKeyCheck(state.indexed(), workers.resolves(), workers.failures(), uplink::send);
+        this.asFront = new Front(consensus, state.indexed(), workers.resolves(), workers.failures(), closedKeys::pass)
+                ::resolve;
+
+        this.spotChecks = new SpotChecks(
+                consensus, network, commitLoop.epochs(), state.indexed(), workers.resolves(), auditIndex);
+        var callers = new RemoteCallers(network, memory);
+        var receipts = new Receipts(network, callers, workers.deadlines(), workers.verdicts());
+        var intake = new Intake(network, callers, receipts, spotChecks, workers);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
-        forwarder.serve(PeerServices.RELAYED_APPEND, pending -> relay(pending, closedKeys::pass));
-        forwarder.serve(PeerServices.APPEND, pending -> accept(pending, _ -> pending.giveUp(Unavailable.noLeader())));
+        intake.serve(PeerServices.RELAYED_BUNDLE, SingleCalls.RELAYED_APPEND, pending -> relay(pending, closedKeys));
+        intake.serve(PeerServices.BUNDLE, SingleCalls.APPEND, pending -> accept(pending, Appends::refuseAsNoLeader));
     }
 
-    public CompletableFuture<List<AppendResult>> append(Group group, Caller caller) {
-        return accept(new PendingAppend(group, caller), precheck::screen);
+    public CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {
+        return begin(new PendingAppend(group, caller));
     }
 
     /** Gives the position after which the change holds. */
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
-        return accept(new PendingAppend(change, caller), precheck::screen)
-                .thenApply(answers -> switch (answers.getFirst()) {
-                    case AppendResult.Declined keyClosed -> keyClosed.position();
-                    case AppendResult.Refused refused ->
-                        throw new UnavailableException(refused.reason(), refused.retryAfter());
-                    case AppendResult.Unknown unknown ->
-                        throw new UnavailableException(
-                                "the rule may or may not change: " + unknown.reason(),
-                                Unavailable.leaderChanged().retryAfter());
-                    case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
-                    case AppendResult.Committed _, AppendResult.Conflict _ ->
-                        throw InvalidRequestException.malformed("key", "is in use; choose another");
-                });
+        return begin(new PendingAppend(change, caller)).thenApply(answers -> switch (answers.getFirst()) {
+            case AppendResult.Declined keyClosed -> keyClosed.position();
+            case AppendResult.Refused refused -> throw new UnavailableException(refused.reason(), refused.retryAfter());
+            case AppendResult.Unknown unknown ->
+                throw new UnavailableException(
+                        "the rule may or may not change: " + unknown.reason(),
+                        Unavailable.leaderChanged().retryAfter());
+            case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
+            case AppendResult.Committed _, AppendResult.Conflict _ ->
+                throw InvalidRequestException.malformed("key", "is in use; choose another");
+        });
     }
 
     /** The number of rules, and what those that this node has applied as the leader have been doing. */
@@ -135,6 +147,18 @@ public final class Appends implements AutoCloseable {
         return turns.hottest();
     }
 
+    /** What this node, as the leader, has made of the other voters' findings. */
+    public Map<String, Object> frontDetails() {
+        return spotChecks.details();
+    }
+
+    public List<String> warnings() {
+        return spotChecks.fenced().stream()
+                .map(front -> "The index of " + front
+                        + " differs from this node's, which resolves its appends meanwhile. Run `kestrel verify`.")
+                .toList();
+    }
+
     public boolean areWaitingToBeSequenced() {
         return commitLoop.hasWaiting();
     }
@@ -147,26 +171,28 @@ public final class Appends implements AutoCloseable {
         return commitLoop.rounds();
     }
 
-    private CompletableFuture<List<AppendResult>> accept(PendingAppend pending, Consumer<PendingAppend> ifNotLeading) {
-        if (!readiness.isReady()) {
-            pending.giveUp(readiness.refusal());
-
-        } else {
-            workers.deadlines().watch(pending);
-            if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);
-            else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
-            else if (pending.tags() > HeapLimits.MOST_TAGS) pending.giveUp(HeapLimits.tooManyTags());
-            else turns.admit(pending, largeAppends::pass);
-        }
+    private CompletableFuture<List<AppendResult>> begin(PendingAppend pending) {
+        workers.deadlines().watch(pending);
+        accept(pending, asFront);
         return pending.answer;
     }
 
+    private void accept(PendingAppend pending, Consumer<PendingAppend> ifNotLeading) {
+        if (!readiness.isReady()) pending.giveUp(readiness.refusal());
+        else if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);
+        else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
+        else if (pending.group.tagCount() > HeapLimits.MOST_TAGS) pending.giveUp(HeapLimits.tooManyTags());
+        else turns.admit(pending, asLeader);
+    }
+
     /** A node feeds its children while it has no index, as in a rebuild. It needs none to pass their appends on either. */
-    private CompletableFuture<List<AppendResult>> relay(PendingAppend pending, Consumer<PendingAppend> upstream) {
-        if (readiness.isReady() || !readiness.hasSoundLog()) return accept(pending, upstream);
-        workers.deadlines().watch(pending);
-        upstream.accept(pending);
-        return pending.answer;
+    private void relay(PendingAppend pending, ClosedKeyCheck upstream) {
+        if (readiness.isReady() || !readiness.hasSoundLog()) accept(pending, asFront);
+        else upstream.pass(pending);
+    }
+
+    private static void refuseAsNoLeader(PendingAppend pending) {
+        pending.giveUp(Unavailable.noLeader());
     }
 
     private boolean tryToCatchUp(PendingAppend pending) {
@@ -179,6 +205,7 @@ public final class Appends implements AutoCloseable {
 
     @Override
     public void close() {
+        uplink.close();
         commitLoop.close();
         turns.close();
     }

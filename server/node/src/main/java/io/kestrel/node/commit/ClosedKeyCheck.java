@@ -1,6 +1,5 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.node.admission.ReasonSize;
 import io.kestrel.node.state.IndexHistory;
@@ -15,8 +14,7 @@ import java.util.function.Consumer;
  */
 record ClosedKeyCheck(IndexedLog indexed, FairPool pool, Failures failures, Consumer<PendingAppend> onward) {
     void pass(PendingAppend pending) {
-        long mostBytes = ReasonSize.toCharge(
-                (long) ReasonSize.MOST_BYTES * pending.group.members().size());
+        long mostBytes = ReasonSize.toCharge((long) ReasonSize.MOST_BYTES * pending.group.members());
         if (mostBytes == 0 || pending.caller.charge().couldGrow(mostBytes)) {
             onward.accept(pending);
             return;
@@ -29,8 +27,9 @@ record ClosedKeyCheck(IndexedLog indexed, FairPool pool, Failures failures, Cons
 
     private PendingAppend reserveRoom(PendingAppend pending) {
         var history = new IndexHistory(indexed.view());
-        for (Append member : pending.group.members()) {
-            if (history.lookUp(member.key()) instanceof AppendResult earlier) pending.reserveRoomFor(earlier);
+        for (int member = 0; member < pending.group.members(); member++) {
+            if (history.lookUp(pending.group, pending.group.key(member)) instanceof AppendResult earlier)
+                pending.reserveRoomFor(earlier);
         }
         return pending;
     }

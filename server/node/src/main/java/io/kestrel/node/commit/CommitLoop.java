@@ -5,10 +5,14 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleSet;
 import io.kestrel.node.state.AppliedLog;
@@ -19,6 +23,7 @@ import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.RuleActivity;
 import io.kestrel.sequencer.Sequencer;
 import io.kestrel.sequencer.Verdict;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -72,6 +77,8 @@ final class CommitLoop implements AutoCloseable {
     private final Consumer<PendingAppend> resolveAgain;
     private final long mostInboxBytes;
     private final Epochs epochs;
+    private final BatchWriter draft = new BatchWriter();
+    private final Proposer proposer;
     private final Loop loop;
     private final AtomicLong rounds = new AtomicLong();
     private final RuleActivity ruleActivity = new RuleActivity();
@@ -101,6 +108,7 @@ final class CommitLoop implements AutoCloseable {
         // A small window makes small batches, and what waits for many of them goes stale.
         this.mostInboxBytes =
                 Math.min(tuning.batchBytes(), (long) tuning.window().most() * PendingAppend.OVERHEAD_BYTES);
+        this.proposer = new Proposer(consensus, onFatal);
         this.loop = new Loop("commit", this::turn, onFatal);
         this.epochs = new Epochs(consensus, applied, answers, deadlines, loop::wake);
         loop.start();
@@ -181,7 +189,7 @@ final class CommitLoop implements AutoCloseable {
 
     /** Returns whether the batch was full. */
     private boolean sequence(Epoch epoch, Sequencer sequencer) {
-        var draft = new BatchDraft();
+
         List<Round.Decided> provisional = new ArrayList<>();
         List<Round.Decided> certain = new ArrayList<>();
         long bytes = 0;
@@ -191,35 +199,38 @@ final class CommitLoop implements AutoCloseable {
                 && take() instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
             if (pending.weightBytes >= HUGE_APPEND_BYTES) sequencingHugeAppend = true;
-            if (!sequencer.canAdmit(pending.findings)
+            if (!sequencer.canAdmit(pending.findings())
                     && (catchUps++ >= MOST_CATCH_UPS || !tryToCatchUp.test(pending))) {
                 sequencerRules = sequencer.rules();
                 resolveAgain.accept(pending);
                 continue;
             }
-            Verdict verdict = judge(sequencer, pending);
+            Verdict verdict = judge(epoch, sequencer, pending);
             if (verdict == null) continue;
-            draft.add(pending, verdict, sequencer);
+            write(pending, verdict, sequencer);
             (verdict.restsOn() <= epoch.inFlight.committedThrough() ? certain : provisional)
                     .add(new Round.Decided(pending, verdict, epoch));
         }
         sequencerRules = sequencer.rules();
-        if (!certain.isEmpty()) answers.giveIfEpochLasts(certain);
-        if (!provisional.isEmpty()) propose(epoch, sequencer, draft, provisional);
+        // A batch of their own round proves as much as a confirmation, and keeps a bundle's verdicts together.
+        if (!draft.isEmpty()) provisional.addAll(certain);
+        else if (!certain.isEmpty()) answers.giveIfEpochLasts(certain);
+        if (!provisional.isEmpty()) propose(epoch, sequencer, provisional);
         return bytes >= tuning.batchBytes();
     }
 
-    private @Nullable Verdict judge(Sequencer sequencer, PendingAppend pending) {
-        if (pending.findings.asOf() > sequencer.tip()) {
-            // The index holds events that this epoch never saw, so it has ended or is about to.
+    private @Nullable Verdict judge(Epoch epoch, Sequencer sequencer, PendingAppend pending) {
+        if (pending.findings().asOf() > sequencer.tip()
+                || (pending.adoptedIn != null && !pending.adoptedIn.equals(epoch))) {
+            // The findings may cover events that this epoch never saw.
             pending.giveUp(Unavailable.leaderChanged());
-        } else if (pending.mayCloseKey && consensus.writableFormat() < EntryFormat.CONTROL_RECORDS) {
+        } else if (consensus.writableFormat() < EntryFormat.CONTROL_RECORDS && pending.mayCloseKey()) {
             pending.giveUp(Unavailable.notUpgraded());
-        } else if (!sequencer.canAdmit(pending.findings)) {
+        } else if (!sequencer.canAdmit(pending.findings())) {
             sequencerRules = sequencer.rules();
             resolveAgain.accept(pending);
         } else if (pending.letGo()) {
-            return isOneRuleTooMany(sequencer, pending) ? TOO_MANY_RULES : sequencer.admit(pending.findings);
+            return isOneRuleTooMany(sequencer, pending) ? TOO_MANY_RULES : sequencer.admit(pending.findings());
         }
         return null;
     }
@@ -229,23 +240,51 @@ final class CommitLoop implements AutoCloseable {
                 && change.rule() != null
                 && sequencer.rules().size() >= Limits.RULES
                 && sequencer.rules().named(change.name()) == null
-                && !sequencer.isRepeat(pending.findings);
+                && !sequencer.isRepeat(pending.findings());
     }
 
-    private void propose(Epoch epoch, Sequencer sequencer, BatchDraft draft, List<Round.Decided> decided) {
+    /** Must follow the verdict at once, since a rule change holds for the very next append. */
+    private void write(PendingAppend pending, Verdict verdict, Sequencer sequencer) {
+        FlatGroup group = pending.group;
+        for (int member = 0; member < verdict.accepted(); member++) {
+            int key = group.key(member);
+            draft.add(
+                    group.bytes(),
+                    group.offset(key),
+                    group.length(key),
+                    group.eventsAt(member),
+                    group.eventsLength(member),
+                    group.eventCount(member));
+        }
+        if (!verdict.closesKey()) return;
+
+        String closed = group.text(group.key(verdict.accepted()));
+        draft.add(
+                new ControlRecord.KeyClosed(closed, (Declined) verdict.answers().get(verdict.accepted())));
+        if (pending.ruleChange instanceof RuleChange change) {
+            ControlRecord record = change.rule() instanceof Rule rule
+                    ? new ControlRecord.RuleAdded(rule)
+                    : new ControlRecord.RuleRemoved(change.name());
+            draft.add(record);
+            sequencer.changeRules(record.applyTo(sequencer.rules()));
+        }
+    }
+
+    private void propose(Epoch epoch, Sequencer sequencer, List<Round.Decided> decided) {
         if (draft.isEmpty()) {
             epoch.inFlight.add(new Round(epoch.tip, false, decided));
             return;
         }
-        Batch batch = Batch.seal(epoch.tip, epoch.term, clock.millis(), draft.appends, draft.records);
-        epoch.tip = batch.head();
+        int plainBytes = draft.sizeBytes();
+        Batch batch = draft.seal(epoch.tip, epoch.term, clock.millis(), consensus.writableFormat());
+        epoch.moveTo(batch.head(), sequencer);
         check(
                 epoch.tip.position() == sequencer.tip(),
                 "sealed through %d but sequenced through %d",
                 epoch.tip.position(),
                 sequencer.tip());
         if (epoch.inFlight.add(new Round(epoch.tip, true, decided)))
-            consensus.propose(epoch.term, batch.bytes(), () -> epochs.restart(epoch));
+            proposer.propose(batch, plainBytes, () -> epochs.restart(epoch));
     }
 
     private @Nullable PendingAppend take() {
@@ -263,5 +302,6 @@ final class CommitLoop implements AutoCloseable {
     @Override
     public void close() {
         loop.close();
+        proposer.close();
     }
 }

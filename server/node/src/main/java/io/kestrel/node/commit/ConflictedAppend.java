@@ -15,7 +15,9 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.node.read.PageReader;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
+import io.kestrel.sequencer.flat.Decoded;
 import io.kestrel.sequencer.turns.Loss;
+import io.kestrel.sequencer.turns.Sender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -23,7 +25,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A group with final answers, in which {@code member} has a broken clause. At most one member ever has. */
-record ConflictedAppend(PendingAppend pending, List<AppendResult> answers, int member, BrokenClause broken) {
+record ConflictedAppend(
+        PendingAppend pending, List<AppendResult> answers, int member, List<Clause> clauses, BrokenClause broken) {
     private static final int MOST_MISSED_EVENTS = 256;
     private static final int MOST_MISSED_BYTES = 1 << 20;
     private static final long MOST_LOSS_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -31,25 +34,29 @@ record ConflictedAppend(PendingAppend pending, List<AppendResult> answers, int m
     static @Nullable ConflictedAppend among(PendingAppend pending, List<AppendResult> answers) {
         for (int member = 0; member < answers.size(); member++) {
             if (answers.get(member) instanceof Conflict conflict && conflict.cause() instanceof BrokenClause broken) {
-                return new ConflictedAppend(pending, answers, member, broken);
+                return new ConflictedAppend(pending, answers, member, Decoded.clauses(pending.group, member), broken);
             }
         }
         return null;
     }
 
     Clause clause() {
-        return pending.group.clauses(member).get(broken.clause());
+        return clauses.get(broken.clause());
     }
 
     boolean wantsMissed() {
-        return pending.group.members().get(member).wantsMissed();
+        return pending.group.wantsMissed(member);
     }
 
     /** @throws OutOfTimeException if it would hold up the thread through which every other loser passes */
     Loss loss(IndexView view) {
         return TimeLimit.until(
                 System.nanoTime() + MOST_LOSS_NANOS,
-                () -> Loss.of(pending.group, member, broken, pending.caller.client(), new IndexHistory(view)));
+                () -> Loss.of(
+                        clause(),
+                        broken,
+                        Sender.of(pending.caller.client(), pending.group, member),
+                        new IndexHistory(view)));
     }
 
     /**
@@ -64,7 +71,7 @@ record ConflictedAppend(PendingAppend pending, List<AppendResult> answers, int m
     ConflictedAppend brokenAt(long position) {
         if (position <= broken.position().value()) return this;
         BrokenClause newer = new BrokenClause(broken.clause(), Position.of(position));
-        return new ConflictedAppend(pending, answersWith(new Conflict(newer)), member, newer);
+        return new ConflictedAppend(pending, answersWith(new Conflict(newer)), member, clauses, newer);
     }
 
     List<AppendResult> answersWithMissed(IndexView view, AppliedLog applied) {
@@ -74,7 +81,7 @@ record ConflictedAppend(PendingAppend pending, List<AppendResult> answers, int m
         PageReader reader = new PageReader(view, applied, MOST_MISSED_BYTES);
         TreeMap<Position, StoredEvent> missed = new TreeMap<>();
         Position completeThrough = Position.END;
-        for (Clause clause : pending.group.clauses(member)) {
+        for (Clause clause : clauses) {
             Matches matches = reader.select(
                     Selection.events(clause.query()).after(clause.after()).limit(MOST_MISSED_EVENTS));
             for (StoredEvent event : matches.events()) missed.put(event.position(), event);
@@ -93,7 +100,7 @@ record ConflictedAppend(PendingAppend pending, List<AppendResult> answers, int m
 
     /** Asks only the index. A loser who cannot catch up from the answer reads again, so a part would be read in vain. */
     private boolean missedTooMany(IndexView view) {
-        for (Clause clause : pending.group.clauses(member)) {
+        for (Clause clause : clauses) {
             long[] missed =
                     view.find(clause.query(), clause.after().value(), view.head(), false, MOST_MISSED_EVENTS + 1);
             if (missed.length > MOST_MISSED_EVENTS) return true;

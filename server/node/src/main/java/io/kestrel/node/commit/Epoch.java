@@ -1,11 +1,17 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.RuleSet;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.sequencer.RuleActivity;
 import io.kestrel.sequencer.Sequencer;
 import io.kestrel.sequencer.WindowSize;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +19,19 @@ import org.jspecify.annotations.Nullable;
  * verdict assumed that batch. Only the commit loop's thread touches the sequencer and the tip.
  */
 final class Epoch {
+    /** Several seconds of a busy log. The leader resolves the appends of a front that is further behind. */
+    private static final int HEADS_KEPT = 4096;
+
+    /** What the log is at one of this epoch's heads. */
+    record Head(Epoch epoch, long position, long closedKeys, RuleSet rules) {}
+
     final long term;
     final InFlight inFlight;
     ChainHead tip;
+    private final Map<ChainHash, Head> heads = new ConcurrentHashMap<>();
+    private final Queue<ChainHash> oldestFirst = new ArrayDeque<>();
+    private RuleSet rulesOfHeads = RuleSet.EMPTY;
+
     private @Nullable Sequencer sequencer;
     private volatile boolean ended;
 
@@ -37,8 +53,28 @@ final class Epoch {
     /** Null until the index has reached the place where this epoch begins: only it knows the rules that are in force there. */
     @Nullable
     Sequencer sequencer(IndexView view, WindowSize window, RuleActivity activity) {
-        if (sequencer == null && view.end().chain().equals(tip))
+        if (sequencer == null && view.end().chain().equals(tip)) {
             sequencer = new Sequencer(new IndexHistory(view), view.end().rules(), window, activity);
+            moveTo(tip, sequencer);
+        }
         return sequencer;
+    }
+
+    /** The sequencer has judged all that is in the batches through this head, and nothing more. */
+    void moveTo(ChainHead sealed, Sequencer atThatHead) {
+        // Heads under earlier rules are forgotten, since each set of rules may be large.
+        int kept = atThatHead.rules().equals(rulesOfHeads) ? HEADS_KEPT : 0;
+        while (oldestFirst.size() > kept) heads.remove(oldestFirst.remove());
+
+        tip = sealed;
+        rulesOfHeads = atThatHead.rules();
+        oldestFirst.add(sealed.hash());
+        heads.put(sealed.hash(), new Head(this, sealed.position(), atThatHead.closedKeys(), rulesOfHeads));
+    }
+
+    /** Null unless a log that ends in this hash is certainly a prefix of the one that this epoch continues. For any thread. */
+    @Nullable
+    Head headAt(ChainHash hash) {
+        return heads.get(hash);
     }
 }

@@ -16,7 +16,7 @@ final class Epochs {
     private static final Duration BARRIER_RETRY = Duration.ofMillis(20);
 
     /** After a polite hand-over the last batches do commit, and their senders deserve better than Unknown. */
-    private static final Duration GRACE = Duration.ofMillis(100);
+    static final Duration GRACE = Duration.ofMillis(100);
 
     private final Consensus consensus;
     private final AppliedLog applied;

@@ -56,7 +56,7 @@ final class LargeAppendLimiter {
     private boolean isLarge(PendingAppend pending) {
         return pending.weightBytes > LARGE_MEMBER_BYTES
                 && (pending.weightBytes > roomBytes
-                        || pending.weightBytes / pending.group.members().size() > LARGE_MEMBER_BYTES);
+                        || pending.weightBytes / pending.group.members() > LARGE_MEMBER_BYTES);
     }
 
     private void release() {

@@ -1,16 +1,8 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.log.batch.EncodedAppend;
-import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Unknown;
-import io.kestrel.model.Clause;
-import io.kestrel.model.Condition;
-import io.kestrel.model.Event;
 import io.kestrel.model.Group;
-import io.kestrel.model.Limit;
-import io.kestrel.model.Limits;
-import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleSet;
@@ -18,15 +10,19 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.ReasonSize;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
+import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.Findings;
-import java.util.ArrayList;
+import io.kestrel.sequencer.flat.FlatGroup;
+import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A group on its way to an answer. It knows the one thing that decides between Refused and Unknown. */
@@ -35,6 +31,11 @@ final class PendingAppend implements Deadlines.Watched {
     private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     static final int OVERHEAD_BYTES = 1024;
+    /** Each may cost the serial step a look into the window. */
+    private static final int QUERY_FIELD_BYTES = 48;
+    /** Larger appends are resolved in the leader's pool, so that they cannot hold up an event loop. */
+    private static final int MOST_SMALL_BYTES = 16 << 10;
+
     /** With its slot in a list that grows. */
     private static final int BALANCE_BYTES = 88;
     /** While the balances are derived, each of their tags is in a map. */
@@ -52,17 +53,24 @@ final class PendingAppend implements Deadlines.Watched {
         MAY_COMMIT
     }
 
-    final Group group;
+    final FlatGroup group;
     /** Made if, and only if, this request is the one that closes its key. */
     final @Nullable RuleChange ruleChange;
 
-    /** By anything but a rule. */
-    final boolean mayCloseKey;
-
     final Caller caller;
     final int weightBytes;
-    final Findings findings;
+
     final CompletableFuture<List<AppendResult>> answer = new CompletableFuture<>();
+
+    /** On a follower: what its own index says, for the leader. */
+    Forwarded.@Nullable Resolved handedOn;
+
+    /** On the leader: the epoch in whose chain a front's findings were placed. They hold for no other. */
+    @Nullable
+    Epoch adoptedIn;
+
+    /** Whether the findings are a front's, and have not been found wanting. */
+    boolean isResolved;
 
     /** Whether it has waited in the fair queue already. */
     volatile boolean hadTurn;
@@ -76,39 +84,66 @@ final class PendingAppend implements Deadlines.Watched {
     private final AtomicReference<@Nullable Runnable> onLeftPipeline = new AtomicReference<>(NOTHING);
 
     private volatile @Nullable List<AppendResult> settled;
-    private List<EncodedAppend> encoded = List.of();
+    private @Nullable Findings findings;
     private long balanceBytes;
     private long reasonBytes;
     /** Only the thread that sets it can find itself here, so it need not be volatile. */
     private @Nullable Thread turnThread;
 
-    PendingAppend(Group group, Caller caller) {
+    PendingAppend(FlatGroup group, Caller caller) {
         this(group, null, caller);
     }
 
     /** A rule change closes a key of its own, so that no copy of it is applied again. */
     PendingAppend(RuleChange change, Caller caller) {
-        this(Group.abandoning(change.logKey()), change, caller);
+        this(FlatGroup.of(Group.abandoning(change.logKey())), change, caller);
     }
 
-    private PendingAppend(Group group, @Nullable RuleChange ruleChange, Caller caller) {
+    private PendingAppend(FlatGroup group, @Nullable RuleChange ruleChange, Caller caller) {
         this.ruleChange = ruleChange;
-        this.mayCloseKey = mayCloseKey(group);
+
         this.group = group;
         this.caller = caller;
-        this.findings = new Findings(group, this::reserveRoomFor);
+
         this.weightBytes = estimateBytes(group) + estimateBytes(ruleChange);
         this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft() / 8);
     }
 
+    Findings findings() {
+        if (findings == null) findings = new Findings(group, this::reserveRoomFor);
+        return findings;
+    }
+
+    /** @throws RuntimeException if the counts do not fit, and then it must go no further */
+    void adopt(ByteBuffer counts, Epoch.Head head) {
+        findings().adopt(counts, head.position(), head.closedKeys(), head.rules());
+        adoptedIn = head.epoch();
+        isResolved = true;
+    }
+
+    /** Goes on in a thread of the fair queue, which may be this one. */
+    void takeTurn(FairPool pool, Consumer<PendingAppend> steps) {
+        if (isInItsTurn()) {
+            steps.accept(this);
+            return;
+        }
+        // Not whenComplete, which would wrap each refusal in an exception with a stack trace.
+        pool.submit(caller, () -> duringTurn(steps), hadTurn).exceptionally(failure -> {
+            giveUp((UnavailableException) failure);
+            return this;
+        });
+    }
+
     /** For a thread of the fair queue that has been given to this append. */
-    <T> T duringTurn(Function<PendingAppend, T> steps) {
+    PendingAppend duringTurn(Consumer<PendingAppend> steps) {
         hadTurn = true;
         turnThread = Thread.currentThread();
         try {
-            return steps.apply(this);
+            steps.accept(this);
+            return this;
         } finally {
-            turnThread = null;
+            // The steps may have passed it to a further turn already.
+            if (isInItsTurn()) turnThread = null;
         }
     }
 
@@ -119,17 +154,11 @@ final class PendingAppend implements Deadlines.Watched {
 
     /** Its first member's. */
     String key() {
-        return group.members().getFirst().key();
+        return group.text(group.key(0));
     }
 
-    /** On all its events together. */
-    int tags() {
-        int tags = 0;
-        for (int m = 0; m < group.members().size(); m++) {
-            List<Event> events = group.members().get(m).events();
-            for (int e = 0; e < events.size(); e++) tags += events.get(e).tags().size();
-        }
-        return tags;
+    boolean isSmall() {
+        return weightBytes <= MOST_SMALL_BYTES;
     }
 
     /**
@@ -138,19 +167,22 @@ final class PendingAppend implements Deadlines.Watched {
      * @throws UnavailableException if its client has no room for them
      */
     void chargeForBalances(RuleSet rules) {
-        if (rules.size() == 0 || tags() <= FEW_TAGS) return;
+        if (rules.size() == 0 || group.tagCount() <= FEW_TAGS) return;
         long balances = 0;
-        for (Append member : group.members()) {
-            for (Event event : member.events()) {
-                for (String tag : event.tags()) {
-                    for (Rule rule : rules.covering(tag)) balances += Math.abs(rule.change(event.type()));
+        for (int member = 0; member < group.members(); member++) {
+            for (int event = group.firstEvent(member); event < group.endOfEvents(member); event = group.next(event)) {
+                String type = group.text(group.type(event, 0));
+                for (int tag = 0; tag < group.tags(event); tag++) {
+                    for (Rule rule : rules.covering(group.text(group.tag(event, tag))))
+                        balances += Math.abs(rule.change(type));
                 }
             }
         }
+
         long bytes = (BALANCE_BYTES + COPIED_BALANCE_BYTES) * balances;
         if (!caller.charge().couldGrow(bytes - balanceBytes)) {
-            findings.neverCopyBalances();
-            bytes = BALANCE_BYTES * balances + RULED_TAG_BYTES * Math.min(balances, tags());
+            findings().neverCopyBalances();
+            bytes = BALANCE_BYTES * balances + RULED_TAG_BYTES * Math.min(balances, group.tagCount());
         }
         long moreBytes = bytes - balanceBytes;
         if (!caller.charge().tryGrow(moreBytes))
@@ -172,18 +204,6 @@ final class PendingAppend implements Deadlines.Watched {
         reasonBytes = total;
     }
 
-    /** Does the encoding ahead of the serial step. */
-    void encode() {
-        if (!encoded.isEmpty() || group.members().getFirst().isAbandon()) return;
-        List<EncodedAppend> members = new ArrayList<>(group.members().size());
-        for (Append member : group.members()) members.add(EncodedAppend.of(member.key(), member.events()));
-        encoded = members;
-    }
-
-    EncodedAppend encoded(int member) {
-        return encoded.get(member);
-    }
-
     /** From here on it may reach the log. Returns false if it was refused first, and then it must go no further. */
     boolean letGo() {
         return stage.compareAndSet(Stage.WAITING, Stage.MAY_COMMIT);
@@ -192,13 +212,15 @@ final class PendingAppend implements Deadlines.Watched {
     /** Refused if that is still true, and otherwise Unknown. */
     void giveUp(UnavailableException why) {
         if (stage.compareAndSet(Stage.WAITING, Stage.REFUSED)) {
-            complete(group.answerAll(why.asRefusal()));
+            completeAll(why.asRefusal());
         } else if (stage.get() == Stage.MAY_COMMIT) {
             complete(
                     settled instanceof List<AppendResult> known
                             ? known
-                            : group.answerAll(new Unknown(
-                                    why.getMessage() + "; send the same request with the same key to settle it")));
+                            : Collections.nCopies(
+                                    group.members(),
+                                    new Unknown(why.getMessage()
+                                            + "; send the same request with the same key to settle it")));
         }
     }
 
@@ -211,6 +233,10 @@ final class PendingAppend implements Deadlines.Watched {
     void complete(List<AppendResult> answers) {
         leavePipeline();
         answer.complete(answers);
+    }
+
+    void completeAll(AppendResult forEveryMember) {
+        complete(Collections.nCopies(group.members(), forEveryMember));
     }
 
     /** Runs it at once if it has left already. */
@@ -247,22 +273,16 @@ final class PendingAppend implements Deadlines.Watched {
         };
     }
 
-    private static boolean mayCloseKey(Group group) {
-        for (int i = 0; i < group.members().size(); i++) {
-            if (group.members().get(i).isAbandon()
-                    || !group.members().get(i).limits().isEmpty()) return true;
+    /** By anything but a rule. */
+    boolean mayCloseKey() {
+        for (int member = 0; member < group.members(); member++) {
+            if (group.isAbandon(member) || group.firstLimit(member) < group.endOfLimits(member)) return true;
         }
         return false;
     }
 
-    private static int estimateBytes(Group group) {
-        int bytes = estimateBytes(group.shared());
-        for (Append member : group.members()) {
-            bytes += OVERHEAD_BYTES + estimateBytes(member.condition());
-            for (Event event : member.events()) bytes += estimateBytes(event);
-            for (Limit limit : member.limits()) bytes += estimateBytes(limit.taken()) + estimateBytes(limit.returned());
-        }
-        return bytes;
+    private static int estimateBytes(FlatGroup group) {
+        return group.length() + OVERHEAD_BYTES * group.members() + QUERY_FIELD_BYTES * group.queryFields();
     }
 
     private static int estimateBytes(@Nullable RuleChange change) {
@@ -270,28 +290,6 @@ final class PendingAppend implements Deadlines.Watched {
         int bytes = rule.tag().length();
         for (String type : rule.taken()) bytes += type.length();
         for (String type : rule.returned()) bytes += type.length();
-        return bytes;
-    }
-
-    private static int estimateBytes(Event event) {
-        if (!event.metadata().isEmpty()) return Limits.sizeOf(event);
-        int bytes = event.data().size() + event.type().length();
-        for (String tag : event.tags()) bytes += tag.length();
-        return bytes;
-    }
-
-    private static int estimateBytes(Condition condition) {
-        int bytes = 0;
-        for (Clause clause : condition.clauses()) bytes += estimateBytes(clause.query());
-        return bytes;
-    }
-
-    private static int estimateBytes(Query query) {
-        int bytes = 0;
-        for (Query.Item item : query.items()) {
-            for (String name : item.tags()) bytes += 64 + name.length();
-            for (String name : item.types()) bytes += 64 + name.length();
-        }
         return bytes;
     }
 }

@@ -8,7 +8,6 @@ import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Clause;
-import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.RuleSet;
 import io.kestrel.model.UnavailableException;
@@ -24,17 +23,18 @@ import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.CheckProgress;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.History;
+import io.kestrel.sequencer.flat.Decoded;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 
-/** Asks the index about an append's keys, clauses and balances. This is the only step of an append that may read the disk. */
+/**
+ * Asks the leader's index about an append's keys, clauses and balances, as far as no front has. Only this step may read the disk.
+ * Findings that a front made too long ago are advanced here, which takes only what is newer than they are.
+ */
 final class Resolver {
-    /** Larger appends go to the pool, so that they cannot hold up an event loop. */
-    private static final int MOST_INLINE_BYTES = 16 << 10;
-
     private static final long SHORTEST_NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long LONGEST_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -65,10 +65,9 @@ final class Resolver {
     /** Most appends need only memory, and are done on the spot. It blocks only in the turn that a forwarded append has. */
     void resolve(PendingAppend pending) {
         try {
-            IndexView view = indexed.view();
             if (pending.isInItsTurn()) resolveInTurn(pending, false);
-            else if (commitLoop.isBacklogged() || !isSmall(pending)) resolveInPool(pending, false);
-            else passOn(pending, briefly(view, history -> advance(pending, history, view)), false);
+            else if (commitLoop.isBacklogged() || !pending.isSmall()) resolveInPool(pending, false);
+            else passOn(pending, pending.isResolved ? pending.findings() : advanceBriefly(pending), false);
         } catch (OutOfTimeException _) {
             resolveInPool(pending, false);
         } catch (RuntimeException failure) {
@@ -78,6 +77,7 @@ final class Resolver {
 
     /** For findings that do not reach the sequencer's window, or were made under other rules. */
     void resolveAgain(PendingAppend pending) {
+        pending.isResolved = false;
         pending.hadTurn = true;
         resolveInPool(pending, false);
     }
@@ -85,9 +85,8 @@ final class Resolver {
     /** The same on the spot, if memory suffices, as it mostly does for the few events that have come since. */
     boolean tryToCatchUp(PendingAppend pending) {
         try {
-            if (!isSmall(pending)) return false;
-            IndexView view = indexed.view();
-            briefly(view, history -> advance(pending, history, view));
+            if (!pending.isSmall()) return false;
+            advanceBriefly(pending);
             return true;
         } catch (RuntimeException _) {
             // The pool finishes the work, or meets the same failure and reports it.
@@ -95,19 +94,17 @@ final class Resolver {
         }
     }
 
-    static boolean isSmall(PendingAppend pending) {
-        return pending.weightBytes <= MOST_INLINE_BYTES;
-    }
-
     /** @throws OutOfTimeException if it would hold up the event loop, as a file or a walk over much of the index's memory does */
-    static Findings briefly(IndexView view, Function<History, Findings> advance) {
-        return TimeLimit.briefly(() -> advance.apply(new IndexHistory(view.withoutFileReads())));
+    private Findings advanceBriefly(PendingAppend pending) {
+        IndexView view = indexed.view().withoutFileReads();
+        return TimeLimit.briefly(() -> advance(pending, new IndexHistory(view), view));
     }
 
     private Findings advance(PendingAppend pending, History history, IndexView view) {
         RuleSet rules = commitLoop.rules(view);
-        if (!chargeUnlessRepeat(pending, history, rules)) return pending.findings.advance(history);
-        return pending.findings.advance(history, rules);
+        if (!chargeUnlessRepeat(pending, history, rules))
+            return pending.findings().advance(history);
+        return pending.findings().advance(history, rules);
     }
 
     /**
@@ -119,7 +116,7 @@ final class Resolver {
             pending.chargeForBalances(rules);
             return true;
         } catch (UnavailableException noRoom) {
-            if (history.lookUp(pending.key()) == null) throw noRoom;
+            if (history.lookUp(pending.group, pending.group.key(0)) == null) throw noRoom;
             return false;
         }
     }
@@ -127,8 +124,7 @@ final class Resolver {
     private void passOn(PendingAppend pending, Findings findings, boolean headIsConfirmed) {
         long furthestAfter = findings.furthestAfter();
         if (findings.isRepeat() || furthestAfter <= findings.asOf()) {
-            if (!findings.isRepeat() && !findings.isDoomed()) pending.encode();
-            findings.prepare();
+            if (!pending.isSmall()) findings.prepare();
             commitLoop.offer(pending);
         } else if (furthestAfter <= applied.head().position()) {
             resolveAfter(reach(furthestAfter, pending), pending, headIsConfirmed);
@@ -136,7 +132,7 @@ final class Resolver {
             // The position may be real and this leader deposed, so only a confirmed head may call it invalid.
             resolveAfter(readIndex.get(pending.caller).thenCompose(head -> reach(head, pending)), pending, true);
         } else {
-            pending.complete(pending.group.answerAll(beyondHead(pending.group, findings.asOf())));
+            pending.completeAll(beyondHead(pending.group, findings.asOf()));
         }
     }
 
@@ -150,6 +146,7 @@ final class Resolver {
     }
 
     private void resolveAfter(CompletableFuture<?> ready, PendingAppend pending, boolean headIsConfirmed) {
+        pending.isResolved = false;
         ready.whenComplete((_, failure) -> {
             if (failure == null) resolveInPool(pending, headIsConfirmed);
             else giveUp(pending, failure);
@@ -166,7 +163,7 @@ final class Resolver {
         pending.hadTurn = true;
         awaitRoom(pending);
         if (pending.isAnswered()) return pending;
-        passOn(pending, advanceAcrossResends(pending), headIsConfirmed);
+        passOn(pending, pending.isResolved ? pending.findings() : advanceAcrossResends(pending), headIsConfirmed);
         return pending;
     }
 
@@ -179,21 +176,26 @@ final class Resolver {
         if (indexed.generation() != generation) throw Unavailable.notReady();
         RuleSet rules = commitLoop.rules(view);
         History history = new IndexHistory(view);
-        if (!chargeUnlessRepeat(pending, history, rules)) return pending.findings.advance(history);
+        if (!chargeUnlessRepeat(pending, history, rules))
+            return pending.findings().advance(history);
         if (earlier != null) {
-            pending.findings.continueFrom(earlier, rules);
+            pending.findings().continueFrom(earlier, rules);
             pending.answer.thenAccept(answers -> forgetIfSettled(pending, answers.getFirst()));
         }
         boolean inTime = false;
         pending.isBeingCounted = true;
         try {
-            pending.findings.advance(history, rules);
+            pending.findings().advance(history, rules);
             inTime = !pending.isAnswered();
-            return pending.findings;
+            return pending.findings();
         } finally {
             pending.isBeingCounted = false;
             if (!inTime || earlier != null)
-                unfinished.save(pending.key(), pending.caller.token(), generation, pending.findings.progress());
+                unfinished.save(
+                        pending.key(),
+                        pending.caller.token(),
+                        generation,
+                        pending.findings().progress());
         }
     }
 
@@ -213,14 +215,14 @@ final class Resolver {
         return pending;
     }
 
-    private static Invalid beyondHead(Group group, long head) {
+    private static Invalid beyondHead(FlatGroup group, long head) {
         for (int member = 0; ; member++) {
-            List<Clause> clauses = group.clauses(member);
+            List<Clause> clauses = Decoded.clauses(group, member);
             for (int clause = 0; clause < clauses.size(); clause++) {
                 Position after = clauses.get(clause).after();
                 if (after.value() <= head) continue;
-                String field = (group.members().size() > 1 ? "members[" + member + "]." : "") + "condition[" + clause
-                        + "].after";
+                String field =
+                        (group.members() > 1 ? "members[" + member + "]." : "") + "condition[" + clause + "].after";
                 return new Invalid(
                         Invalid.Kind.BEYOND_HEAD,
                         field,

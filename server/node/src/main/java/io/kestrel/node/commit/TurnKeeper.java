@@ -4,8 +4,6 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Clause;
-import io.kestrel.model.Event;
-import io.kestrel.model.Group;
 import io.kestrel.model.Query;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
@@ -14,6 +12,8 @@ import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Workers;
+import io.kestrel.sequencer.flat.Decoded;
+import io.kestrel.sequencer.flat.FlatGroup;
 import io.kestrel.sequencer.turns.Attempt;
 import io.kestrel.sequencer.turns.ConflictRates;
 import io.kestrel.sequencer.turns.Contest;
@@ -28,7 +28,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +51,7 @@ final class TurnKeeper implements AutoCloseable {
     private final Queue<Runnable> inbox = new MpscUnboundedArrayQueue<>(1024);
     private final Turns<ConflictedAppend> turns;
     private final ConflictRates rates = new ConflictRates(System.nanoTime());
-    private final Consumer<Set<Integer>> announceQueued;
+
     private final Loop loop;
     private final Map<PendingAppend, Attempt> attempts = new HashMap<>();
     private long tickedNanos = System.nanoTime();
@@ -62,12 +61,12 @@ final class TurnKeeper implements AutoCloseable {
 
     private volatile Map<Contest, Integer> queues = Map.of();
 
-    TurnKeeper(int mostHeld, LocalState state, Workers workers, Consumer<Set<Integer>> announceQueued) {
+    TurnKeeper(int mostHeld, LocalState state, Workers workers) {
         this.indexed = state.indexed();
         this.applied = state.applied();
         this.pool = workers.reads();
         this.failures = workers.failures();
-        this.announceQueued = announceQueued;
+
         this.turns = new Turns<>(mostHeld, this::release);
         this.loop = new Loop("turns", this::turn, workers.onFatal());
         loop.start();
@@ -81,8 +80,8 @@ final class TurnKeeper implements AutoCloseable {
             next.accept(pending);
             return;
         }
-        Event first = pending.group.members().getFirst().events().getFirst();
-        Attempt attempt = new Attempt(contest, Sender.of(pending.caller.client(), first), () -> {
+
+        Attempt attempt = new Attempt(contest, Sender.of(pending.caller.client(), pending.group, 0), () -> {
             pending.answer.thenAccept(answers -> post(() -> onAnswered(pending, answers.getFirst())));
             if (!pending.isAnswered()) next.accept(pending);
         });
@@ -100,10 +99,6 @@ final class TurnKeeper implements AutoCloseable {
         }
         pending.settle(answers);
         whenIndexed(conflicted.broken().position().value(), pending, () -> queue(conflicted, System.nanoTime()));
-    }
-
-    static int idOf(Contest contest) {
-        return Long.hashCode(contest.id());
     }
 
     /** The most contested tags, for operators. */
@@ -129,8 +124,8 @@ final class TurnKeeper implements AutoCloseable {
                 .toList();
     }
 
-    private static @Nullable Contest hotContest(Group group, Set<Contest> hot) {
-        for (Clause clause : group.clauses(0)) {
+    private static @Nullable Contest hotContest(FlatGroup group, Set<Contest> hot) {
+        for (Clause clause : Decoded.clauses(group, 0)) {
             if (clause.tolerate() > 0) continue;
             if (clause.query().matchesEverything() && hot.contains(Contest.EVERYTHING)) return Contest.EVERYTHING;
             for (Query.Item item : clause.query().items()) {
@@ -204,10 +199,7 @@ final class TurnKeeper implements AutoCloseable {
     private void tick(long nowNanos) {
         tickedNanos = nowNanos;
         turns.tick(nowNanos);
-        boolean sameLines = turns.hot().equals(queues.keySet());
         queues = turns.queues();
-        if (sameLines) return;
-        announceQueued.accept(queues.keySet().stream().map(TurnKeeper::idOf).collect(Collectors.toUnmodifiableSet()));
     }
 
     /** The answer must show the latest win, or the turn that it gives would be lost to that. */

@@ -45,7 +45,9 @@ public record NodeSize(
                 ? LogOptions.defaults().withScrubbing(MIB, Duration.ofMinutes(1))
                 : LogOptions.defaults();
         CommitTuning commit = new CommitTuning(
-                WindowSize.of(Math.clamp(heapBytes >> 11, 1 << 14, 1 << 18)),
+                // The most is nearly a second of a full on-sale.
+                WindowSize.of(Math.clamp(heapBytes >> 11, 1 << 14, 1 << 18))
+                        .keeping(Math.clamp(heapBytes >> 12, 1 << 12, 1 << 20)),
 
                 // A batch is the least that can be sent to a follower.
                 Math.clamp(heapBytes >> 9, 64 << 10, 2 * MIB),

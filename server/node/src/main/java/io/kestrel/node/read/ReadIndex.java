@@ -10,7 +10,6 @@ import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -33,7 +32,7 @@ public final class ReadIndex {
     private final PeerNetwork network;
     private final AppliedLog applied;
     private final Deadlines deadlines;
-    private volatile Set<Integer> queuedContests = Set.of();
+
     private @Nullable CompletableFuture<FreshHead> nextAnswer;
     private boolean asking;
 
@@ -66,11 +65,6 @@ public final class ReadIndex {
         return deadlines.limit(own, caller.deadlineNanos(), Unavailable::noLeader);
     }
 
-    /** See {@link FreshHead#queuedContests()}. */
-    public void announceQueued(Set<Integer> contests) {
-        queuedContests = contests;
-    }
-
     /** A read replica's question. Its parent shares it like a client's, so it too leaves only after it has arrived. */
     public static CompletableFuture<FreshHead> askParent(PeerNetwork network, Member parent) {
         return network.call(parent.peerAddress(), PeerServices.RELAYED_FRESH_HEAD, new byte[0], CALL_TIMEOUT)
@@ -93,7 +87,7 @@ public final class ReadIndex {
         return consensus
                 .confirmLeadership()
                 .thenApply(_ -> applied.head())
-                .thenApply(head -> new FreshHead(head.position(), head.timestampMillis(), queuedContests));
+                .thenApply(head -> new FreshHead(head.position(), head.timestampMillis()));
     }
 
     private CompletableFuture<FreshHead> joinNextQuestion() {

@@ -3,16 +3,21 @@ package io.kestrel.node.state;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.api.KeyState;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.api.TagSummary;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.sequencer.History;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The index, as the sequencer's {@link History}. */
 public record IndexHistory(IndexView view, long head) implements History {
+    private static final ThreadLocal<TagSummary> SUMMARIES = ThreadLocal.withInitial(TagSummary::new);
+
     public IndexHistory(IndexView view) {
         this(view, view.head());
     }
@@ -44,13 +49,72 @@ public record IndexHistory(IndexView view, long head) implements History {
     }
 
     @Override
+    public long newestBySummaries(FlatGroup group, int query, long after) {
+        if (head != view.head() || !group.hasOneTagAnItem(query)) return UNSUMMARIZED;
+
+        TagSummary summary = SUMMARIES.get();
+        long newest = 0;
+        for (int item = group.firstItem(query); item < group.end(query); item = group.next(item)) {
+            int tag = group.tag(item, 0);
+            if (!isFilled(view.summarizeAfter(after, group.bytes(), group.offset(tag), group.length(tag), summary)))
+                return UNSUMMARIZED;
+            for (int row = 0; row < summary.size(); row++) {
+                if (matches(group, item, summary, row)) newest = Math.max(newest, summary.last(row));
+            }
+        }
+        return newest;
+    }
+
+    @Override
+    public long balanceBySummary(FlatGroup group, int limit) {
+        if (head != view.head() || !group.isLimitOnOneTag(limit)) return UNSUMMARIZED;
+
+        TagSummary summary = SUMMARIES.get();
+        int taken = group.firstItem(group.taken(limit));
+        int tag = group.tag(taken, 0);
+        if (!isFilled(view.summarize(group.bytes(), group.offset(tag), group.length(tag), summary)))
+            return UNSUMMARIZED;
+
+        int returned = group.returned(limit);
+        long balance = 0;
+        for (int row = 0; row < summary.size(); row++) {
+            if (matches(group, taken, summary, row)) balance += summary.count(row);
+            if (group.hasItems(returned) && matches(group, group.firstItem(returned), summary, row))
+                balance -= summary.count(row);
+        }
+        return balance;
+    }
+
+    private static boolean isFilled(TagSummary.Outcome outcome) {
+        if (outcome == TagSummary.Outcome.NEEDS_DISK) throw new OutOfTimeException();
+        return outcome == TagSummary.Outcome.FILLED;
+    }
+
+    private static boolean matches(FlatGroup group, int item, TagSummary summary, int row) {
+        for (int number = 0; number < group.types(item); number++) {
+            int type = group.type(item, number);
+            if (summary.isType(row, group.bytes(), group.offset(type), group.length(type))) return true;
+        }
+        return group.types(item) == 0;
+    }
+
+    @Override
     public long closedKeys() {
         return view.end().closedKeys();
     }
 
     @Override
     public @Nullable AppendResult lookUp(String key) {
-        return switch (view.lookUp(key)) {
+        return answerOf(view.lookUp(key));
+    }
+
+    @Override
+    public @Nullable AppendResult lookUp(FlatGroup group, int key) {
+        return answerOf(view.lookUp(group.bytes(), group.offset(key), group.length(key)));
+    }
+
+    private static @Nullable AppendResult answerOf(@Nullable KeyState state) {
+        return switch (state) {
             case null -> null;
             case KeyRange(long first, long last) -> new Committed(Position.of(first), Position.of(last), true);
             case KeyState.Closed closed -> closed.answer().asDuplicate();

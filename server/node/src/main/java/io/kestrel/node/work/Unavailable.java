@@ -49,6 +49,14 @@ public final class Unavailable {
         return new UnavailableException("this node is stopping", SOON);
     }
 
+    public static UnavailableException indexesDiffer() {
+        return new UnavailableException("this node's index and the leader's differ, and both are being checked", SOON);
+    }
+
+    public static UnavailableException garbled() {
+        return new UnavailableException("the leader could not read the request as this node passed it on", LATER);
+    }
+
     static UnavailableException damaged() {
         return new UnavailableException("this node found damaged data and is repairing it; ask another", SOON);
     }

@@ -11,12 +11,14 @@ import java.util.function.Consumer;
  * The node's shared threads.
  *
  * @param reads apart from {@code resolves}, so that expensive queries cannot hold up commits
- * @param answers completes the futures of applied batches; the memory account bounds its queue
+ * @param answers wakes those who wait for the index; the memory account bounds its queue
+ * @param verdicts one thread, which gives the answers of each applied batch; the same bounds its queue
  */
 public record Workers(
         FairPool reads,
         FairPool resolves,
         ExecutorService answers,
+        ExecutorService verdicts,
         Deadlines deadlines,
         Failures failures,
         Consumer<Throwable> onFatal)
@@ -28,23 +30,21 @@ public record Workers(
     private static final int APPENDS_PER_TURN = 4;
 
     public static Workers start(int threads, Failures failures, Consumer<Throwable> onFatal) {
-        int answerThreads = Math.max(1, threads / 4);
-        ThreadFactory answering =
-                Thread.ofPlatform().name("kestrel-answers-", 0).daemon().factory();
         return new Workers(
                 new FairPool("read", threads, failures),
                 new FairPool("resolve", threads, APPENDS_PER_TURN, failures, DiskWait::ofThisThread),
-                new ThreadPoolExecutor(
-                        answerThreads,
-                        answerThreads,
-                        0,
-                        TimeUnit.SECONDS,
-                        new LinkedBlockingQueue<>(),
-                        answering,
-                        (late, _) -> late.run()),
+                newExecutor("answers", Math.max(1, threads / 4)),
+                newExecutor("verdicts", 1),
                 new Deadlines(onFatal),
                 failures,
                 onFatal);
+    }
+
+    private static ExecutorService newExecutor(String name, int threads) {
+        ThreadFactory factory =
+                Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon().factory();
+        return new ThreadPoolExecutor(
+                threads, threads, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory, (late, _) -> late.run());
     }
 
     @Override
@@ -52,6 +52,7 @@ public record Workers(
         reads.close();
         resolves.close();
         answers.shutdown();
+        verdicts.shutdown();
         deadlines.close();
     }
 }

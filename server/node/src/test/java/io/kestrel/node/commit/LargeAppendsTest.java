@@ -10,6 +10,7 @@ import io.kestrel.model.Group;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -84,6 +85,6 @@ class LargeAppendsTest {
 
     private static PendingAppend append(long client, int bytes) {
         Append append = Append.of(Event.of("Poster").withData(Data.wrap(new byte[bytes])));
-        return new PendingAppend(Group.of(append), Caller.within(client, Duration.ofMinutes(5)));
+        return new PendingAppend(FlatGroup.of(Group.of(append)), Caller.within(client, Duration.ofMinutes(5)));
     }
 }

@@ -9,14 +9,15 @@ import io.kestrel.model.Group;
 import io.kestrel.model.Query;
 import io.kestrel.sequencer.CheckProgress;
 import io.kestrel.sequencer.Findings;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class UnfinishedChecksTest {
     private static final long TOKEN = 1;
     private static final long OTHER_TOKEN = 2;
-    private static final CheckProgress PROGRESS = new Findings(
-                    Group.of(Append.of(Event.of("Sold")).onlyIf(Clause.noneEver(Query.tagged("seat:A1")))))
+    private static final CheckProgress PROGRESS = new Findings(FlatGroup.of(
+                    Group.of(Append.of(Event.of("Sold")).onlyIf(Clause.noneEver(Query.tagged("seat:A1"))))))
             .progress();
 
     private final AtomicLong nowNanos = new AtomicLong();

@@ -2,7 +2,6 @@ package io.kestrel.sequencer.turns;
 
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.Clause;
-import io.kestrel.model.Group;
 import io.kestrel.model.Query;
 import io.kestrel.sequencer.History;
 
@@ -13,8 +12,7 @@ import io.kestrel.sequencer.History;
  */
 public record Loss(Contest contest, long lostTo, Sender sender) {
     /** Of a clause's items, the one that moved last is the one being fought over. The history must reach the break. */
-    public static Loss of(Group group, int member, BrokenClause broken, long client, History history) {
-        Clause clause = group.clauses(member).get(broken.clause());
+    public static Loss of(Clause clause, BrokenClause broken, Sender sender, History history) {
         Contest contest = Contest.EVERYTHING;
         long lostTo = history.head();
         if (!clause.query().matchesEverything()) {
@@ -27,14 +25,6 @@ public record Loss(Contest contest, long lostTo, Sender sender) {
                 }
             }
         }
-        return new Loss(
-                contest,
-                lostTo,
-                Sender.of(client, group.members().get(member).events().getFirst()));
-    }
-
-    /** The same for every loss of this contest with events of the same type and tags, whoever sent them. */
-    public long loser() {
-        return contest.id() - sender.subject();
+        return new Loss(contest, lostTo, sender);
     }
 }

@@ -1,6 +1,6 @@
 package io.kestrel.sequencer.turns;
 
-import io.kestrel.model.Event;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 
 /**
@@ -12,8 +12,12 @@ import java.util.List;
 public record Sender(long client, long subject) {
     private static final long FNV_PRIME = 0x100000001b3L;
 
-    public static Sender of(long client, Event first) {
-        return new Sender(client, hash(hash(0, List.of(first.type())), first.tags()));
+    public static Sender of(long client, FlatGroup group, int member) {
+        int first = group.firstEvent(member);
+        long subject = group.hash(group.type(first, 0));
+        for (int tag = 0; tag < group.tags(first); tag++)
+            subject = subject * FNV_PRIME + group.hash(group.tag(first, tag));
+        return new Sender(client, subject);
     }
 
     /** Not {@link String#hashCode}, which names as ordinary as "Aa" and "BB" share. */

@@ -1,12 +1,12 @@
 package io.kestrel.sequencer.turns;
 
+import static io.kestrel.sequencer.Groups.flat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
-import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.sequencer.PlainLog;
@@ -54,26 +54,22 @@ class ContestTest {
         commit("fan:ada", "promo:X", "seat:1");
         Query watched = Query.tagged("fan:ada").or(Query.tagged("promo:X")).or(Query.tagged("show:1"));
 
-        assertThat(loss(watched, 1, 7, USE)).isEqualTo(new Loss(tagged("promo:X"), 2, Sender.of(7, USE)));
-        assertThat(loss(watched, 2, 7, USE)).isEqualTo(new Loss(tagged("promo:X"), 2, Sender.of(7, USE)));
+        assertThat(loss(watched, 1, 7, USE)).isEqualTo(new Loss(tagged("promo:X"), 2, sender(7, USE)));
+        assertThat(loss(watched, 2, 7, USE)).isEqualTo(new Loss(tagged("promo:X"), 2, sender(7, USE)));
     }
 
     @Test
     void aConditionOnTheWholeLogLosesToItsHead() {
         commit("seat:1", "seat:2");
 
-        assertThat(loss(Query.ALL, 1, 7, USE)).isEqualTo(new Loss(Contest.EVERYTHING, 2, Sender.of(7, USE)));
+        assertThat(loss(Query.ALL, 1, 7, USE)).isEqualTo(new Loss(Contest.EVERYTHING, 2, sender(7, USE)));
     }
 
     @Test
     void aLoserIsTheSameThroughAnyClientButNotWithOtherEvents() {
-        commit("promo:X");
-        Query promo = Query.tagged("promo:X");
-
-        assertThat(loss(promo, 1, 7, USE).loser())
-                .isEqualTo(loss(promo, 1, 8, USE).loser())
-                .isNotEqualTo(loss(promo, 1, 7, Event.of("Used", "promo:X", "fan:bob"))
-                        .loser());
+        assertThat(sender(7, USE).subject())
+                .isEqualTo(sender(8, USE).subject())
+                .isNotEqualTo(sender(7, Event.of("Used", "promo:X", "fan:bob")).subject());
     }
 
     @Test
@@ -109,8 +105,15 @@ class ContestTest {
     }
 
     private Loss loss(Query watched, long brokenAt, long client, Event event) {
-        Group group = Group.of(Append.of(event).onlyIf(Clause.noneEver(watched)));
-        return Loss.of(group, 0, new BrokenClause(0, Position.of(brokenAt)), client, log.asOf(log.head()));
+        return Loss.of(
+                Clause.noneEver(watched),
+                new BrokenClause(0, Position.of(brokenAt)),
+                sender(client, event),
+                log.asOf(log.head()));
+    }
+
+    private static Sender sender(long client, Event event) {
+        return Sender.of(client, flat(Append.of(event)), 0);
     }
 
     private static Contest tagged(String... tags) {

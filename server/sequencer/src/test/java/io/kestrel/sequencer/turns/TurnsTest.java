@@ -1,7 +1,9 @@
 package io.kestrel.sequencer.turns;
 
+import static io.kestrel.sequencer.Groups.flat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
@@ -102,7 +104,7 @@ class TurnsTest {
         for (int loser = 0; loser < 100; loser++) {
             String tag = loser % 2 == 0 ? "name:Aa" : "name:BB";
             Contest contest = Contest.over(new Query.Item(List.of(), List.of(tag)));
-            Loss loss = new Loss(contest, 1 + loser % 2, Sender.of(7, Event.of("Claimed", tag)));
+            Loss loss = new Loss(contest, 1 + loser % 2, Sender.of(7, flat(Append.of(Event.of("Claimed", tag))), 0));
             calm.onLoss(loss, null, Long.MAX_VALUE, loser, 0);
         }
 

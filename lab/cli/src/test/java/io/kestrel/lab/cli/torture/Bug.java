@@ -28,7 +28,8 @@ enum Bug {
             new Gutted("consensus.rejoin.Rejoin", "raiseFloor")),
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
     /** Every key passes for one that was never sent before. */
-    DECLINE_IS_NOT_RECORDED(Fault.DELAY, Promise.DECLINED_IS_FINAL, new Gutted("model.Append", "neverSent", 1)),
+    DECLINE_IS_NOT_RECORDED(
+            Fault.DELAY, Promise.DECLINED_IS_FINAL, new Gutted("sequencer.flat.FlatGroup", "neverSent", 1)),
     /** It applies only once the next leader has read it from the log. */
     RULE_APPLIES_LATE(Fault.DELAY, Promise.WITHIN_RULES, new Gutted("sequencer.Sequencer", "changeRules")),
     BALANCE_IGNORES_THE_WINDOW(

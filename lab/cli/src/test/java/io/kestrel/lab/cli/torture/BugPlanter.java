@@ -22,7 +22,6 @@ import java.nio.file.Path;
 import java.security.ProtectionDomain;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -125,7 +124,7 @@ public final class BugPlanter implements ClassFileTransformer {
     }
 
     public static CompletableFuture<FreshHead> anyHeadWillDo() {
-        return CompletableFuture.completedFuture(new FreshHead(0, 0, Set.of()));
+        return CompletableFuture.completedFuture(new FreshHead(0, 0));
     }
 
     @SuppressWarnings("DoNotCallSuggester")

@@ -1,4 +1,4 @@
-package io.kestrel.gateway.call;
+package io.kestrel.node.admission;
 
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Limits;
@@ -9,14 +9,12 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
 import io.kestrel.model.StoredEvent;
-import io.kestrel.node.admission.Charge;
-import io.kestrel.node.admission.ReasonSize;
 import java.util.List;
 
 /** What the events or rules in an answer hold. */
 public final class AnswerSize {
     /** As read from the log, and as encoded for the client. */
-    static final int COPIES = 2;
+    public static final int COPIES = 2;
 
     private static final int EVENT_OVERHEAD_BYTES = 128;
     private static final int RULE_OVERHEAD_BYTES = 128;
@@ -90,7 +88,7 @@ public final class AnswerSize {
                 : answer;
     }
 
-    static long of(RuleList page) {
+    public static long of(RuleList page) {
         long bytes = 0;
         for (Rule rule : page.rules()) {
             bytes += RULE_OVERHEAD_BYTES + rule.name().length() + Limits.utf8Bytes("tag", rule.tag());
@@ -100,7 +98,7 @@ public final class AnswerSize {
         return bytes;
     }
 
-    static long of(List<StoredEvent> events) {
+    public static long of(List<StoredEvent> events) {
         long bytes = (long) EVENT_OVERHEAD_BYTES * events.size();
         if (events instanceof PackedEvents packed) return bytes + packed.sizeBytes();
         for (StoredEvent stored : events) bytes += Limits.sizeOf(stored.event());

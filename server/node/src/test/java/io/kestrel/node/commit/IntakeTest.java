@@ -6,6 +6,7 @@ import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Member;
@@ -14,9 +15,15 @@ import io.kestrel.model.StartupException;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.bundle.Bundle;
+import io.kestrel.node.bundle.Forwarded;
+import io.kestrel.node.bundle.Verdicts;
+import io.kestrel.node.previous.SingleCalls;
+import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Workers;
 import io.kestrel.protocol.Wire;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
@@ -24,23 +31,39 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ForwarderTest {
+class IntakeTest {
     private final MemoryAccount memory = new MemoryAccount(64 << 20, 0);
     private final Workers workers = Workers.start(2, new Failures(_ -> {}), _ -> {});
     private final PeerNetwork leader = open("n1");
     private final PeerNetwork follower = open("n2");
     private final BlockingQueue<PendingAppend> arrived = new LinkedBlockingQueue<>();
 
+    private final IndexedLog indexed = new IndexedLog(workers.deadlines(), Runnable::run);
+    private final Uplink uplink = new Uplink(Duration.ZERO, following(), follower, indexed, workers);
+
+    @BeforeEach
+    void serve() {
+        var callers = new RemoteCallers(leader, memory);
+        var receipts = new Receipts(leader, callers, workers.deadlines(), workers.verdicts());
+        var spotChecks = new SpotChecks(following(), leader, null, indexed, workers.resolves(), () -> {});
+        new Intake(leader, callers, receipts, spotChecks, workers)
+                .serve(PeerServices.BUNDLE, SingleCalls.APPEND, arrived::add);
+    }
+
     @AfterEach
     void stop() {
+        uplink.close();
         follower.close();
         leader.close();
         workers.close();
@@ -48,14 +71,10 @@ class ForwarderTest {
 
     @Test
     void theLeaderHearsThatAPatientCallerHasGoneAndOnlyThatOne() throws InterruptedException {
-        forwarderOn(leader).serve(PeerServices.APPEND, pending -> {
-            arrived.add(pending);
-            return pending.answer;
-        });
-        Forwarder forwarder = forwarderOn(follower);
+
         MemoryAccount.Share connection = memory.newGroup(false).newShare();
-        Caller leaves = onTheLeader(forwarder, 1, connection);
-        Caller stays = onTheLeader(forwarder, 2, memory.newGroup(false).newShare());
+        Caller leaves = onTheLeader(1, connection);
+        Caller stays = onTheLeader(2, memory.newGroup(false).newShare());
 
         connection.close();
 
@@ -67,34 +86,24 @@ class ForwarderTest {
 
     @Test
     void theLeaderKnowsATokenWhicheverNodeItCameThrough() throws InterruptedException {
-        forwarderOn(leader).serve(PeerServices.APPEND, pending -> {
-            arrived.add(pending);
-            return pending.answer;
-        });
+
         long client = Caller.clientOf(0x1234_5678_9abc_def0L, 1);
 
-        Caller forwarded = onTheLeader(
-                forwarderOn(follower), client, memory.newGroup(false).newShare());
+        Caller forwarded = onTheLeader(client, memory.newGroup(false).newShare());
 
         assertThat(forwarded.token()).isEqualTo(new Caller(client, 0).token()).isNotZero();
     }
 
     @Test
     void aTokenThatHasFilledItsPartOfTheLeaderLeavesRoomForAnother() throws InterruptedException {
-        forwarderOn(leader).serve(PeerServices.APPEND, pending -> {
-            arrived.add(pending);
-            return pending.answer;
-        });
-        Forwarder forwarder = forwarderOn(follower);
+
         MemoryAccount.Share connection = memory.newGroup(false).newShare();
-        onTheLeader(forwarder, Caller.clientOf(1L << 60, 1), connection)
-                .charge()
-                .resize(memory.totalBytes() / 2);
+        onTheLeader(Caller.clientOf(1L << 60, 1), connection).charge().resize(memory.totalBytes() / 2);
 
         var sale = new PendingAppend(
-                Group.of(Append.of(Event.of("Sold"))),
+                FlatGroup.of(Group.of(Append.of(Event.of("Sold")))),
                 Caller.within(Caller.clientOf(2L << 60, 2), Duration.ofHours(1)));
-        forwarder.forward(sale);
+        uplink.send(sale);
 
         while (arrived.isEmpty() && !sale.isAnswered()) Thread.sleep(1);
         assertThat(arrived).hasSize(1);
@@ -103,7 +112,7 @@ class ForwarderTest {
     /** Its last tag is not UTF-8, so the call would fail if it were decoded. */
     @Test
     void aGroupForWhichThereIsNoRoomIsRefusedBeforeItIsDecoded() throws IOException {
-        forwarderOn(leader).serve(PeerServices.APPEND, pending -> pending.answer);
+
         var event = Wire.Event.newBuilder().addAllTags(Collections.nCopies(500_000, "t"));
         byte[] group = Wire.Group.newBuilder()
                 .addMembers(Wire.Append.newBuilder().addEvents(event))
@@ -111,37 +120,38 @@ class ForwarderTest {
                 .toByteArray();
         group[group.length - 1] = (byte) 0xFF;
         Duration patience = Duration.ofSeconds(60);
-        ByteBuffer request = ByteBuffer.allocate(2 * Long.BYTES + 1 + group.length)
-                .putLong(1)
-                .putLong(patience.toNanos())
-                .put((byte) 0)
-                .put(group);
+        var request = new Forwarded(1, patience.toNanos(), Forwarded.Kind.GROUP, ByteBuffer.wrap(group), null);
+        List<AppendResult> answers = new ArrayList<>();
 
-        byte[] reply = follower.call(leader.self().peerAddress(), PeerServices.APPEND, request.array(), patience)
+        byte[] reply = follower.call(
+                        leader.self().peerAddress(),
+                        PeerServices.BUNDLE,
+                        new Bundle("n2", 0, List.of(request)).encode(),
+                        patience)
                 .join();
 
-        assertThat(Wire.GroupResult.parseFrom(reply).getResults(0).getRefused().getReason())
-                .contains("-Xmx");
+        assertThat(Verdicts.read(reply, (ofRequest, _) -> answers.addAll(ofRequest)))
+                .isEqualTo(Verdicts.COMPLETE);
+        assertThat(((AppendResult.Refused) answers.getFirst()).reason()).contains("-Xmx");
     }
 
-    private Caller onTheLeader(Forwarder forwarder, long client, MemoryAccount.Share connection)
-            throws InterruptedException {
+    private Caller onTheLeader(long client, MemoryAccount.Share connection) throws InterruptedException {
         Caller caller = Caller.within(client, Duration.ofHours(1)).holding(connection.open());
-        forwarder.forward(new PendingAppend(Group.of(Append.of(Event.of("Sold"))), caller));
+        uplink.send(new PendingAppend(FlatGroup.of(Group.of(Append.of(Event.of("Sold")))), caller));
         return Objects.requireNonNull(arrived.poll(60, TimeUnit.SECONDS)).caller;
     }
 
-    private Forwarder forwarderOn(PeerNetwork network) {
-        var following = (Consensus) Proxy.newProxyInstance(
+    private Consensus following() {
+        return (Consensus) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Consensus.class},
                 (_, method, _) -> switch (method.getName()) {
                     case "term" -> 1L;
+                    case "members" -> List.of();
                     case "role" -> NodeStatus.Role.FOLLOWER;
                     case "upstream" -> leader.self();
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
-        return new Forwarder(following, network, workers, memory);
     }
 
     private static PeerNetwork open(String id) {

@@ -1,0 +1,76 @@
+package io.kestrel.node.bundle;
+
+import io.kestrel.log.batch.ChainHash;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request in a {@link Bundle}.
+ *
+ * <pre>
+ * client:8 nanosLeft:8 kind:1 length:4 body hasFindings:1 [head:16 length:4 counts]
+ * </pre>
+ *
+ * @param body as the client sent it, if that was plain
+ * @param findings null if the leader is to resolve it
+ */
+public record Forwarded(
+        long client,
+        long nanosLeft,
+        Kind kind,
+        ByteBuffer body,
+        @Nullable Resolved findings) {
+    private static final int HEADER_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES + 1;
+    private static final Kind[] KINDS = Kind.values();
+
+    /** The protobuf message that the body is. Their order is part of the peer protocol. */
+    public enum Kind {
+        GROUP,
+        RULE_CHANGE,
+        APPEND;
+
+        public static Kind readFrom(ByteBuffer in) {
+            return KINDS[in.get()];
+        }
+
+        @SuppressWarnings("EnumOrdinal")
+        public ByteBuffer writeTo(ByteBuffer out) {
+            return out.put((byte) ordinal());
+        }
+    }
+
+    /** What a front found in the log that ends in {@code head}. */
+    public record Resolved(ChainHash head, ByteBuffer counts) {}
+
+    public int sizeBytes() {
+        return HEADER_BYTES
+                + body.remaining()
+                + (findings == null ? 0 : ChainHash.BYTES + Integer.BYTES + findings.counts.remaining());
+    }
+
+    void writeTo(ByteBuffer out) {
+        writePart(kind.writeTo(out.putLong(client).putLong(nanosLeft)), body).put((byte) (findings == null ? 0 : 1));
+        if (findings != null) writePart(findings.head.writeTo(out), findings.counts);
+    }
+
+    /** Its parts are views of the same array, at their places in it. */
+    static Forwarded readFrom(ByteBuffer in) {
+        return new Forwarded(
+                in.getLong(),
+                in.getLong(),
+                Kind.readFrom(in),
+                readPart(in),
+                in.get() == 0 ? null : new Resolved(ChainHash.readFrom(in), readPart(in)));
+    }
+
+    static ByteBuffer writePart(ByteBuffer out, ByteBuffer part) {
+        return out.putInt(part.remaining()).put(part.array(), part.position(), part.remaining());
+    }
+
+    static ByteBuffer readPart(ByteBuffer in) {
+        int length = in.getInt();
+        ByteBuffer part = ByteBuffer.wrap(in.array(), in.position(), length);
+        in.position(part.limit());
+        return part;
+    }
+}

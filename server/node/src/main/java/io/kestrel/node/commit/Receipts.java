@@ -1,0 +1,136 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.model.AppendResult;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.bundle.Verdicts;
+import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.Unavailable;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the answers to each bundle that this node has taken in, and sends them back in as few {@link Verdicts} as delays none. */
+final class Receipts {
+    /** A front asks for the rest at once. After this long it has gone, and its clients have heard Unknown. */
+    private static final long UNCLAIMED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private record Answered(int request, List<AppendResult> answers, Caller caller) {}
+
+    /** Only those that have been answered in part. */
+    private final Map<Long, Receipt> byTicket = new ConcurrentHashMap<>();
+    /** From a random start, so that a ticket from before a restart finds no other bundle's answers. */
+    private final AtomicLong tickets = new AtomicLong(new SecureRandom().nextLong(Long.MAX_VALUE / 2));
+
+    private final RemoteCallers callers;
+    private final Deadlines deadlines;
+    private final Executor afterThisRound;
+
+    /** @param afterThisRound the one thread that gives a round's answers, so that a task runs when it has given them all */
+    Receipts(PeerNetwork network, RemoteCallers callers, Deadlines deadlines, Executor afterThisRound) {
+        this.callers = callers;
+        this.deadlines = deadlines;
+        this.afterThisRound = afterThisRound;
+        network.serve(
+                PeerServices.MORE_VERDICTS,
+                request -> byTicket.get(ByteBuffer.wrap(request).getLong()) instanceof Receipt receipt
+                        ? receipt.next()
+                        : CompletableFuture.failedFuture(Unavailable.leaderChanged()));
+    }
+
+    Receipt open(int requests) {
+        return new Receipt(requests);
+    }
+
+    final class Receipt implements Deadlines.Watched {
+        private final Queue<Answered> ready;
+        private int unsent;
+        private long ticket = Verdicts.COMPLETE;
+        private long sentNanos;
+        private boolean isUnclaimed;
+
+        /** The front's call that waits for answers. */
+        private @Nullable CompletableFuture<byte[]> call;
+
+        private Receipt(int requests) {
+            ready = new ArrayDeque<>(requests);
+            unsent = requests;
+        }
+
+        /** The answers that have not been sent yet, as soon as there are any. */
+        CompletableFuture<byte[]> next() {
+            var waiting = new CompletableFuture<byte[]>();
+            synchronized (this) {
+                call = waiting;
+            }
+            send();
+            return waiting;
+        }
+
+        /** The caller stays charged until its answers have left. */
+        void add(int request, List<AppendResult> answers, Caller caller) {
+            int waiting;
+            boolean isLast;
+            synchronized (this) {
+                if (isUnclaimed) {
+                    callers.close(caller);
+                    return;
+                }
+                ready.add(new Answered(request, answers, caller));
+                waiting = ready.size();
+                isLast = waiting == unsent;
+            }
+            if (isLast) send();
+            else if (waiting == 1) afterThisRound.execute(this::send);
+        }
+
+        private void send() {
+            CompletableFuture<byte[]> waiting;
+            byte[] reply;
+            synchronized (this) {
+                waiting = call;
+                if (waiting == null || ready.isEmpty()) return;
+                call = null;
+                reply = takeReady();
+            }
+            waiting.complete(reply);
+        }
+
+        private byte[] takeReady() {
+            var verdicts = new Verdicts(ready.size());
+            while (verdicts.sizeBytes() < Uplink.BUNDLE_BYTES && ready.poll() instanceof Answered one) {
+                verdicts.add(one.request(), one.answers());
+                callers.close(one.caller());
+                unsent--;
+            }
+            if (unsent == 0) return verdicts.finish(Verdicts.COMPLETE);
+
+            sentNanos = System.nanoTime();
+            if (ticket == Verdicts.COMPLETE) {
+                ticket = tickets.incrementAndGet();
+                byTicket.put(ticket, this);
+                afterThisRound.execute(() -> deadlines.watch(this));
+            }
+            return verdicts.finish(ticket);
+        }
+
+        @Override
+        public synchronized boolean isOver(long nowNanos) {
+            if (unsent > 0 && (call != null || nowNanos - sentNanos < UNCLAIMED_NANOS)) return false;
+            isUnclaimed = true;
+            byTicket.remove(ticket);
+            while (ready.poll() instanceof Answered one) callers.close(one.caller());
+            return true;
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerCallException;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.NodeStatus;
+import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.bundle.Bundle;
+import io.kestrel.node.bundle.Verdicts;
+import io.kestrel.node.previous.SingleCalls;
+import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.Unavailable;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** The appends of one bundle that has left. Unless it certainly never arrived, one that gets no verdict is Unknown. */
+final class Shipment implements Deadlines.Watched {
+    private final Consensus consensus;
+    private final PeerNetwork network;
+    private final String address;
+    private final long term;
+    private final long salt;
+
+    /** One that has its answer is let go, since it is no longer charged for. */
+    private final AtomicReferenceArray<@Nullable PendingAppend> appends;
+
+    private final long sentNanos = System.nanoTime();
+    private final long lastDeadlineNanos;
+    private long termHeldNanos = sentNanos;
+
+    Shipment(Consensus consensus, PeerNetwork network, String address, long term, long salt, List<PendingAppend> sent) {
+        this.consensus = consensus;
+        this.network = network;
+        this.address = address;
+        this.term = term;
+        this.salt = salt;
+        this.appends = new AtomicReferenceArray<>(sent.size());
+
+        long mostNanos = 0;
+        for (int i = 0; i < sent.size(); i++) {
+            appends.setPlain(i, sent.get(i));
+            mostNanos = Math.max(mostNanos, sent.get(i).giveUpNanos() - sentNanos);
+        }
+        this.lastDeadlineNanos = sentNanos + mostNanos;
+    }
+
+    void send(Bundle bundle) {
+        boolean relayed = consensus.role() == NodeStatus.Role.REPLICA;
+        if (SingleCalls.areNeededAt(network, address)) {
+            for (int i = 0; i < appends.length(); i++) sendSingly(bundle, i, relayed);
+            return;
+        }
+
+        byte[] bytes = bundle.encode();
+        Lane lane = bytes.length > 2 * Uplink.BUNDLE_BYTES ? Lane.BULK : Lane.CALLS;
+        call(lane, relayed ? PeerServices.RELAYED_BUNDLE : PeerServices.BUNDLE, bytes);
+    }
+
+    private void sendSingly(Bundle bundle, int request, boolean relayed) {
+        SingleCalls.send(network, address, relayed, bundle.requests().get(request))
+                .whenComplete((answers, failure) -> {
+                    if (failure == null) answer(answers, request);
+                    else fail(request, PeerCallException.mayHaveArrived(failure));
+                });
+    }
+
+    private void call(Lane lane, int service, byte[] request) {
+        Duration timeout = Duration.ofNanos(Math.max(1, lastDeadlineNanos - System.nanoTime()));
+        network.call(address, lane, service, request, timeout)
+                .thenAccept(this::onVerdicts)
+                .exceptionally(failure -> {
+                    boolean mayHaveArrived =
+                            service == PeerServices.MORE_VERDICTS || PeerCallException.mayHaveArrived(failure);
+                    for (int i = 0; i < appends.length(); i++) fail(i, mayHaveArrived);
+                    return null;
+                });
+    }
+
+    private void onVerdicts(byte[] reply) {
+        long ticket = Verdicts.read(reply, this::answer);
+        if (ticket != Verdicts.COMPLETE)
+            call(
+                    Lane.CALLS,
+                    PeerServices.MORE_VERDICTS,
+                    ByteBuffer.allocate(Long.BYTES).putLong(ticket).array());
+    }
+
+    private void answer(List<AppendResult> answers, int request) {
+        if (!(appends.getAndSet(request, null) instanceof PendingAppend pending)) return;
+        if (answers.size() == pending.group.members()) pending.complete(answers);
+        else if (answers.size() == 1 && answers.getFirst() instanceof AppendResult.Refused all)
+            pending.completeAll(all);
+        else pending.giveUp(Unavailable.leaderChanged());
+    }
+
+    private void fail(int request, boolean mayHaveArrived) {
+        if (!(appends.getAndSet(request, null) instanceof PendingAppend pending)) return;
+        if (mayHaveArrived) pending.giveUp(Unavailable.leaderChanged());
+        else pending.completeAll(Unavailable.noLeader().asRefusal());
+    }
+
+    /** A frozen leader never answers. Once it has been replaced, the callers are better off settling their appends. */
+    @Override
+    public boolean isOver(long nowNanos) {
+        if (consensus.term() == term) termHeldNanos = nowNanos;
+        boolean replaced = nowNanos - termHeldNanos > Epochs.GRACE.toNanos();
+
+        boolean over = true;
+        for (int i = 0; i < appends.length(); i++) {
+            if (!(appends.get(i) instanceof PendingAppend pending)) continue;
+            boolean gone =
+                    pending.caller.charge().isAbandoned() && RemoteCallers.isPatient(pending.giveUpNanos() - sentNanos);
+            if (gone) RemoteCallers.tellGone(network, address, pending.caller.client() ^ salt);
+            if (replaced || gone || pending.isAnswered()) fail(i, true);
+            else over = false;
+        }
+        return over;
+    }
+}

@@ -1,0 +1,177 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.model.Member;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.bundle.Forwarded;
+import io.kestrel.node.state.IndexHistory;
+import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.work.FairPool;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.Findings;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether the leader takes a front's word. It does only for a voter, and only for findings as of a head in this epoch's own
+ * chain. It also resolves a sample again first: a hundred a second from each front, so at a low rate every one.
+ *
+ * <p>If the two differ, either index may be wrong. That append is refused, both nodes audit their indexes, and the front is fenced:
+ * the leader resolves its appends until one of the two has opened or rebuilt its index.
+ */
+final class SpotChecks {
+    private static final Logger LOG = LoggerFactory.getLogger(SpotChecks.class);
+    private static final long EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final int MOST_IN_A_BURST = 32;
+
+    private final Map<String, Trust> fronts = new ConcurrentHashMap<>();
+    private final LongAdder adopted = new LongAdder();
+    private final LongAdder checked = new LongAdder();
+    private final LongAdder unplaced = new LongAdder();
+
+    private final Consensus consensus;
+    private final Epochs epochs;
+    private final IndexedLog indexed;
+    private final FairPool pool;
+    private final PeerNetwork network;
+    private final Runnable auditIndex;
+
+    SpotChecks(
+            Consensus consensus,
+            PeerNetwork network,
+            Epochs epochs,
+            IndexedLog indexed,
+            FairPool pool,
+            Runnable auditIndex) {
+        this.consensus = consensus;
+        this.epochs = epochs;
+        this.indexed = indexed;
+        this.pool = pool;
+        this.network = network;
+        this.auditIndex = auditIndex;
+    }
+
+    /** Null if that node's findings count for nothing. */
+    @Nullable
+    Trust trustIn(String front, long itsIndex) {
+        for (Member voter : consensus.members()) {
+            if (!voter.id().equals(front)) continue;
+            Trust trust = fronts.compute(
+                    front, (_, known) -> known != null && known.isOf(itsIndex) ? known : new Trust(voter, itsIndex));
+            return trust.isFenced ? null : trust;
+        }
+        return null;
+    }
+
+    List<String> fenced() {
+        return consensus.members().stream()
+                .map(Member::id)
+                .filter(id -> fronts.get(id) instanceof Trust trust && trust.isFenced && trust.isOf(trust.itsIndex))
+                .toList();
+    }
+
+    Map<String, Object> details() {
+        return Map.of(
+                "adopted", adopted.sum(), "checked", checked.sum(), "unplaced", unplaced.sum(), "fenced", fenced());
+    }
+
+    /** In one index of one front, as compared with one of this node's. */
+    final class Trust {
+        private final Member front;
+        private final long itsIndex;
+        private final int ownIndex = indexed.generation();
+
+        private long dueNanos = System.nanoTime() - MOST_IN_A_BURST * EVERY_NANOS;
+        private volatile boolean isFenced;
+
+        private Trust(Member front, long itsIndex) {
+            this.front = front;
+            this.itsIndex = itsIndex;
+        }
+
+        /** Passes the append on, with the front's findings if they may be used. It does not block. */
+        void adopt(PendingAppend pending, Forwarded.Resolved found, Consumer<PendingAppend> onward) {
+            Epoch.Head head = epochs.current() instanceof Epoch epoch ? epoch.headAt(found.head()) : null;
+            if (head == null || isFenced || !pending.isSmall() || !hasRoomForBalances(pending, head)) {
+                unplaced.increment();
+                pending.takeTurn(pool, onward);
+            } else if (isDue()) {
+                ByteBuffer counts = found.counts();
+                // A copy, since the rest of its bundle is not charged for while it waits.
+                check(pending, head, Arrays.copyOfRange(counts.array(), counts.position(), counts.limit()), onward);
+            } else {
+                take(pending, head, found.counts(), onward);
+            }
+        }
+
+        private void check(PendingAppend pending, Epoch.Head head, byte[] counts, Consumer<PendingAppend> onward) {
+            indexed.reach(head.position(), pending.giveUpNanos())
+                    .thenAccept(view -> pending.takeTurn(pool, _ -> {
+                        checked.increment();
+                        Findings own = new Findings(pending.group)
+                                .advance(new IndexHistory(view, head.position()), head.rules());
+                        if (own.canBeHandedOn() && Arrays.equals(own.countsToBytes(), counts))
+                            take(pending, head, ByteBuffer.wrap(counts), onward);
+                        else if (own.canBeHandedOn() || own.hadKeyUsedBy(head.position())) fence(pending, head);
+                        else onward.accept(pending);
+                    }));
+        }
+
+        private void take(PendingAppend pending, Epoch.Head head, ByteBuffer counts, Consumer<PendingAppend> onward) {
+            try {
+                pending.adopt(counts, head);
+            } catch (RuntimeException _) {
+                // It counted under other rules than the log has there.
+                fence(pending, head);
+                return;
+            }
+            adopted.increment();
+            onward.accept(pending);
+        }
+
+        private void fence(PendingAppend pending, Epoch.Head head) {
+            boolean isNews = !isFenced;
+            isFenced = true;
+            pending.giveUp(Unavailable.indexesDiffer());
+            if (!isNews) return;
+
+            LOG.error(
+                    "The index of {} differs from this node's, as of position {}. Both will audit theirs, and meanwhile this node resolves its appends.",
+                    front.id(),
+                    head.position());
+            auditIndex.run();
+            var _ = network.call(front.peerAddress(), PeerServices.INDEX_REJECTED, new byte[0], Duration.ofMinutes(1));
+        }
+
+        private boolean isOf(long index) {
+            return index == itsIndex && ownIndex == indexed.generation();
+        }
+
+        private synchronized boolean isDue() {
+            long lateNanos = System.nanoTime() - dueNanos;
+            if (lateNanos >= 0) dueNanos += Math.max(0, lateNanos - MOST_IN_A_BURST * EVERY_NANOS) + EVERY_NANOS;
+            return lateNanos >= 0;
+        }
+
+        private static boolean hasRoomForBalances(PendingAppend pending, Epoch.Head head) {
+            try {
+                pending.chargeForBalances(head.rules());
+                return true;
+            } catch (UnavailableException _) {
+                return false;
+            }
+        }
+    }
+}

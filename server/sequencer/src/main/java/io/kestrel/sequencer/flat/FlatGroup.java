@@ -1,0 +1,322 @@
+package io.kestrel.sequencer.flat;
+
+import io.kestrel.model.Group;
+import io.kestrel.protocol.direct.GroupBytes;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group, or a lone append, as its protobuf bytes and one array that says where its parts lie. Immutable. A part is known by
+ * its place in that array. {@link Decoded} makes objects of the few parts that a slower step needs.
+ *
+ * <pre>
+ * group  = clause* member* placeOfMember*
+ * member = key eventsAt eventsLength eventCount flags firstClause firstLimit end event* clause* limit*
+ * clause = end after:2 tolerate:2 query
+ * limit  = end atMost:2 change:2 taken:query returned:query
+ * query  = end item*
+ * item   = typeCount tagCount type* tag*        an event is an item with one type
+ * name   = offset length hash                   a key, a type or a tag
+ * </pre>
+ */
+public final class FlatGroup {
+    /** Stands for a member, to ask for the clauses that all share. */
+    public static final int SHARED = -1;
+
+    static final int NAME = 3;
+    static final int ITEM_HEAD = 2;
+    static final int CLAUSE_HEAD = 5;
+    static final int FIRST_NUMBER = 1;
+    static final int SECOND_NUMBER = 3;
+
+    static final int EVENTS_AT = 3;
+    static final int EVENTS_LENGTH = 4;
+    static final int EVENT_COUNT = 5;
+    static final int FLAGS = 6;
+    static final int FIRST_CLAUSE = 7;
+    static final int FIRST_LIMIT = 8;
+    static final int END = 9;
+    static final int MEMBER_HEAD = 10;
+
+    static final int WANTS_MISSED = 1;
+    static final int NEVER_SENT = 2;
+
+    private final byte[] bytes;
+    private final int offset;
+    private final int length;
+    private final boolean lone;
+    private final int[] layout;
+    private final int members;
+
+    FlatGroup(byte[] bytes, int offset, int length, boolean lone, int[] layout, int members) {
+        this.bytes = bytes;
+        this.offset = offset;
+        this.length = length;
+        this.lone = lone;
+        this.layout = layout;
+        this.members = members;
+    }
+
+    /** For a group that has passed {@code Limits}, or is {@link Group#abandoning}. */
+    public static FlatGroup of(Group group) {
+        ByteBuffer encoded = GroupBytes.of(group);
+        return read(encoded.array(), encoded.position(), encoded.remaining(), false);
+    }
+
+    /**
+     * For what another node has passed on. It may keep the array.
+     *
+     * @param lone whether the bytes are an {@code Append} and not a {@code Group}
+     * @throws IllegalArgumentException if no node would have sent them
+     */
+    public static FlatGroup read(byte[] source, int offset, int length, boolean lone) {
+        FlatGroup group = new FlatReader(source, offset, length).read(lone, false);
+        if (group == null) throw new IllegalArgumentException("not the bytes of a valid group");
+        return group;
+    }
+
+    /**
+     * For a client's bytes. It never finds fault: whatever is large, odd or wrong gives null, and is left to the generated parser
+     * and {@code Limits}, so that one place says what is Invalid and why. It may keep the array.
+     */
+    public static @Nullable FlatGroup readIfPlain(byte[] source, int offset, int length, boolean lone) {
+        return new FlatReader(source, offset, length).read(lone, true);
+    }
+
+    /** They must not be changed. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public int offset() {
+        return offset;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    public boolean isLone() {
+        return lone;
+    }
+
+    /** About how many fields it has, at any depth. */
+    public int fields() {
+        return layout.length / NAME;
+    }
+
+    /** The same, in its clauses and limits alone. */
+    public int queryFields() {
+        int numbers = endOfClauses(SHARED);
+        for (int member = 0; member < members; member++) numbers += endOfLimits(member) - firstClause(member);
+        return numbers / NAME;
+    }
+
+    /** Of all members together. */
+    public int eventCount() {
+        int events = 0;
+        for (int member = 0; member < members; member++) events += eventCount(member);
+        return events;
+    }
+
+    /** On all events together. */
+    public int tagCount() {
+        int numbers = 0;
+        for (int member = 0; member < members; member++) numbers += endOfEvents(member) - firstEvent(member);
+        return (numbers - (ITEM_HEAD + NAME) * eventCount()) / NAME;
+    }
+
+    public int members() {
+        return members;
+    }
+
+    public int key(int member) {
+        return place(member);
+    }
+
+    /** Where the member's events begin in {@link #bytes}, as the repeated field of an {@code Append}. */
+    public int eventsAt(int member) {
+        return layout[place(member) + EVENTS_AT];
+    }
+
+    public int eventsLength(int member) {
+        return layout[place(member) + EVENTS_LENGTH];
+    }
+
+    public int eventCount(int member) {
+        return layout[place(member) + EVENT_COUNT];
+    }
+
+    /** See {@link Group#abandoning}. */
+    public boolean isAbandon(int member) {
+        return eventCount(member) == 0;
+    }
+
+    public boolean wantsMissed(int member) {
+        return (layout[place(member) + FLAGS] & WANTS_MISSED) != 0;
+    }
+
+    public boolean neverSent(int member) {
+        return (layout[place(member) + FLAGS] & NEVER_SENT) != 0;
+    }
+
+    public int firstEvent(int member) {
+        return place(member) + MEMBER_HEAD;
+    }
+
+    public int endOfEvents(int member) {
+        return firstClause(member);
+    }
+
+    public int firstClause(int member) {
+        return member == SHARED ? 0 : layout[place(member) + FIRST_CLAUSE];
+    }
+
+    public int endOfClauses(int member) {
+        return member == SHARED ? place(0) : firstLimit(member);
+    }
+
+    public int firstLimit(int member) {
+        return layout[place(member) + FIRST_LIMIT];
+    }
+
+    public int endOfLimits(int member) {
+        return layout[place(member) + END];
+    }
+
+    /** Of a clause, a limit or a query. The next one begins there. */
+    public int end(int part) {
+        return layout[part];
+    }
+
+    public int query(int clause) {
+        return clause + CLAUSE_HEAD;
+    }
+
+    public long after(int clause) {
+        return number(clause + FIRST_NUMBER);
+    }
+
+    public long tolerate(int clause) {
+        return number(clause + SECOND_NUMBER);
+    }
+
+    public int taken(int limit) {
+        return limit + CLAUSE_HEAD;
+    }
+
+    public int returned(int limit) {
+        return end(taken(limit));
+    }
+
+    public long atMost(int limit) {
+        return number(limit + FIRST_NUMBER);
+    }
+
+    /** What the member's own events add to the limit's balance. */
+    public int change(int limit) {
+        return (int) number(limit + SECOND_NUMBER);
+    }
+
+    public int firstItem(int query) {
+        return query + 1;
+    }
+
+    public boolean hasItems(int query) {
+        return firstItem(query) < end(query);
+    }
+
+    /** Whether it has items, and each names exactly one tag. Nearly all queries do, and their tags' summaries answer them. */
+    public boolean hasOneTagAnItem(int query) {
+        for (int item = firstItem(query); item < end(query); item = next(item)) {
+            if (tags(item) != 1) return false;
+        }
+        return hasItems(query);
+    }
+
+    /** The same, for a query of one item. No event can then be counted twice. */
+    public boolean isOnOneTag(int query) {
+        return hasItems(query) && tags(firstItem(query)) == 1 && next(firstItem(query)) == end(query);
+    }
+
+    /** Whether both of its queries are on one and the same tag, or nothing is returned. */
+    public boolean isLimitOnOneTag(int limit) {
+        int returned = returned(limit);
+        return isOnOneTag(taken(limit))
+                && (!hasItems(returned)
+                        || (isOnOneTag(returned)
+                                && isSame(tag(firstItem(taken(limit)), 0), tag(firstItem(returned), 0))));
+    }
+
+    /** The item or event after this one. */
+    public int next(int item) {
+        return tag(item, tags(item));
+    }
+
+    public int types(int item) {
+        return layout[item];
+    }
+
+    public int tags(int item) {
+        return layout[item + 1];
+    }
+
+    public int type(int item, int number) {
+        return item + ITEM_HEAD + NAME * number;
+    }
+
+    public int tag(int item, int number) {
+        return type(item, types(item) + number);
+    }
+
+    public int offset(int name) {
+        return layout[name];
+    }
+
+    public int length(int name) {
+        return layout[name + 1];
+    }
+
+    public int hash(int name) {
+        return layout[name + 2];
+    }
+
+    public String text(int name) {
+        return new String(bytes, offset(name), length(name), StandardCharsets.UTF_8);
+    }
+
+    boolean isSame(int name, int other) {
+        int from = offset(name);
+        int otherFrom = offset(other);
+        return hash(name) == hash(other)
+                && Arrays.equals(bytes, from, from + length(name), bytes, otherFrom, otherFrom + length(other));
+    }
+
+    /** Unlike in the model, a query with no items matches nothing here, as a limit's {@code returned} does. */
+    boolean anyItemMatches(int query, int event) {
+        for (int item = firstItem(query); item < end(query); item = next(item)) {
+            boolean matches = types(item) == 0 || isAmong(type(event, 0), type(item, 0), types(item));
+            for (int tag = 0; matches && tag < tags(item); tag++)
+                matches = isAmong(tag(item, tag), tag(event, 0), tags(event));
+            if (matches) return true;
+        }
+        return false;
+    }
+
+    boolean isAmong(int name, int firstName, int count) {
+        for (int i = 0; i < count; i++) {
+            if (isSame(name, firstName + NAME * i)) return true;
+        }
+        return false;
+    }
+
+    private int place(int member) {
+        return layout[layout.length - members + member];
+    }
+
+    private long number(int place) {
+        return (long) layout[place] << 32 | Integer.toUnsignedLong(layout[place + 1]);
+    }
+}

@@ -1,0 +1,2 @@
+/** An append as the bytes that it arrived in. It goes from the socket to the log in this form. */
+package io.kestrel.sequencer.flat;
