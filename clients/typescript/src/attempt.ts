@@ -1,14 +1,15 @@
 import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
-import type { Cluster, Node } from "./cluster.js";
+import type { Cluster } from "./cluster.js";
 import type { Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
+import { isOutranked, type Node } from "./homes.js";
 
 const FIRST_TIMEOUT_MILLIS = 2_000;
 const REVIEW_MILLIS = 200;
 
 /**
- * Sends a request once. It is given up as soon as a better node is known, as when the leader has frozen and another is
- * elected. Otherwise each retry may take twice as long as the last, so that a costly request gets its time in the end.
+ * Sends a request once. It is given up as soon as a better node is known, as when its own has frozen or is cut
+ * off. Otherwise each retry may take twice as long as the last, so that a costly request gets its time in the end.
  * @param reach the furthest position that a reply proves to be committed
  */
 export async function attempt<I extends DescMessage, O extends DescMessage>(
@@ -25,7 +26,7 @@ export async function attempt<I extends DescMessage, O extends DescMessage>(
   const stopListening = deadline.onAbort(call.cancel);
   const review = setInterval(() => {
     cluster.refresh(true);
-    if (deadline.passed || cluster.isOutranked(node, avoided)) call.cancel();
+    if (deadline.passed || isOutranked(cluster.nodes, node, avoided)) call.cancel();
   }, REVIEW_MILLIS);
   try {
     const reply = await call.reply;

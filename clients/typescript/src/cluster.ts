@@ -5,54 +5,17 @@ import type { Deadline } from "./deadline.js";
 import { Discovery } from "./discovery.js";
 import { InvalidError } from "./errors.js";
 import { Admin, NodeStatus_Role, type NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
+import { Node, type home } from "./homes.js";
 import { Pin } from "./pin.js";
 
 /** While all is well, statuses are refreshed this often, and only by calls. An idle client sends nothing. */
 const REFRESH_MILLIS = 2_000;
 const URGENT_REFRESH_MILLIS = 50;
 const STATUS_TIMEOUT_MILLIS = 5_000;
-/** A node that has owed its status for this long is used only if there is no other. */
-const SILENT_MILLIS = 750;
 /** Long enough for the client's own voters to answer, beside a stray address of another cluster. */
 const SUPPLANTED_MILLIS = 3_000;
 
-const UNUSABLE = 0;
-const LAST_RESORT = 1;
-const READY = 2;
-const LEADER = 3;
-
-export class Node {
-  /** Its latest status, unless the latest request for it failed. */
-  heard?: NodeStatus;
-  /** The same, if it is of the client's history. */
-  status?: NodeStatus;
-  /** Set if its latest answer turned the token away, or came from another history. */
-  denial?: InvalidError;
-  problem = "no answer";
-  askedAt = -Infinity;
-  /** It has neither answered nor failed yet. */
-  untried = true;
-  cancelAsking?: () => void;
-
-  constructor(
-    readonly address: string,
-    readonly connection: Connection,
-  ) {}
-
-  get silent(): boolean {
-    return this.cancelAsking !== undefined && performance.now() - this.askedAt > SILENT_MILLIS;
-  }
-
-  /** Higher is better. A deposed leader may not know it yet, so the later term wins. */
-  rank(avoided?: Node): number {
-    if (!this.status?.ready || !this.connection.connected) return UNUSABLE;
-    if (this.silent) return LAST_RESORT;
-    if (this === avoided) return LAST_RESORT + 0.5;
-    return this.status.role === NodeStatus_Role.LEADER ? LEADER + Number(this.status.term) : READY;
-  }
-}
-
-/** What the client knows of the cluster: its nodes and its leader. */
+/** What the client knows of the cluster: its nodes and their statuses. */
 export class Cluster {
   readonly pin: Pin;
 
@@ -76,6 +39,10 @@ export class Cluster {
     seeds.addresses.forEach((address) => this.#add(address));
   }
 
+  get nodes(): Node[] {
+    return [...this.#nodes.values()];
+  }
+
   /** A node is usable only once the history is pinned, so every call but Status carries it. */
   headers(pinned = true): Metadata {
     const headers = new Metadata();
@@ -90,19 +57,19 @@ export class Cluster {
   }
 
   /**
-   * Waits for a usable node, and gives the leader if `wantsLeader` and one is known. Undefined once the deadline passes.
+   * Waits until `pick` finds a usable node. Undefined once the deadline passes.
    * @throws InvalidError if the only nodes that answer turn the token away, or have another history
    */
-  async choose(deadline: Deadline, wantsLeader: boolean, avoided?: Node): Promise<Node | undefined> {
+  async choose(deadline: Deadline, pick: typeof home, avoided?: Node): Promise<Node | undefined> {
     const began = performance.now();
     for (let waits = 0; !deadline.passed; waits++) {
       if (this.#discovery) this.#review();
       this.throwIfSupplanted();
-      const node = this.#discovery ? undefined : this.#best(wantsLeader, avoided);
+      const node = this.#discovery ? undefined : pick(this.nodes, avoided);
       if (!node) this.#throwIfDenied(began);
-      this.refresh(!node || (wantsLeader && node.rank() < LEADER));
+      this.refresh(!node?.status?.leader);
       if (node) return node;
-      deadline.reason = [...this.#nodes.values()].map(({ address, problem }) => `${address}: ${problem}`).join("; ");
+      deadline.reason = this.nodes.map(({ address, problem }) => `${address}: ${problem}`).join("; ");
       await deadline.backOff(waits);
     }
     return undefined;
@@ -129,15 +96,16 @@ export class Cluster {
     node.problem = "it has another history";
   }
 
-  /** Whether an attempt that waits on this node would be better off elsewhere. */
-  isOutranked(node: Node, avoided?: Node): boolean {
-    return (this.#best(true, avoided)?.rank(avoided) ?? UNUSABLE) > node.rank(avoided);
+  /** A call got no final answer from this node. Later ones go elsewhere for a while, if there is a node as good. */
+  failed(node: Node): void {
+    node.noteFailure();
+    this.refresh(true);
   }
 
   /** Whether some usable node has more of the log than this. */
   isAhead(position: bigint, of: Node): boolean {
-    return [...this.#nodes.values()].some(
-      (node) => node !== of && node.rank() >= READY && (node.status!.head > position || this.pin.lastSeen > position),
+    return this.nodes.some(
+      (node) => node !== of && node.serves && (node.status!.head > position || this.pin.lastSeen > position),
     );
   }
 
@@ -154,18 +122,9 @@ export class Cluster {
     for (const node of this.#nodes.values()) this.#remove(node);
   }
 
-  /** Equals are drawn at random, which spreads subscriptions over the nodes. */
-  #best(wantsLeader: boolean, avoided?: Node): Node | undefined {
-    const nodes = [...this.#nodes.values()];
-    const ranks = nodes.map((node) => Math.min(node.rank(avoided), wantsLeader ? Infinity : READY));
-    const top = Math.max(LAST_RESORT, ...ranks);
-    const best = nodes.filter((_, index) => ranks[index] === top);
-    return best[Math.floor(Math.random() * best.length)];
-  }
-
   /** An older denial may be of an older token, and a node that has yet to answer may accept this one. */
   #throwIfDenied(since: number): void {
-    const nodes = [...this.#nodes.values()];
+    const nodes = this.nodes;
     if (nodes.some((node) => node.status || (node.cancelAsking && !node.silent))) return;
     const fresh = nodes.filter((node) => !node.cancelAsking && node.askedAt >= since);
     const denial = fresh.find((node) => node.denial)?.denial ?? (fresh.length > 0 && this.#wrongAddresses);
@@ -192,7 +151,7 @@ export class Cluster {
   }
 
   #noteIfSupplanted(): void {
-    const nodes = [...this.#nodes.values()];
+    const nodes = this.nodes;
     const denial = nodes.find((node) => node.denial?.code === "OTHER_HISTORY" && !this.#isStray(node))?.denial;
     const led = nodes.some(({ status }) => status?.ready && (status.leader || status.role === NodeStatus_Role.LEADER));
     const now = performance.now();
@@ -208,7 +167,7 @@ export class Cluster {
    */
   #isStray(foreign: Node): boolean {
     const votersOf = (status: NodeStatus) => status.members.filter((member) => member.voter);
-    const own = [...this.#nodes.values()]
+    const own = this.nodes
       .flatMap(({ status }) => status ?? [])
       .filter((status) => votersOf(status).some(({ id }) => id === status.node));
     const count = new Set(own.map(({ node }) => node)).size;
@@ -219,7 +178,7 @@ export class Cluster {
 
   /** Any status may change the client's history, and with it what every other one means. */
   #review(): void {
-    const nodes = [...this.#nodes.values()];
+    const nodes = this.nodes;
     const heard = new Map(nodes.flatMap((node) => (node.heard ? [[node.address, node.heard] as const] : [])));
     let own: NodeStatus[] = [];
     if (this.#discovery) {
@@ -261,7 +220,7 @@ export class Cluster {
   #learnMembers(node: Node, status: NodeStatus): void {
     const members = status.members.map((member) => member.grpcAddress);
     members.filter((address) => address !== "").forEach((address) => this.#add(address));
-    if (node.rank() >= LEADER && !members.includes("")) {
+    if (node.leads && !members.includes("")) {
       for (const other of this.#nodes.values()) {
         const isListed = [...members, ...this.seeds.addresses].includes(other.address);
         if (other.heard?.history !== status.history && !isListed) this.#remove(other);

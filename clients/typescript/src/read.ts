@@ -1,9 +1,10 @@
 import type { MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import { attempt } from "./attempt.js";
-import type { Cluster, Node } from "./cluster.js";
+import type { Cluster } from "./cluster.js";
 import { explain, type Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
+import { home, type Node } from "./homes.js";
 
 type Question = typeof wire.ReadSchema | typeof wire.LookUpSchema;
 type Answer = typeof wire.ReadResultSchema | typeof wire.KeyLookupSchema;
@@ -24,7 +25,7 @@ export async function ask<I extends Question, O extends Answer>(
   const reach = (reply: MessageShape<O>) => (reply as MessageShape<Answer>).head;
   let avoided: Node | undefined;
   for (let failures = 0; ; failures++) {
-    const node = await cluster.choose(deadline, true, avoided);
+    const node = await cluster.choose(deadline, home, avoided);
     if (!node) throw deadline.error();
     if (!forASubscription) cluster.pin.admitCall(madeIn, positions);
     try {
@@ -35,7 +36,7 @@ export async function ask<I extends Question, O extends Answer>(
       else if (invalid) throw invalid;
       deadline.reason = `${node.address}: ${message}`;
       avoided = node;
-      cluster.refresh(true);
+      cluster.failed(node);
       await deadline.backOff(failures, refused?.retryAfterMillis);
     }
   }

@@ -1,9 +1,10 @@
 import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
-import type { Cluster, Node } from "./cluster.js";
+import type { Cluster } from "./cluster.js";
 import { explain, type Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
+import { forStream, isSparedStreams, type Node } from "./homes.js";
 import { ask, beyond, remainder } from "./read.js";
 
 /** A healthy stream has a message at least each second. */
@@ -34,10 +35,11 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
   let deadline = source.deadline();
   let avoided: Node | undefined;
   for (let failures = 0; ; failures++) {
-    const node = await cluster.choose(deadline, false, avoided);
+    const node = await cluster.choose(deadline, forStream, avoided);
     if (node) {
       let reason = "it ended the stream";
       let pause = 0;
+      let leavesLeader = false;
       const { history } = cluster.pin;
       const stream = node.connection.stream(source.method, source.request(), cluster.headers());
       // Cancelling raises an error, also after the iterator has stopped listening.
@@ -45,7 +47,7 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
       const messages = stream[Symbol.asyncIterator]();
       const stopListening = deadline.onAbort(() => stream.cancel());
       try {
-        while (!deadline.aborted) {
+        while (!deadline.aborted && !leavesLeader) {
           // It runs only while a message is awaited, so a slow taker is not mistaken for a silent node.
           const patience = Math.min(
             SILENT_MILLIS * 2 ** Math.min(failures, 3),
@@ -63,6 +65,7 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
           yield next.value;
           failures = 0;
           deadline = source.deadline();
+          leavesLeader = !source.finite && isSparedStreams(cluster.nodes, node);
         }
       } catch (error) {
         if (error instanceof InvalidError) throw error;
@@ -75,9 +78,10 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
         stopListening();
         stream.cancel();
       }
+      if (leavesLeader) continue;
       deadline.reason = `${node.address}: ${reason}`;
       avoided = node;
-      cluster.refresh(true);
+      if (!deadline.aborted) cluster.failed(node);
       await deadline.backOff(failures, pause);
     }
     if (deadline.aborted || (deadline.passed && source.finite)) throw deadline.error();

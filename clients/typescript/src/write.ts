@@ -1,11 +1,12 @@
 import type { DescMessage, MessageInitShape } from "@bufbuild/protobuf";
 import { attempt } from "./attempt.js";
-import type { Cluster, Node } from "./cluster.js";
+import type { Cluster } from "./cluster.js";
 import { explain, type Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import * as decode from "./decode.js";
 import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
+import { home, type Node } from "./homes.js";
 import type { AbandonResult, AppendResult, Invalid } from "./model.js";
 
 const MOST_DATA_BYTES = 8 << 20;
@@ -58,7 +59,7 @@ async function settle<I extends DescMessage>(
   for (let failures = 0; ; failures++) {
     let node: Node | undefined;
     try {
-      node = await cluster.choose(deadline, true, avoided);
+      node = await cluster.choose(deadline, home, avoided);
       cluster.pin.admitCall(madeIn, positions);
     } catch (denial) {
       return turnedAway(denial as InvalidError);
@@ -95,15 +96,13 @@ async function settle<I extends DescMessage>(
       case "refused":
         deadline.reason = `${node.address}: ${answer.value.reason}`;
         pause = answer.value.retryAfterMillis;
-        // A leader that refuses is usually overloaded, and forwarding to it would add to that.
-        avoided = undefined;
         break;
       default:
         if (answer.case === "unknown") deadline.reason = `${node.address}: ${answer.value.reason}`;
         inDoubt = true;
-        avoided = node;
     }
-    cluster.refresh(true);
+    avoided = node;
+    cluster.failed(node);
     await deadline.backOff(failures, pause);
   }
 }

@@ -1,6 +1,5 @@
 """Which node to call, and what the client has learnt: the cluster and its members."""
 
-import math
 import random
 import threading
 import time
@@ -11,18 +10,19 @@ from google.protobuf.message import Message
 from . import _addresses
 from ._discovery import Discovery, statuses
 from ._errors import Invalid
+from ._homes import REVIEW_SECONDS, Homes
 from ._pin import Pin
 from ._proto import admin_pb2
 from ._steps import Budget, Call, Metadata, Setback, Steps
 
-# How often to ask who leads, and how long a node that has failed is not sought out as the leader.
-_REVIEW_SECONDS = 5.0
+# How long a node gets to say that it serves, while another is known to.
+_PROBE_SECONDS = 0.25
 # How long a node gets to say that the client's history is still there.
 _WITNESS_SECONDS = 1.0
 
 
 class Cluster:
-    """Sends every call to one node, which is the leader when it can be reached. Any other node passes appends on."""
+    """Sends every call to one node, its home, which is a voter when one can be reached."""
 
     def __init__(self, addresses: Iterable[str], history: str | None, token: str | Callable[[], str] | None) -> None:
         name, self._seeds = _addresses.parse(addresses)
@@ -30,11 +30,12 @@ class Cluster:
         self._discovery = None if history and not name else Discovery(name, self._seeds, history)
         self._token = token
         self._lock = threading.Lock()
-        self._failed_at = dict.fromkeys(self._seeds, -math.inf)
+        self._homes = Homes(self._seeds)
         self._silent_at: dict[str, float] = {}
         self._waited_for: dict[str, float] = {}
         self._current: str | None = None
         self._review_at = 0.0
+        self._ask_who_leads_at = 0.0
         self.pin = Pin(history)
         self.closed = False
 
@@ -45,8 +46,7 @@ class Cluster:
 
     def avoid(self, address: str) -> None:
         with self._lock:
-            if address in self._failed_at:
-                self._failed_at[address] = time.monotonic()
+            self._homes.note_failure(address)
             if self._current == address:
                 self._current = None
 
@@ -56,8 +56,8 @@ class Cluster:
             if self._current and time.monotonic() < self._review_at:
                 return self._current
             # Other calls carry on with the current node while this one reviews it.
-            self._review_at = time.monotonic() + _REVIEW_SECONDS
-            address = self._current or min(self._failed_at, key=lambda a: (self._failed_at[a], random.random()))
+            self._review_at = time.monotonic() + REVIEW_SECONDS
+            address = self._current or self._homes.next_to_try()
         if discovery := self._discovery:
             address, status, others = yield from discovery.find(self.metadata(None), budget)
             self.pin.follow(status)
@@ -71,16 +71,45 @@ class Cluster:
             # It may be cut off, and would then lag for ever. So it gets only this one call.
             self.avoid(address)
             return address
-        leader = next((member.grpc_address for member in status.members if member.id == status.leader), "")
-        if status.leader != status.node and self._failed_at.get(leader, math.inf) < time.monotonic() - _REVIEW_SECONDS:
-            try:
-                if (yield from self._status(leader, budget)).leader:
-                    address = leader
-            except (Setback, Invalid):
-                pass
+        with self._lock:
+            homes = self._homes.for_calls()
+        for home in homes:
+            if home == address or (yield from self._serves(home, budget)):
+                address = home
+                break
         with self._lock:
             self._current = address
         return address
+
+    def for_subscription(self, address: str, budget: Budget) -> Steps[str]:
+        """This node, unless it leads and two followers serve. A lone follower is needed for every commit too."""
+        with self._lock:
+            due = time.monotonic() >= self._ask_who_leads_at
+            if due:
+                self._ask_who_leads_at = time.monotonic() + REVIEW_SECONDS
+        if due:
+            yield from self._serves(address, budget)
+        with self._lock:
+            followers = self._homes.followers() if address == self._homes.leader else []
+        serving = []
+        for follower in followers if len(followers) > 1 else []:
+            if (yield from self._serves(follower, budget)):
+                serving.append(follower)
+        return random.choice(serving) if len(serving) > 1 else address
+
+    def _serves(self, address: str, budget: Budget) -> Steps[bool]:
+        """For a node that the caller can do without, so it gets little time."""
+        if not self._homes.serves(address):
+            started = time.monotonic()
+            try:
+                yield from self._status(address, Budget(min(_PROBE_SECONDS, budget.left() / 4)))
+            except (Setback, Invalid):
+                if time.monotonic() - started > _PROBE_SECONDS / 2:
+                    with self._lock:
+                        self._homes.note_absence(address)
+            if not self._homes.serves(address):
+                self.avoid(address)
+        return self._homes.serves(address)
 
     def call(self, address: str, method: str, request: Message, budget: Budget, history: str | None) -> Steps[bytes]:
         started = time.monotonic()
@@ -124,9 +153,9 @@ class Cluster:
         """Beside an address of another cluster the client's own voters are still there, if with no leader."""
         with self._lock:
             # A machine that was lost would otherwise use up the time of every call.
-            lately = time.monotonic() - _REVIEW_SECONDS
+            lately = time.monotonic() - REVIEW_SECONDS
             self._silent_at = {a: at for a, at in self._silent_at.items() if at > lately}
-            others = [a for a in self._failed_at if a != foreign and a not in self._silent_at]
+            others = [a for a in self._homes.known() if a != foreign and a not in self._silent_at]
             # Those that were silent before are asked together, since a short call cannot wait for each in turn.
             suspects = [a for a in others if a in self._waited_for]
             rounds = [[a] for a in others if a not in suspects] + ([suspects] if suspects else [])
@@ -187,8 +216,5 @@ class Cluster:
             advice = "Check the address; after a restore or a loss, drop every saved position and connect afresh"
             message = f"{address} has history {status.history}, not {self.pin.history}. {advice}"
             raise Invalid("OTHER_HISTORY", "history", message)
-        voters = [member.grpc_address for member in status.members if member.voter]
         with self._lock:
-            # Only a full list from a node that has a leader says who has left.
-            kept = self._seeds if status.leader and all(voters) else self._failed_at
-            self._failed_at = {a: self._failed_at.get(a, -math.inf) for a in [*kept, *voters] if a}
+            self._homes.learn(address, status)

@@ -44,6 +44,8 @@ class Subscription:
         warn_at = time.monotonic() + _WARN_AFTER_SECONDS
         while not self._cluster.closed:
             try:
+                if self._stream is not None:
+                    yield from self._leave_a_new_leader()
                 if self._stream is None:
                     yield from self._open()
                 return (yield from self._receive())
@@ -80,13 +82,19 @@ class Subscription:
 
     def _open(self) -> Steps[None]:
         self._note_progress()
-        self._address = yield from self._cluster.choose(Budget(math.inf, patience=self._patience))
+        budget = Budget(math.inf, patience=self._patience)
+        home = yield from self._cluster.choose(budget)
+        self._address = yield from self._cluster.for_subscription(home, budget)
         self._history = self._cluster.pin.admit_reader(self._history, self._through)
         yield from self._require_position_in_log()
         self._metadata = self._cluster.metadata(self._history)
         request = pb.SubscribeRequest(query=self._query, after=self._through)
         self._stream = yield Subscribe(self._address, request, self._metadata)
         self._note_progress()
+
+    def _leave_a_new_leader(self) -> Steps[None]:
+        if (yield from self._cluster.for_subscription(self._address, Budget(math.inf))) != self._address:
+            self.close()
 
     def _require_position_in_log(self) -> Steps[None]:
         """A node cannot tell a position that does not exist from one that it has yet to reach. A fresh read can."""

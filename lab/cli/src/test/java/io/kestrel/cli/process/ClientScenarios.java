@@ -26,9 +26,11 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -227,13 +229,55 @@ abstract class ClientScenarios extends HistoryScenarios {
     }
 
     @Scenario
-    void findsTheLeaderFromOneAddress() {
-        connectTo(cluster.nodes.followers().getFirst());
-        await("an append that goes straight to the leader", () -> {
-            Fault watch = cluster.proxy.once(NONE, fan);
-            client.append(sold(seat)).expect("committed");
-            return watch.nodes().contains(cluster.nodes.leader().id());
+    void clientsThatAreGivenOneAddressSpreadOverAllVoters() {
+        String given =
+                cluster.proxy.addressOf(cluster.nodes.followers().getFirst().id());
+        Set<String> homes = new HashSet<>();
+        await("a client at home on each voter", () -> {
+            try (DrivenClient another = new DrivenClient(newRunner())) {
+                another.connect(List.of(given)).expect("connected");
+                // The first calls may go to the node that answered first.
+                for (int i = 0; i < 20; i++) another.append(sold(seat)).expect("committed");
+                homes.add(nodeOfAnAppendBy(another));
+            }
+            return homes.size() == cluster.nodes.nodes().size();
         });
+    }
+
+    @Scenario
+    void leavesAHomeThatIsFrozenOrCutOff() {
+        connect();
+        for (Consumer<LocalNode> fails : List.<Consumer<LocalNode>>of(LocalNode::pause, cluster::isolate)) {
+            String home = nodeOfAnAppendBy(client);
+            fails.accept(cluster.nodes.node(home));
+            client.append(sold(seat)).expect("committed");
+            client.read(ofSeat).expect("events");
+            cluster.heal();
+        }
+        assertThat(cluster.log(ofSeat)).hasSize(4);
+    }
+
+    @Scenario
+    void aSubscriptionLeavesTheLeaderOnceTwoFollowersServe() {
+        cluster.proxy.reachOnly(cluster.nodes.leader().id());
+        connect();
+        committed(cluster.append(Append.of(sold(seat))));
+        Fault watch = cluster.proxy.always(NONE, fan);
+        Subscribed subscription = client.subscribe(ofFan, 0);
+        subscription.delivers(cluster.log(ofFan));
+
+        cluster.proxy.reachAll();
+        await(
+                "a subscription at a follower",
+                () -> !watch.nodes().getLast().equals(cluster.nodes.leader().id()));
+        committed(cluster.append(Append.of(sold(tag("seat:2")))));
+        subscription.delivers(cluster.log(ofFan));
+    }
+
+    private String nodeOfAnAppendBy(DrivenClient writer) {
+        Fault watch = cluster.proxy.once(NONE, fan);
+        writer.append(sold(seat)).expect("committed");
+        return watch.nodes().getFirst();
     }
 
     @Scenario

@@ -1,0 +1,82 @@
+"""Which voters a client would rather use. Its cluster's lock guards it."""
+
+import math
+import random
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+
+from ._proto.admin_pb2 import NodeStatus
+
+# How often to ask for a status, and how long a node is passed over once a call has failed there.
+REVIEW_SECONDS = 5.0
+# Asking after a lost machine holds up a call, so it is done seldom.
+_ABSENT_SECONDS = 30.0
+# With more voters than this, the others can spare the leader all calls.
+_FEW_VOTERS = 3
+
+
+class Homes:
+    """Each client ranks the nodes once, at random. So clients spread evenly, and again when a node has returned."""
+
+    def __init__(self, seeds: list[str]) -> None:
+        self._seeds = seeds
+        self._lots: defaultdict[str, float] = defaultdict(random.random)
+        self._failed_at = dict.fromkeys(seeds, -math.inf)
+        self._absent_at: dict[str, float] = {}
+        self._served_at: dict[str, float] = {}
+        self._voters: list[str] = []
+        self._term = ("", 0)
+        self.leader = ""
+
+    def known(self) -> list[str]:
+        return list(self._failed_at)
+
+    def next_to_try(self) -> str:
+        """The node whose last failure is the oldest, so that each gets its turn."""
+        return min(self._failed_at, key=lambda address: (self._failed_at[address], self._lots[address]))
+
+    def for_calls(self) -> list[str]:
+        return self._ranked(self._voters) if len(self._voters) <= _FEW_VOTERS else self.followers()
+
+    def followers(self) -> list[str]:
+        return self._ranked(voter for voter in self._voters if voter != self.leader)
+
+    def serves(self, address: str) -> bool:
+        """Whether it has lately been ready, with the latest leader, and has not failed since."""
+        return _is_within(self._served_at.get(address), REVIEW_SECONDS)
+
+    def note_failure(self, address: str) -> None:
+        self._served_at.pop(address, None)
+        if address in self._failed_at:
+            self._failed_at[address] = time.monotonic()
+
+    def note_absence(self, address: str) -> None:
+        self._absent_at[address] = time.monotonic()
+
+    def learn(self, address: str, status: NodeStatus) -> None:
+        """From a node that is ready, and of the client's history."""
+        voters = {member.id: member.grpc_address for member in status.members if member.voter}
+        # Only a full list from a node that has a leader says who has left.
+        kept = self._seeds if status.leader and all(voters.values()) else self._failed_at
+        self._failed_at = {a: self._failed_at.get(a, -math.inf) for a in [*kept, *voters.values()] if a}
+        history, term = self._term
+        if not status.leader or (status.history == history and status.term < term):
+            return
+        if history and (status.history, status.term) != self._term:
+            # Calls fail on every node during an election, which says nothing against any but the old leader.
+            self._failed_at |= {a: -math.inf for a in voters.values() if a and a != self.leader}
+        self._term = (status.history, status.term)
+        self._voters = [voter for voter in voters.values() if voter]
+        self.leader = voters.get(status.leader, "")
+        self._served_at[address] = time.monotonic()
+        self._absent_at.pop(address, None)
+
+    def _ranked(self, addresses: Iterable[str]) -> list[str]:
+        sound = (a for a in addresses if not _is_within(self._failed_at.get(a), REVIEW_SECONDS))
+        present = (a for a in sound if not _is_within(self._absent_at.get(a), _ABSENT_SECONDS))
+        return sorted(present, key=lambda address: self._lots[address])
+
+
+def _is_within(moment: float | None, seconds: float) -> bool:
+    return moment is not None and time.monotonic() - moment < seconds

@@ -1,0 +1,114 @@
+"""Which voter gets a client's calls and its subscriptions. The test plays the nodes, and the clock."""
+
+import time
+from collections import Counter
+from unittest.mock import Mock
+from uuid import uuid4
+
+import pytest
+
+import kestrel_client as k
+from kestrel_client._proto import store_pb2 as pb
+from kestrel_client._proto.admin_pb2 import Member, NodeStatus
+from kestrel_client._steps import Call, Receive, Setback, Sleep, Step, Subscribe
+
+HISTORY = str(uuid4())
+
+
+class Played(k.Client):
+    now = 1.0
+
+    def __init__(self, voters: int = 3) -> None:
+        super().__init__("n0:1")
+        self.voters = [f"n{n}:1" for n in range(voters)]
+        self.leader = "n0:1"
+        self.term = 1
+        self.frozen: set[str] = set()
+        self.refusals = 0
+        self.used = ""
+
+    def home(self) -> str:
+        self.append(k.Event("SeatSold"))
+        return self.used
+
+    def elect(self, leader: str) -> None:
+        self.leader = leader
+        self.term += 1
+
+    def _perform(self, step: Step) -> object:
+        if isinstance(step, Sleep):
+            return None
+        if isinstance(step, Subscribe):
+            self.used = step.address
+            return Mock(through=step.request.after)
+        if isinstance(step, Receive):
+            step.stream.through += 1
+            return pb.Delivery(through=step.stream.through).SerializeToString()
+        assert isinstance(step, Call)
+        if step.address in self.frozen:
+            Played.now += step.timeout
+            raise Setback("no answer")
+        if step.method.endswith("Status"):
+            members = [Member(id=voter, grpc_address=voter, voter=True) for voter in self.voters]
+            return NodeStatus(
+                node=step.address, leader=self.leader, term=self.term, ready=True, history=HISTORY, members=members
+            ).SerializeToString()
+        if self.refusals:
+            self.refusals -= 1
+            raise Setback("no leader", refused=True)
+        self.used = step.address
+        return pb.AppendResult(committed=pb.Committed(first=1, last=1)).SerializeToString()
+
+
+@pytest.fixture(autouse=True)
+def clock(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(time, "monotonic", lambda: Played.now)
+
+
+@pytest.mark.parametrize(("voters", "homes"), [(3, [0, 1, 2]), (5, [1, 2, 3, 4])])
+def test_clients_spread_evenly_and_spare_the_leader_of_more_than_three(voters: int, homes: list[int]) -> None:
+    clients = Counter(Played(voters).home() for _ in range(500 * len(homes)))
+    assert clients.keys() == {f"n{n}:1" for n in homes}
+    assert min(clients.values()) > 350
+
+
+def test_a_client_keeps_its_home_through_an_election_but_passes_over_the_old_leader_for_a_while() -> None:
+    client = Played()
+    home = client.home()
+    for leader in client.voters:
+        deposed = client.leader
+        client.elect(leader)
+        client.refusals = 1
+        assert (client.home() == home) == (home != deposed)
+        Played.now += 6
+        assert client.home() == home
+
+
+def test_a_frozen_home_is_left_in_a_second_costs_little_afterwards_and_is_returned_to() -> None:
+    client = Played()
+    home = client.home()
+    client.frozen = {home}
+    began = Played.now
+    assert client.home() != home
+    assert Played.now - began <= 1
+    for _ in range(60):
+        Played.now += 1
+        client.home()
+    assert Played.now - began <= 61.5
+
+    client.frozen = set()
+    Played.now += 31
+    assert client.home() == home
+
+
+def test_a_subscription_leaves_each_new_leader_without_a_gap_unless_a_follower_is_missing() -> None:
+    client = Played()
+    deliveries = client.deliveries()
+    for position in range(1, 10):
+        assert next(deliveries).through == position
+        assert client.used != client.leader
+        client.elect(client.used)
+        Played.now += 6
+    client.frozen = {next(voter for voter in client.voters if voter != client.leader)}
+    assert next(deliveries).through == 10
+    assert client.used == client.leader
