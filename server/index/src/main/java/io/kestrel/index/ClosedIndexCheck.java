@@ -2,7 +2,9 @@ package io.kestrel.index;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.keys.ClosedFilterCheck;
 import io.kestrel.index.memtable.LogDigest;
 import io.kestrel.index.rocks.IndexScrubber;
 import io.kestrel.index.rocks.RocksStore;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an index that is not in use: its checksums, and its contents against the log. It changes nothing. */
@@ -31,11 +34,25 @@ public final class ClosedIndexCheck {
         if (!problems.isEmpty() || !Files.exists(folder.resolve("CURRENT"))) return;
         try (var store = RocksStore.readOnly(folder, IndexOptions.SMALL);
                 ContentScan scan = ContentScan.of(store, _ -> false)) {
-            while (scan != null && !scan.isOver()) scan.step();
+            if (scan != null) readAll(store, scan);
             contents = scan;
             problems.addAll(TagAudit.ofClosed(folder, new IndexFiles(store, IndexOptions.SMALL)));
         } catch (DamagedIndexException damage) {
             problems.add(folder + ": " + damage.getMessage());
+        }
+    }
+
+    private void readAll(RocksStore store, ContentScan scan) {
+        IndexCheckpoint checkpoint =
+                store.get(IndexCheckpoint.key(), value -> IndexCheckpoint.decode(Objects.requireNonNull(value)));
+        try (var filter =
+                new ClosedFilterCheck(folder, checkpoint, Runtime.getRuntime().maxMemory())) {
+            scan.showNamesTo(filter::add);
+            try {
+                while (!scan.isOver()) scan.step();
+            } finally {
+                problems.addAll(filter.problems());
+            }
         }
     }
 

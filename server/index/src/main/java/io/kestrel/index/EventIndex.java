@@ -16,10 +16,10 @@ import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.flush.FileRewriter;
 import io.kestrel.index.flush.Flusher;
 import io.kestrel.index.flush.MemtableWriter;
+import io.kestrel.index.keys.KeyFilter;
 import io.kestrel.index.memtable.BatchNames;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.memtable.PreparedBatch;
-import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.query.LayeredView;
 import io.kestrel.index.query.WalkedBalances;
 import io.kestrel.index.rocks.CheckedMark;
@@ -48,6 +48,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,11 @@ import org.jspecify.annotations.Nullable;
  * earlier {@link #head()}, and the caller adds the rest again from the log.
  */
 public final class EventIndex implements AutoCloseable {
+    /** Added to the numbers of the filter's files, which keeps them apart from the others'. */
+    private static final long KEY_FILTER_FILES = 1L << 62;
+
     private final IndexStore database;
+    private final KeyFilter keyFilter;
     private final IndexFiles files;
     private final TagSummaries summaries;
     private final TypeCodes typeCodes;
@@ -81,17 +86,15 @@ public final class EventIndex implements AutoCloseable {
         var empty = new IndexCheckpoint(origin, 0, 0);
         IndexCheckpoint checkpoint = Objects.requireNonNullElse(stored, empty);
         this.typeCodes = files.typeCodes(checkpoint.typeCodesAssigned());
-        RecentKeyFilter horizon = stored == null
-                ? RecentKeyFilter.NO_FILES
-                : files.keysSince(checkpoint.head().timestampMillis(), options.horizonKeys());
         OptionalLong digest = stored == null
                 ? OptionalLong.of(0)
                 : database.get(ContentDigest.key(), value -> ContentDigest.decode(value, stored.head()));
         var flushed = new IndexHead(checkpoint.head(), checkpoint.closedKeys(), files.rules(), digest);
-        this.memory = new MemtableList(options, checkpoint, flushed, typeCodes, horizon, this::requireWritable);
+        this.memory = new MemtableList(options, checkpoint, flushed, typeCodes, this::requireWritable);
         if (files.rulesNeedStoringAgain()) memory.storeRulesAgain();
         this.summaries = new TagSummaries(database, files, options, empty, checkpoint);
-        this.derived = List.of(summaries);
+        this.keyFilter = new KeyFilter(database, options, checkpoint);
+        this.derived = List.of(keyFilter, summaries);
         this.flusher = new Flusher(
                 database,
                 files,
@@ -102,6 +105,7 @@ public final class EventIndex implements AutoCloseable {
                 log,
                 origin,
                 failure);
+        keyFilter.open();
     }
 
     /**
@@ -284,12 +288,14 @@ public final class EventIndex implements AutoCloseable {
     /** Blocks until the index has done the upkeep that it would do, more slowly, in its next quiet hours. */
     public void settle() {
         flusher.settle();
+        keyFilter.settle();
         summaries.settle();
     }
 
     /** The index as of its present head. */
     public IndexView view() {
-        return new LayeredView(memory.end(), originPosition, memory, files, summaries, typeCodes, walkedBalances);
+        return new LayeredView(
+                memory.end(), originPosition, memory, files, keyFilter, summaries, typeCodes, walkedBalances);
     }
 
     /** The position through which the files reach: what a restart would not have to replay. */
@@ -319,11 +325,15 @@ public final class EventIndex implements AutoCloseable {
 
     /** The first step of {@link #verify}: checks the list of files, and returns their numbers, oldest first. */
     public List<Long> verifyFileList() {
-        return database.verifyFileList();
+        return Stream.concat(
+                        database.verifyFileList().stream(),
+                        keyFilter.fileNumbers().stream().map(number -> KEY_FILTER_FILES + number))
+                .toList();
     }
 
     /** A further step of {@link #verify}. Returns the bytes read, which are none if the file has been compacted away. */
     public long verifyFile(long number) {
+        if (number >= KEY_FILTER_FILES) return keyFilter.scrub(number - KEY_FILTER_FILES);
         return database.verifyFile(number);
     }
 
@@ -346,7 +356,9 @@ public final class EventIndex implements AutoCloseable {
 
     /** @param isTheLogsFault is told by how much the index misses the log's digest, if it does, and may excuse that */
     public @Nullable ContentScan scanContents(LongPredicate isTheLogsFault) {
-        return ContentScan.of(database, isTheLogsFault);
+        ContentScan scan = ContentScan.of(database, isTheLogsFault);
+        if (scan != null) scan.showNamesTo(keyFilter::requireHeld);
+        return scan;
     }
 
     /**
@@ -393,6 +405,10 @@ public final class EventIndex implements AutoCloseable {
 
     public TagSummaries summaries() {
         return summaries;
+    }
+
+    public KeyFilter keyFilter() {
+        return keyFilter;
     }
 
     public Flusher flusher() {

@@ -52,7 +52,7 @@ class LongLogTest {
     }
 
     @Test
-    void anIndexThatNobodyAsksStillAsksItsFilesAndTheFiltersOfItsNewKeys() {
+    void anIndexThatNobodyAsksStillAsksItsFiles() {
         try (var index = EventIndex.open(folder, OPTIONS, () -> ALL)) {
             index.add(history.append("first", Event.of("Sold", "seat:1")));
         }
@@ -66,8 +66,6 @@ class LongLogTest {
         try (var index = EventIndex.openWithoutFlushing(watched, OPTIONS, () -> ALL, ChainHead.EMPTY)) {
             index.flusher().start();
             Waiting.until("the file has been asked", () -> isAskedBeside(asked, Name.tag("seat:1")));
-            index.add(history.append("second", Event.of("Sold", "seat:2")));
-            Waiting.until("the key's filters have been asked", () -> isAskedBeside(asked, Name.key("second")));
         }
     }
 

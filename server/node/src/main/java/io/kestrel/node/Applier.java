@@ -56,7 +56,10 @@ record Applier(
 
     @Override
     public boolean canServeAppends() {
-        return state.readiness().couldLead();
+        // The first build of the filter is not waited for: it may take hours, and on all voters at once.
+        return state.readiness().couldLead()
+                && !(state.indexer().index() instanceof EventIndex index
+                        && index.keyFilter().isLoading());
     }
 
     @Override

@@ -51,6 +51,9 @@ enum FileKind {
     INDEX_MANIFEST(Worth.NEEDED, "index/MANIFEST-[0-9]+"),
     INDEX_TABLE(Worth.NEEDED, "index/[0-9]+\\.sst"),
     INDEX_TAGS(Worth.OPTIONAL, "index/[0-9a-f-]+[.]tags"),
+    INDEX_KEYS_MANIFEST(Worth.OPTIONAL, "index/keys/manifest"),
+    INDEX_KEYS_PAGE(Worth.OPTIONAL, "index/keys/[0-9]+[.]page"),
+    INDEX_KEYS_JOURNAL(Worth.OPTIONAL, "index/keys/[0-9]+[.]journal"),
     INDEX_IDENTITY(Worth.NONE, "index/IDENTITY"),
     INDEX_OPTIONS(Worth.NONE, "index/OPTIONS-[0-9]+"),
     INDEX_EXCUSED(Worth.NONE, "index/excused"),
@@ -61,11 +64,11 @@ enum FileKind {
     INDEX_WRITE_AHEAD_LOG(Worth.NONE, "index/[0-9]+\\.log"),
     INDEX_DIARY(Worth.NONE, "index/LOG(\\.old\\..*)?"),
 
-    DRAFT(Worth.NONE, "(log/)?[^/]+\\.new"),
+    DRAFT(Worth.NONE, "(log/|index/keys/)?[^/]+\\.new"),
     STAGED(
             Worth.NONE,
             "(log[./]incoming|index\\.(incoming|exports|archiving|deleted)|index/staging)/.*|index/.*\\.dbtmp|index/.*[.]tags[.]new"),
-    EVIDENCE(Worth.NONE, "(cut|damaged|log/damaged|index\\.damaged)/.*|index/.*[.]tags[.]damaged");
+    EVIDENCE(Worth.NONE, "(cut|damaged|log/damaged|index/keys/damaged|index\\.damaged)/.*|index/.*[.]tags[.]damaged");
 
     enum Worth {
         /** Damage must be reported, kept and healed, and so must its absence. */

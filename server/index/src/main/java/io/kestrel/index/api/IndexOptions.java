@@ -175,11 +175,6 @@ public record IndexOptions(
         return Math.min(Math.max(2 * cacheBytes, 8 * MIB), mostFileBytes);
     }
 
-    /** How many keys from the future a {@code RecentKeyFilter} lists. */
-    public int horizonKeys() {
-        return Math.clamp(memoryBytes >> 12, 64, 1 << 16);
-    }
-
     /** For the memtables that are being written or flushed, and those that are kept afterwards. */
     public long allMemtablesBytes() {
         return Math.min(memoryBytes / 16 * 9, 752 * MIB);

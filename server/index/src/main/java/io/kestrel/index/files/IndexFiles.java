@@ -7,14 +7,12 @@ import io.kestrel.index.api.KeyState;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.IndexCheckpoint;
-import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.encoding.TailCompactionMark;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.index.memtable.Layers;
-import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.IndexStore.Cache;
 import io.kestrel.index.rocks.OutdatedFiles;
@@ -27,7 +25,6 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,17 +226,6 @@ public final class IndexFiles {
     public @Nullable TailCompactionMark sweepMark() {
         byte[] value = read(TailCompactionMark.key());
         return value.length == 0 ? null : TailCompactionMark.decode(value);
-    }
-
-    /** Looks at what the files hold now of the keys made at or after a time. */
-    public RecentKeyFilter keysSince(long millis, int maxKeys) {
-        return database.scan(KeyNames.firstAt(millis), Cache.FILL, keys -> {
-            LongStream.Builder hashes = LongStream.builder();
-            for (int n = 0; n < maxKeys && keys.key() instanceof byte[] key; n++, keys.next())
-                hashes.add(new Name(key).hash);
-            long until = keys.key() instanceof byte[] next ? KeyNames.time(next, 0) : Long.MAX_VALUE;
-            return new RecentKeyFilter(millis, until, hashes.build().sorted().toArray());
-        });
     }
 
     public @Nullable IndexCheckpoint checkpoint() {

@@ -2,7 +2,6 @@ package io.kestrel.index.flush;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.encoding.Name;
-import io.kestrel.index.encoding.NameTable;
 import io.kestrel.index.rocks.IndexStore;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -14,33 +13,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings the files' filters into the cache before a client needs them, by asking for names that do not exist. After a start
- * it asks each file once, which opens it. After each flush it asks beside a few of the new keys: only a leader looks keys up,
- * and a follower would otherwise take over with none of their filters. Only the flusher's thread uses it.
+ * it asks each file once, which opens it. Only the flusher's thread uses it.
  */
 final class FilterWarmer {
     private static final Logger LOG = LoggerFactory.getLogger(FilterWarmer.class);
-    private static final int KEYS_PER_PROBE = 32;
 
     private final IndexStore database;
     private final Deque<byte[]> unopened = new ArrayDeque<>();
-    private final Deque<byte[]> recentKeys = new ArrayDeque<>();
     private boolean listed;
 
     FilterWarmer(IndexStore database) {
         this.database = database;
     }
 
-    /** Takes a sample of a flush's keys, in place of what is left of the last. */
-    void follow(NameTable keys) {
-        recentKeys.clear();
-        for (int number = 0; number < keys.size(); number += KEYS_PER_PROBE) {
-            byte[] name = keys.name(number);
-            if (hasUsefulFilter(name)) recentKeys.add(name);
-        }
-    }
-
     boolean hasWork() {
-        return !listed || !unopened.isEmpty() || !recentKeys.isEmpty();
+        return !listed || !unopened.isEmpty();
     }
 
     void workFor(Duration time) {
@@ -48,7 +35,7 @@ final class FilterWarmer {
         try {
             if (!listed) listFiles();
             while (hasWork() && System.nanoTime() - start < time.toNanos()) {
-                byte[] name = unopened.isEmpty() ? recentKeys.remove() : unopened.remove();
+                byte[] name = unopened.remove();
                 // The name itself would be found in the newest run, and the older ones would not be asked.
                 database.get(Arrays.copyOf(name, name.length + 1), _ -> true);
             }

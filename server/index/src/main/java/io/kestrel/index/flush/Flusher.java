@@ -5,13 +5,11 @@ import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.SyncedLog;
 import io.kestrel.index.derived.DerivedStructure;
 import io.kestrel.index.encoding.IndexCheckpoint;
-import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.files.FlushRateLimiter;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.ImmutableMemtable;
 import io.kestrel.index.memtable.Memtable;
 import io.kestrel.index.memtable.MemtableList;
-import io.kestrel.index.memtable.RecentKeyFilter;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.RocksErrors;
 import io.kestrel.log.batch.ChainHead;
@@ -27,7 +25,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -41,7 +38,6 @@ public final class Flusher {
     private static final Duration RETRY_WAIT = Duration.ofMillis(500);
 
     private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(2);
-    private static final int KEY_TIME_SAMPLE = 255;
 
     private static final Duration LOADING_WAIT = Duration.ofMillis(20);
 
@@ -59,7 +55,6 @@ public final class Flusher {
     private final FilterWarmer warmer;
     private final CompactionRateLimiter pace;
     private final long fullMemtableBytes;
-    private final int horizonKeys;
     private final ChainHead origin;
     private final SyncedLog log;
     private final CompletableFuture<UncheckedIOException> failure;
@@ -68,7 +63,6 @@ public final class Flusher {
 
     private boolean ingestInDoubt;
     private boolean failing;
-    private long horizonMillis;
     private long nextSweepNanos = System.nanoTime();
     private volatile boolean settling;
     private volatile boolean sweepsWait;
@@ -97,9 +91,7 @@ public final class Flusher {
         this.warmer = new FilterWarmer(database);
         this.pace = new CompactionRateLimiter(options.compactionBytesPerSecond(), System.nanoTime());
         this.fullMemtableBytes = options.memtableBytes() / 2;
-        this.horizonKeys = options.horizonKeys();
         this.log = log;
-        this.horizonMillis = Math.max(0, memory.layers().keyHorizon().fromMillis());
     }
 
     public void start() {
@@ -166,14 +158,11 @@ public final class Flusher {
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }
-            // This read may fail and be retried, so it comes before the summaries, which must count each memtable once.
-            RecentKeyFilter horizon = horizonAfter(frozen.memtable());
             for (DerivedStructure structure : derived) structure.afterIngest(frozen, spread);
-            memory.flushed(horizon);
+            memory.flushed();
             sweepsWait = false;
             if (frozen.memtable().usedBytes() >= fullMemtableBytes) pace.onFullMemtable(System.nanoTime());
             ingestInDoubt = false;
-            warmer.follow(frozen.memtable().keys);
             return true;
         });
     }
@@ -264,19 +253,6 @@ public final class Flusher {
             }
             return reached;
         });
-    }
-
-    private RecentKeyFilter horizonAfter(Memtable memtable) {
-        // The median of the memtable's last keys is "now" by the clients' clocks, whatever ours says and a few of
-        // theirs
-        // say.
-        long[] times = IntStream.range(Math.max(0, memtable.keys.size() - KEY_TIME_SAMPLE), memtable.keys.size())
-                .mapToLong(number -> KeyNames.time(memtable.keys.name(number), 0))
-                .filter(time -> time != KeyNames.NO_TIME)
-                .sorted()
-                .toArray();
-        if (times.length > 0) horizonMillis = times[(times.length - 1) / 2];
-        return files.keysSince(horizonMillis, horizonKeys);
     }
 
     private void giveWayToCompaction() {

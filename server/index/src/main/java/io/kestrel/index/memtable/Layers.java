@@ -11,9 +11,8 @@ import java.util.stream.Stream;
  * overlap, and asks the files up to it and the memtables beyond it; so nothing is missed or counted twice.
  *
  * @param memtables oldest first; the last is being written
- * @param keyHorizon speaks of the keys at or before {@link #memoryStart()}
  */
-public record Layers(List<Memtable> memtables, long flushedThrough, RecentKeyFilter keyHorizon) {
+public record Layers(List<Memtable> memtables, long flushedThrough) {
     public long memoryStart() {
         return memtables.getFirst().after;
     }
@@ -30,19 +29,19 @@ public record Layers(List<Memtable> memtables, long flushedThrough, RecentKeyFil
     }
 
     Layers withNewMemtable(Memtable memtable) {
-        return new Layers(Stream.concat(memtables.stream(), Stream.of(memtable)).toList(), flushedThrough, keyHorizon);
+        return new Layers(Stream.concat(memtables.stream(), Stream.of(memtable)).toList(), flushedThrough);
     }
 
     Layers withFlushedThrough(long position) {
-        return new Layers(memtables, position, keyHorizon);
+        return new Layers(memtables, position);
     }
 
-    Layers withoutOldestMemtable(RecentKeyFilter newHorizon) {
+    Layers withoutOldestMemtable() {
         check(
                 endOf(0) <= flushedThrough,
                 "the memtable that ends at %d is needed: the files end at %d",
                 endOf(0),
                 flushedThrough);
-        return new Layers(List.copyOf(memtables.subList(1, memtables.size())), flushedThrough, newHorizon);
+        return new Layers(List.copyOf(memtables.subList(1, memtables.size())), flushedThrough);
     }
 }

@@ -41,8 +41,6 @@ public final class MemtableList {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
     private final Deque<ImmutableMemtable> unflushed = new ArrayDeque<>();
-    /** For each flushed memtable still in memory, oldest first: the horizon that applies once it is dropped. */
-    private final Deque<RecentKeyFilter> horizons = new ArrayDeque<>();
 
     private Memtable active;
     private ChainHead activeAfter;
@@ -62,7 +60,6 @@ public final class MemtableList {
             IndexCheckpoint checkpoint,
             IndexHead flushed,
             TypeCodes typeCodes,
-            RecentKeyFilter horizon,
             Runnable requireSound) {
         this.options = options;
         this.typeCodes = typeCodes;
@@ -74,7 +71,7 @@ public final class MemtableList {
         this.begun = checkpoint.begun();
         this.flushedCheckpoint = checkpoint;
         this.active = new Memtable(checkpoint.through());
-        this.layers = new Layers(List.of(active), checkpoint.through(), horizon);
+        this.layers = new Layers(List.of(active), checkpoint.through());
     }
 
     /** Has the next flush write the rules, changed or not. Call it before the first batch. */
@@ -247,13 +244,12 @@ public final class MemtableList {
     }
 
     /** The memtable that {@link #nextToFlush} gave is now in the files, and readers of the files can see it. */
-    public void flushed(RecentKeyFilter horizon) {
+    public void flushed() {
         lock.lock();
         try {
             flushedCheckpoint = unflushed.remove().checkpoint();
             layers = layers.withFlushedThrough(flushedCheckpoint.through());
             toFlush = unflushed.size();
-            horizons.add(horizon);
             dropFlushedMemtables();
             changed.signalAll();
         } finally {
@@ -262,9 +258,9 @@ public final class MemtableList {
     }
 
     private void dropFlushedMemtables() {
-        while (!horizons.isEmpty()
+        while (layers.memtables().size() > unflushed.size() + 1
                 && (layers.memtables().size() > MAX_MEMTABLES || heapBytes() > options.allMemtablesBytes())) {
-            layers = layers.withoutOldestMemtable(horizons.remove());
+            layers = layers.withoutOldestMemtable();
         }
     }
 

@@ -9,6 +9,7 @@ import io.kestrel.index.api.TagSummary.Outcome;
 import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.keys.KeyFilter;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.query.Cursor.Walk;
 import io.kestrel.index.tags.TagSummaries;
@@ -23,6 +24,7 @@ public record LayeredView(
         long originPosition,
         MemtableList memory,
         IndexFiles files,
+        KeyFilter keyFilter,
         TagSummaries summaries,
         TypeCodes typeCodes,
         WalkedBalances walked)
@@ -127,13 +129,14 @@ public record LayeredView(
     @Override
     public @Nullable KeyState lookUp(byte[] utf8, int offset, int length) {
         memory.requireUsable();
-        KeyState state = KeySearch.find(utf8, offset, length, memory.layers(), files);
+        KeyState state = KeySearch.find(utf8, offset, length, memory.layers(), keyFilter, files);
         return state instanceof KeyRange range && range.last() > head() ? null : state;
     }
 
     @Override
     public IndexView withoutFileReads() {
-        return new LayeredView(end, originPosition, memory, files.cachesOnly(), summaries, typeCodes, walked);
+        return new LayeredView(
+                end, originPosition, memory, files.cachesOnly(), keyFilter, summaries, typeCodes, walked);
     }
 
     @Override
