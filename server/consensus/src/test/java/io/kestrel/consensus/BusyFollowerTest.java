@@ -11,6 +11,7 @@ import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.disks.FaultyDisk;
+import io.kestrel.disks.Noise;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
@@ -117,7 +118,7 @@ class BusyFollowerTest {
                 ChainHead head = follower.log().head();
                 for (int taken = 0; taken < OFFERED; taken++) {
                     LogPoint last = follower.raft().lastEntry();
-                    Event event = Event.of("Large").withData(Data.wrap(new byte[ENTRY_BYTES]));
+                    Event event = Event.of("Large").withData(Data.wrap(Noise.bytes(0, ENTRY_BYTES)));
                     Batch batch = Batch.seal(head, term, 1, List.of(EncodedAppend.of("key-" + taken, List.of(event))));
                     byte[] request = AppendEntriesRequest.newBuilder()
                             .setGroupId("g")

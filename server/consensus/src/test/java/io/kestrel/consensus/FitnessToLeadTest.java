@@ -3,8 +3,10 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.disks.Noise;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -131,7 +133,7 @@ class FitnessToLeadTest {
         try (var cluster = patient.startAndFound()) {
             TestNode leader = cluster.leader();
             long term = leader.applied().leaderTerm;
-            Event large = Event.of("large").withData("x".repeat(100_000));
+            Event large = Event.of("large").withData(Data.wrap(Noise.bytes(0, 100_000)));
             cluster.wires.dropLargePacketsFrom(leader.address);
 
             Batch batch =

@@ -86,13 +86,6 @@ public final class EventPack extends PackedEvents {
             add(batch.blockAt(position), position);
         }
 
-        /** Adds nothing, and returns false, if reading the event might mean waiting for the disk. */
-        public boolean addIfCached(SegmentLog log, long position) {
-            EventBlock block = log.cachedBlockAt(position);
-            if (block != null) add(block, position);
-            return block != null;
-        }
-
         public void add(EventBlock block, long position) {
             int length = Long.BYTES + block.length(position);
             if (size == positions.length) expect(size + 1, mostBytes - sizeBytes());

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CancellationException;
@@ -60,6 +61,24 @@ public final class SegmentCompressor {
         int count = all.size() - 1;
         while (count > 0 && all.get(count).firstIndex() - 1 > index) count--;
         return all.subList(0, count);
+    }
+
+    /** Whether there is little to gain: it is in the compressed form, or holds mostly compressed batches or random data. */
+    public boolean isCompact(Segment segment, LongConsumer onBytesRead) throws IOException {
+        try (var file = SegmentFile.open(segment.file(catalog.directory))) {
+            return file.isCompressed()
+                    || !CompressedFileWriter.wouldShrink(
+                            (offset, length) -> {
+                                onBytesRead.accept(length);
+                                byte[] bytes = new byte[length];
+                                return Arrays.copyOf(bytes, file.read(offset, bytes, 0));
+                            },
+                            file.size());
+        } catch (IOException e) {
+            // An attempt to compress it reports the damage.
+            if (e instanceof NoSuchFileException || Disk.isUnreadable(e)) return false;
+            throw e;
+        }
     }
 
     /**

@@ -6,6 +6,7 @@ import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.EventBlock;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.compress.ZstdFrames;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.PendingReads;
 import io.kestrel.log.read.BatchCursor;
@@ -92,7 +93,7 @@ public final class SegmentLog implements AutoCloseable {
         reader.digestResolver.confirmTheFile();
         anchor = new LogAnchor(catalog, reader);
         writer = new LogWriter(catalog, reader, options, mark, reserve, hiddenEnd, tail.endOffset, tail.leavesItsEnd);
-        repair = new LogRepair(catalog, reader, writer, damage, options.segmentBytes());
+        repair = new LogRepair(catalog, reader, writer, damage, options);
 
         compressor = new SegmentCompressor(catalog, reader, damage, repair);
         upkeep = Thread.ofPlatform().daemon().name("log-upkeep").unstarted(this::keepUpUntilClosed);
@@ -100,6 +101,8 @@ public final class SegmentLog implements AutoCloseable {
 
     /** Opens or creates the log. Only its last segment is read. */
     public static SegmentLog open(Path directory, LogOptions options) {
+        // Now, since a disk that has filled up may have no room for it when the first block is read.
+        ZstdFrames.loadLibrary();
         SegmentLog log = openUnwatched(directory, options);
         log.upkeep.start();
         return log;

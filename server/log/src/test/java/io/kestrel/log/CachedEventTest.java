@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.EventBlock;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.NonBlockingFile;
 import io.kestrel.log.segment.LogOptions;
@@ -22,9 +23,17 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reads that an event loop makes. They need real files, and may always say "not now", but never anything wrong. */
+@ParameterizedClass(name = "format {0}")
+@ValueSource(ints = {3, 4})
 class CachedEventTest {
+    @Parameter
+    int format;
+
     private static final int EVENTS = 200;
     private static final LogOptions OPTIONS = LogOptions.tiny();
 
@@ -91,16 +100,16 @@ class CachedEventTest {
         }
     }
 
-    private static SegmentLog logOf(Path folder, String word) {
+    private SegmentLog logOf(Path folder, String word) {
         var log = SegmentLog.openUnwatched(folder, OPTIONS);
         append(log, word);
         return log;
     }
 
-    private static void append(SegmentLog log, String word) {
+    private void append(SegmentLog log, String word) {
         for (long index = 1; index <= EVENTS; index++) {
             var append = EncodedAppend.of("key", List.of(Event.of("Sold").withData(word)));
-            Batch batch = Batch.seal(log.head(), 1, index, List.of(append));
+            Batch batch = Batch.seal(log.head(), 1, index, List.of(append), List.of(), format);
             log.append(List.of(new LogEntry(index, 1, LogEntry.Kind.BATCH, batch.bytes())));
         }
     }
@@ -113,9 +122,8 @@ class CachedEventTest {
     private static List<String> cached(SegmentLog log) {
         List<String> words = new ArrayList<>();
         for (long position = 1; position <= EVENTS; position++) {
-            var pack = new EventPack.Builder();
-            if (pack.addIfCached(log, position))
-                words.add(pack.build().getFirst().event().data().asText());
+            if (log.cachedBlockAt(position) instanceof EventBlock block)
+                words.add(block.event(position).event().data().asText());
         }
         return words;
     }

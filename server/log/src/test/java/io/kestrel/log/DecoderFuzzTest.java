@@ -22,6 +22,8 @@ import java.util.NoSuchElementException;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Mutates bytes behind their checksums, so that the decoders themselves meet the nonsense. */
 class DecoderFuzzTest {
@@ -29,13 +31,20 @@ class DecoderFuzzTest {
 
     private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 0));
 
-    @Test
-    void aBatchDecodesOrIsCalledMalformed() {
+    @ParameterizedTest
+    @CsvSource({"3, 1", "4, 1", "4, 700"})
+    void aBatchDecodesOrIsCalledMalformed(int format, int keyRepeats) {
         int decoded = 0;
         int rounds = 100_000;
         for (int round = 0; round < rounds; round++) {
             List<Event> events = List.of(ExpectedLog.randomEvent(random), ExpectedLog.randomEvent(random));
-            byte[] bytes = Batch.seal(ChainHead.EMPTY, 1, 1, List.of(EncodedAppend.of("key", events)))
+            byte[] bytes = Batch.seal(
+                            ChainHead.EMPTY,
+                            1,
+                            1,
+                            List.of(EncodedAppend.of("key".repeat(keyRepeats), events)),
+                            List.of(),
+                            format)
                     .bytes();
             for (int left = 1 + random.nextInt(3); left > 0; left--) mutate(bytes, 0, bytes.length);
             try {

@@ -7,6 +7,7 @@ import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.EntryLink;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
@@ -22,6 +23,7 @@ import io.kestrel.model.StoredEvent;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -188,23 +190,35 @@ final class ExpectedLog {
     }
 
     private void addBatch(ChainHead previous) {
+        // The layouts alternate, so that every segment has both. This draws nothing.
+        int format = entries.size() % 3 == 0 ? EntryFormat.COMPRESSED_BATCHES - 1 : EntryFormat.COMPRESSED_BATCHES;
         List<Event> added = new ArrayList<>();
         List<EncodedAppend> appends = new ArrayList<>();
         List<ControlRecord> records = controlRecords ? randomRecords() : List.of();
         for (int left = batchesLeftWithoutEvents > 0 ? 0 : 1 + random.nextInt(2); left > 0; left--) {
             List<Event> some = Stream.generate(() -> randomEvent(random))
                     .limit(1 + random.nextInt(2))
+                    .map(event -> padded(event, format))
                     .toList();
             appends.add(EncodedAppend.of("key-" + random.nextLong(), some));
             added.addAll(some);
         }
-        Batch batch = Batch.seal(previous, term, random.nextLong(1000) + 100L * entries.size(), appends, records);
+        Batch batch =
+                Batch.seal(previous, term, random.nextLong(1000) + 100L * entries.size(), appends, records, format);
         boolean chains = previous.equals(head());
         for (int i = 0; chains && i < added.size(); i++) {
             events.add(
                     new StoredEvent(Position.of(previous.position() + 1 + i), batch.timestampMillis(), added.get(i)));
         }
         add(LogEntry.Kind.BATCH, batch.bytes(), chains ? batch.head() : head());
+    }
+
+    /** Makes some batches large enough to be compressed, and some events large enough for a block each. */
+    private Event padded(Event event, int format) {
+        if (format < EntryFormat.COMPRESSED_BATCHES || entries.size() % 2 == 0) return event;
+        int zeros = entries.size() % 5 == 0 ? 13_000 : 2_048;
+        return event.withData(
+                Data.wrap(Arrays.copyOf(event.data().sharedArray(), event.data().size() + zeros)));
     }
 
     private List<ControlRecord> randomRecords() {

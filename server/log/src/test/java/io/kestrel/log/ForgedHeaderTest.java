@@ -29,9 +29,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The data of an event is a record's header, made for the offset at which it lies. The real header is then damaged. */
+@ParameterizedClass(name = "format {0}")
+@ValueSource(ints = {3, 4})
 class ForgedHeaderTest {
+    @Parameter
+    int format;
+
     private static final LogOptions OPTIONS = LogOptions.tiny();
     private static final Segment FIRST = new Segment(1, 1);
     private static final int VERSION_AT = 5;
@@ -233,12 +241,13 @@ class ForgedHeaderTest {
         return entriesWith(inIndex, data.array());
     }
 
-    private static List<LogEntry> entriesWith(long inIndex, byte[] data) {
+    private List<LogEntry> entriesWith(long inIndex, byte[] data) {
         List<LogEntry> entries = new ArrayList<>();
         ChainHead head = ChainHead.EMPTY;
         for (long index = 1; index <= 4; index++) {
             Event event = Event.of("Sold").withData(Data.wrap(index == inIndex ? data : new byte[1]));
-            Batch batch = Batch.seal(head, 1, index, List.of(EncodedAppend.of("key", List.of(event))));
+            Batch batch =
+                    Batch.seal(head, 1, index, List.of(EncodedAppend.of("key", List.of(event))), List.of(), format);
             entries.add(new LogEntry(index, 1, LogEntry.Kind.BATCH, batch.bytes()));
             head = batch.head();
         }

@@ -26,14 +26,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * As {@link ForgedHeaderTest}, where the entry chain has begun or is about to. The forgery has the best link that a client could
  * work out, and ends where its real record does. Then the starts of any of the records are wiped.
  */
+@ParameterizedClass(name = "format {0}")
+@ValueSource(ints = {3, 4})
 class ForgedLinkTest {
+    @Parameter
+    int format;
+
     private static final LogOptions OPTIONS = LogOptions.tiny().withSegmentBytes(1 << 20);
     private static final Segment FIRST = new Segment(1, 1);
     private static final int ENTRIES = 6;
@@ -87,7 +95,7 @@ class ForgedLinkTest {
         }
     }
 
-    private static List<LogRecord> withAForgery(int firstLinked, int holder, int claimed, boolean hasALink)
+    private List<LogRecord> withAForgery(int firstLinked, int holder, int claimed, boolean hasALink)
             throws IOException {
         List<LogRecord> probed = records(firstLinked, holder, PROBE.getBytes(StandardCharsets.ISO_8859_1));
         Path file = FIRST.file(write(new MemoryDisk(new SplittableRandom(1)), probed));
@@ -101,12 +109,13 @@ class ForgedLinkTest {
         return records(firstLinked, holder, Arrays.copyOf(forged, PROBE.length()));
     }
 
-    private static List<LogRecord> records(int firstLinked, int holder, byte[] data) {
+    private List<LogRecord> records(int firstLinked, int holder, byte[] data) {
         List<LogRecord> records = new ArrayList<>();
         var last = new Fingerprint(0, 0, ChainHead.EMPTY);
         for (int index = 1; index <= ENTRIES; index++) {
             Event event = Event.of("Sold").withData(Data.wrap(index == holder ? data : new byte[1]));
-            Batch batch = Batch.seal(last.chain(), 1, index, List.of(EncodedAppend.of("key", List.of(event))));
+            Batch batch = Batch.seal(
+                    last.chain(), 1, index, List.of(EncodedAppend.of("key", List.of(event))), List.of(), format);
             LogEntry entry = index == firstLinked
                     ? new LogEntry(index, 1, Kind.BARRIER, EntryLink.beginningTheChain(new byte[0]))
                     : new LogEntry(index, 1, Kind.BATCH, batch.bytes());

@@ -24,6 +24,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LogRepairTest {
     private static final LogOptions OPTIONS = LogOptions.tiny().withSegmentBytes(1 << 20);
@@ -68,13 +70,14 @@ class LogRepairTest {
         }
     }
 
-    @Test
-    void noFlippedBitOfAOffsetIndexLeadsToTheEventOfABatchThatDidNotChain() {
+    @ParameterizedTest
+    @CsvSource({"3, 94", "4, 41"})
+    void noFlippedBitOfAOffsetIndexLeadsToTheEventOfABatchThatDidNotChain(int format, int dataBytes) {
         // Equal sizes put the skipped event exactly 256 bytes before the real one.
         Function<String, List<EncodedAppend>> sale =
-                fan -> List.of(EncodedAppend.of("k", List.of(Event.of("Sold").withData(fan.repeat(94)))));
-        Batch skipped = Batch.seal(new ChainHead(0, new ChainHash(1, 1), 0), 1, 1, sale.apply("a"));
-        Batch real = Batch.seal(ChainHead.EMPTY, 1, 1, sale.apply("b"));
+                fan -> List.of(EncodedAppend.of("k", List.of(Event.of("Sold").withData(fan.repeat(dataBytes)))));
+        Batch skipped = Batch.seal(new ChainHead(0, new ChainHash(1, 1), 0), 1, 1, sale.apply("a"), List.of(), format);
+        Batch real = Batch.seal(ChainHead.EMPTY, 1, 1, sale.apply("b"), List.of(), format);
         assertThat(RecordHeader.BYTES + skipped.bytes().length).isEqualTo(256);
         Path directory = disk.path("/a");
         try (var log = SegmentLog.openUnwatched(directory, OPTIONS.withSegmentBytes(512))) {

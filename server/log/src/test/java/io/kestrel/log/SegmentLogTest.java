@@ -3,6 +3,7 @@ package io.kestrel.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.disks.Noise;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.LogEntry;
@@ -61,7 +62,7 @@ class SegmentLogTest {
 
     @Test
     void anEntryMayBeFarLargerThanASegment() {
-        Event large = Event.of("Large").withData(Data.wrap(new byte[1 << 20]));
+        Event large = Event.of("Large").withData(Data.wrap(Noise.bytes(0, 1 << 20)));
         var append = EncodedAppend.of("key", Collections.nCopies(64, large));
         Batch batch = Batch.seal(OPTIONS.origin(), 1, 5, List.of(append));
         try (var log = SegmentLog.open(directory, OPTIONS)) {

@@ -8,11 +8,13 @@ import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.disks.FaultyDisk;
+import io.kestrel.disks.Noise;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Member;
@@ -83,7 +85,8 @@ final class DamagedCluster implements AutoCloseable {
         }
         Founding.through(node("n1"));
         if (victim.equals(REPLICA)) start(REPLICA);
-        for (int i = 0; i < 5; i++) sell(SEGMENT_BYTES);
+        // Five segments. No batch compresses, but a segment does, since each has the same data.
+        for (int i = 0; i < 5 * 6; i++) sell(SEGMENT_BYTES / 6);
         awaitVictim();
     }
 
@@ -110,7 +113,7 @@ final class DamagedCluster implements AutoCloseable {
 
     void sell(int bytes) throws Exception {
         String seat = "seat:" + ++sold;
-        Group sale = Group.of(Append.of(Event.of("Sold", SHOW, seat).withData("x".repeat(bytes)))
+        Group sale = Group.of(Append.of(Event.of("Sold", SHOW, seat).withData(Data.wrap(Noise.bytes(0, bytes))))
                 .withKey(seat));
         await(
                 "a sale",

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.disks.DiskHealth;
 import io.kestrel.disks.FaultyDisk;
+import io.kestrel.disks.Noise;
 import io.kestrel.log.io.DyingDiskException;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
+import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.node.config.NodeSize;
 import java.io.IOException;
@@ -30,7 +32,7 @@ class DyingDiskTest {
         Path folder = new FaultyDisk(root.resolve("undo"), health, _ -> false).wrap(root.resolve("data"));
         NodeSize size = NodeSize.tiny().withLog(LogOptions.tiny().withSegmentBytes(1 << 20));
         try (var node = new ScriptedNode(folder, size).committingAtOnce()) {
-            node.commit(Append.of(Event.of("Large").withData("x".repeat(400_000))));
+            node.commit(Append.of(Event.of("Large").withData(Data.wrap(Noise.bytes(0, 400_000)))));
 
             unreadableBytes.set(1);
             ScriptedNode.await(

@@ -116,10 +116,11 @@ class FailedWriteTest {
         }
     }
 
+    /** With batches so small that they are stored plain. */
     private static void fillSegments(ScriptedNode node) {
-        for (int i = 0; i < 6; i++)
+        for (int i = 0; i < 6 * 3; i++)
             node.commit(Append.of(
-                    Event.of("Sold").withData("x".repeat(LogOptions.tiny().segmentBytes()))));
+                    Event.of("Sold").withData("x".repeat(LogOptions.tiny().segmentBytes() / 3))));
     }
 
     private static void assertStops(ScriptedNode node) {

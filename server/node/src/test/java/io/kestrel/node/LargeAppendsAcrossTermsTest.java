@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.disks.Noise;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LargeAppendsAcrossTermsTest {
     private static final String SEAT = "seat:A1";
     private static final int RIVALS = 6;
-    private static final Data POSTER = Data.wrap(new byte[1 << 20]);
+    private static final Data POSTER = Data.wrap(Noise.bytes(0, 1 << 20));
 
     @Test
     void eachIsAnsweredTrulyAndGivesItsRoomBack(@TempDir Path folder) throws InterruptedException {

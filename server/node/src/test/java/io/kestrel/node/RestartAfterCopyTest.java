@@ -219,10 +219,10 @@ class RestartAfterCopyTest {
         return found.getFirst();
     }
 
-    /** The data is random, so that no entry shrinks to one packet on its way. */
+    /** The data is random, so that no entry shrinks to one packet on its way, and always the same, so that a segment would shrink. */
     private void sellThrough(String id, String seat) {
         byte[] data = new byte[12 << 10];
-        new Random(seat.hashCode()).nextBytes(data);
+        new Random(0).nextBytes(data);
         Group sale = Group.of(
                 Append.of(Event.of("Sold", seat).withData(Data.wrap(data))).withKey(seat));
         await(() -> node(id).store()

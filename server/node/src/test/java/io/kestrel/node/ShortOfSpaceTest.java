@@ -40,8 +40,8 @@ class ShortOfSpaceTest {
         LogOptions log = LogOptions.tiny().withCompression(LogOptions.Compression.USUAL);
         long startNanos = System.nanoTime();
         try (var node = new ScriptedNode(folder, NodeSize.tiny().withLog(log)).committingAtOnce()) {
-            for (int i = 0; i < 4; i++)
-                node.commit(Append.of(Event.of("Sold").withData("x".repeat(log.segmentBytes()))));
+            for (int i = 0; i < 4 * 3; i++)
+                node.commit(Append.of(Event.of("Sold").withData("x".repeat(log.segmentBytes() / 3))));
             FormatFile.inspect(root.resolve("data"), EntryFormat.NEWEST).raiseTo(EntryFormat.COMPRESSED_SEGMENTS);
 
             isShort.set(true);

@@ -12,6 +12,7 @@ import io.kestrel.archive.ArchivedSegment;
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.disks.Noise;
 import io.kestrel.lab.bucket.FaultyBucket;
 import io.kestrel.lab.bucket.TestCredentials;
 import io.kestrel.lab.check.Promise;
@@ -133,7 +134,7 @@ class ArchiveCheckTest extends RealProcessTest {
         KestrelClient client = client();
         for (int done = 0; done < events; done += 100) {
             committed(client.append(Append.of(IntStream.range(done, done + 100)
-                    .mapToObj(i -> Event.of("Poster", "poster:" + i).withData(Data.wrap(new byte[200])))
+                    .mapToObj(i -> Event.of("Poster", "poster:" + i).withData(Data.wrap(Noise.bytes(i, 200))))
                     .toList())));
         }
         byte[] start =

@@ -10,6 +10,7 @@ import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.disks.Noise;
 import io.kestrel.lab.bucket.FaultyBucket;
 import io.kestrel.lab.bucket.TestCredentials;
 import io.kestrel.model.Append;
@@ -61,7 +62,8 @@ abstract class ArchiveFixture extends RealProcessTest {
         for (int done = 0; done < events; done += 100) {
             List<Event> some = new ArrayList<>();
             for (int i = 0; i < 100; i++)
-                some.add(Event.of("Poster", "wall:" + i, "poster:" + posters++).withData(Data.wrap(new byte[200])));
+                some.add(Event.of("Poster", "wall:" + i, "poster:" + posters++)
+                        .withData(Data.wrap(Noise.bytes(posters, 200))));
             committed(client.append(Append.of(some)));
         }
     }

@@ -9,6 +9,7 @@ import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.disks.Noise;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -267,7 +268,7 @@ class BackupTest extends SecureProcessTest {
     private void appendMebibytes(String type, int count) {
         cluster.awaitReady();
         KestrelClient client = client();
-        Event large = Event.of(type).withData(Data.wrap(new byte[1 << 20]));
+        Event large = Event.of(type).withData(Data.wrap(Noise.bytes(0, 1 << 20)));
         for (int i = 0; i < count; i++) committed(client.append(Append.of(large)));
     }
 

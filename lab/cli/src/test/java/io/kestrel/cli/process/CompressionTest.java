@@ -32,6 +32,8 @@ import org.junit.jupiter.api.Test;
 /** Real nodes compress their old segments, and go on doing everything else. */
 class CompressionTest extends RealProcessTest {
     private static final List<String> COMPRESSING = List.of("--segment-mib", "1", "--compress-after-minutes", "0");
+    private static final List<String> PLAIN_BATCHES =
+            List.of("--max-entry-format", String.valueOf(EntryFormat.COMPRESSED_BATCHES - 1));
     private static final List<String> HELD_BACK =
             List.of("--max-entry-format", String.valueOf(EntryFormat.COMPRESSED_SEGMENTS - 1));
 
@@ -41,7 +43,8 @@ class CompressionTest extends RealProcessTest {
 
     @Test
     void compressedSegmentsAreReadRepairedCopiedAndVerified() throws IOException {
-        start(compressing(options(3).replicas(1)));
+        start(compressing(options(3).replicas(1))
+                .customise(spec -> spec.plusArguments(PLAIN_BATCHES.toArray(String[]::new))));
         fill(32);
         cluster.nodes().forEach(CompressionTest::awaitCompressed);
         assertEveryNodeHasEverything();

@@ -8,6 +8,7 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.disks.Noise;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Fingerprint;
@@ -31,13 +32,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -123,7 +124,7 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
         awaitLine(LOG_COPY, receiver, 1);
         // These lie between the copy and any barrier that could confirm it, and take the slow link several seconds.
         KestrelClient client = client();
-        Event large = Event.of("Poster").withData(Data.wrap(new byte[Limits.DATA_BYTES]));
+        Event large = Event.of("Poster").withData(Data.wrap(Noise.bytes(0, Limits.DATA_BYTES)));
         for (int i = 0; i < 30; i++) committed(client.append(Append.of(large)));
         await("the segments to be in place", () -> receiver.output().contains("The copied segments are in the log"));
         cluster.allBut(receiver).forEach(LocalNode::kill);
@@ -298,11 +299,12 @@ class CopiedSegmentsTest extends CopiedFilesFixture {
     /** Appends enough for a copy to be worth while, in many entries. Returns about how many bytes that takes. */
     private long fill() {
         KestrelClient client = client();
-        Event poster = Event.of("Poster", "wall").withData(Data.wrap(new byte[400]));
-        List<Event> posters = Collections.nCopies(100, poster);
+        List<Event> posters = IntStream.range(0, 100)
+                .mapToObj(i -> Event.of("Poster", "wall").withData(Data.wrap(Noise.bytes(i, 420))))
+                .toList();
         while (filler.size() < FILLER_EVENTS) {
             long first = committed(client.append(Append.of(posters))).first().value();
-            for (int i = 0; i < posters.size(); i++) filler.put(Position.of(first + i), poster);
+            for (int i = 0; i < posters.size(); i++) filler.put(Position.of(first + i), posters.get(i));
         }
         return 400L * FILLER_EVENTS;
     }

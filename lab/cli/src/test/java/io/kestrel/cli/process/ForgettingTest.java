@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.zaxxer.hikari.HikariDataSource;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.torture.machine.SegmentImage;
+import io.kestrel.log.segment.Segment;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
@@ -200,6 +202,7 @@ class ForgettingTest extends RealProcessTest {
         try (Stream<Path> files = Files.walk(folder)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 if (new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1).contains(text)) return true;
+                if (Segment.named(file).isPresent() && SegmentImage.of(file).mentions(text)) return true;
             }
         }
         return false;

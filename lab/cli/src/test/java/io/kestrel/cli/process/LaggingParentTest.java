@@ -6,6 +6,7 @@ import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.disks.Noise;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.net.Link;
 import io.kestrel.model.Append;
@@ -69,7 +70,7 @@ class LaggingParentTest extends RealProcessTest {
         LocalNode parent = followerThatFeeds(replica);
         KestrelClient client = client();
         // The slow link carries two of these a second at best.
-        Event poster = Event.of("Poster").withData(Data.wrap(new byte[Limits.DATA_BYTES]));
+        Event poster = Event.of("Poster").withData(Data.wrap(Noise.bytes(0, Limits.DATA_BYTES)));
 
         disturb(replica, List.of(parent), Link.delayed(100));
         await("another parent", () -> {

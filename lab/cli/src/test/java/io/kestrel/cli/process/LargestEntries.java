@@ -4,6 +4,7 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
@@ -30,10 +31,12 @@ final class LargestEntries {
                 .toList();
     }
 
+    /** And one more that is stored in a fraction of its size. */
     static void writeAppends(SegmentLog log, int count) {
         List<Event> events = events();
         for (int append = 0; append < count; append++)
             write(log, List.of(EncodedAppend.of("large-" + append, events)), List.of());
+        write(log, List.of(EncodedAppend.of("compressed", events)), List.of(), EntryFormat.COMPRESSED_BATCHES);
     }
 
     /** About 1.7 MB each, which the smallest heap does not count as large. Their tags are slow to index. */
@@ -62,9 +65,14 @@ final class LargestEntries {
         }
     }
 
+    /** Uncompressed, since only then is it so large. */
     static void write(SegmentLog log, List<EncodedAppend> appends, List<ControlRecord> records) {
+        write(log, appends, records, EntryFormat.COMPRESSED_BATCHES - 1);
+    }
+
+    private static void write(SegmentLog log, List<EncodedAppend> appends, List<ControlRecord> records, int format) {
         long term = Math.max(1, log.termAt(log.lastIndex()));
-        Batch batch = Batch.seal(log.head(), term, log.head().timestampMillis(), appends, records);
+        Batch batch = Batch.seal(log.head(), term, log.head().timestampMillis(), appends, records, format);
         log.append(List.of(new LogEntry(log.lastIndex() + 1, term, LogEntry.Kind.BATCH, batch.bytes())));
     }
 }

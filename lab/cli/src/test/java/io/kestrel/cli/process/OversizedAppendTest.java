@@ -12,6 +12,7 @@ import io.kestrel.cli.common.Address;
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeHttp;
+import io.kestrel.disks.Noise;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Data;
@@ -111,7 +112,7 @@ class OversizedAppendTest extends RealProcessTest {
     }
 
     private static Wire.Append wire(int mebibytes) {
-        Event event = Event.of("Poster").withData(Data.wrap(new byte[Limits.DATA_BYTES]));
+        Event event = Event.of("Poster").withData(Data.wrap(Noise.bytes(0, Limits.DATA_BYTES)));
         return ToWire.append(Append.of(Collections.nCopies(mebibytes, event)));
     }
 }

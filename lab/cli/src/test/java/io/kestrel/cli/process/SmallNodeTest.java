@@ -7,6 +7,7 @@ import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.disks.Noise;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
@@ -46,7 +47,7 @@ class SmallNodeTest extends RealProcessTest {
                 servers.size() * each,
                 servers,
                 order -> Append.of(Event.of("SeatSold", "seat:" + order, "server:" + order % servers.size())
-                        .withData(zeros(1_000))));
+                        .withData(noise(1_000))));
 
         followers.forEach(seen -> await("a subscriber's events", () -> seen.getAsLong() == each));
         assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
@@ -209,10 +210,10 @@ class SmallNodeTest extends RealProcessTest {
     }
 
     private static Append megabytes(int count) {
-        return Append.of(Collections.nCopies(count, Event.of("Poster", "show:1").withData(zeros(Limits.DATA_BYTES))));
+        return Append.of(Collections.nCopies(count, Event.of("Poster", "show:1").withData(noise(Limits.DATA_BYTES))));
     }
 
-    private static Data zeros(int bytes) {
-        return Data.wrap(new byte[bytes]);
+    private static Data noise(int bytes) {
+        return Data.wrap(Noise.bytes(0, bytes));
     }
 }

@@ -8,6 +8,7 @@ import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.Admin;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.disks.Noise;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.log.SegmentLog;
@@ -98,7 +99,7 @@ class SmallVoterTest extends RealProcessTest {
     void itKeepsEverySaleAmongLargeAppendsThoughItAndItsLeaderAreKilled() {
         LocalNode small = startBehind(_ -> {});
         KestrelClient client = client();
-        Event megabyte = Event.of("Large").withData(Data.wrap(new byte[1_000_000]));
+        Event megabyte = Event.of("Large").withData(Data.wrap(Noise.bytes(0, 1_000_000)));
         List<Long> sales = new ArrayList<>();
 
         for (int round = 0; round < 6; round++) {

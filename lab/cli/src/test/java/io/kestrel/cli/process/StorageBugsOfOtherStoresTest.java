@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.disks.Noise;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.cli.torture.TorturedNode;
 import io.kestrel.lab.torture.machine.Controls.Ailment;
@@ -170,7 +171,7 @@ class StorageBugsOfOtherStoresTest extends RealProcessTest {
         start(options(1).customise(spec -> Machine.install(spec, true).withMainClass(TorturedNode.class.getName())));
         LocalNode node = cluster.node("n1");
         var machine = new Machine(node, closedAfterwards(new HistoryWriter(dir.resolve("history"))));
-        Append endsTheSegment = Append.of(Event.of("PosterUploaded").withData(Data.wrap(new byte[1 << 20])));
+        Append endsTheSegment = Append.of(Event.of("PosterUploaded").withData(Data.wrap(Noise.bytes(0, 1 << 20))));
         List<Event> acknowledged = new ArrayList<>(endsTheSegment.events());
         committed(at(node).settle(endsTheSegment));
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Batch {
     public static final int HEADER_BYTES = 64;
-    /** Far more than the limits on a request allow. It bounds what a few stored bytes can make a reader allocate. */
+    /** Far more than the limits on a request allow. It bounds the work that a few stored bytes can cause. */
     static final int MOST_PLAIN_BYTES = 128 << 20;
 
     private static final int HASH = 0;
@@ -36,9 +36,7 @@ public final class Batch {
     private static final int TIMESTAMP = 56;
 
     /** Sees names as UTF-8 slices, in log order: an append's key, then each of its events' type and tags. */
-    public interface Visitor {
-        void key(long firstPosition, long lastPosition, byte[] bytes, int offset, int length);
-
+    public interface Visitor extends PrivateSection.KeyVisitor {
         /** Called once for each event, before its tags. */
         void type(long position, byte[] bytes, int offset, int length);
 
@@ -72,7 +70,7 @@ public final class Batch {
             long timestampMillis,
             List<EncodedAppend> appends,
             List<ControlRecord> records) {
-        return seal(previous, term, timestampMillis, appends, records, EntryFormat.COMPRESSED_SEGMENTS);
+        return seal(previous, term, timestampMillis, appends, records, EntryFormat.NEWEST);
     }
 
     /** As a {@link BatchWriter} would. */
@@ -90,7 +88,7 @@ public final class Batch {
     }
 
     /** Fills in the start of the array. The hash covers the rest of that, and then {@code alsoHashed}. */
-    public static void writeHeader(
+    static void writeHeader(
             byte[] bytes,
             int format,
             int eventCount,
@@ -105,7 +103,7 @@ public final class Batch {
         Bytes.putLong(bytes, TERM, term);
         Bytes.putLong(bytes, TIMESTAMP, timestamp);
         var hasher = new ChainHash.Hasher().add(bytes, VERSION, bytes.length);
-        for (byte[] part : alsoHashed) hasher.add(part);
+        for (byte[] part : alsoHashed) hasher.add(part, 0, part.length);
         putHash(bytes, HASH, hasher.finish());
     }
 

@@ -3,6 +3,8 @@ package io.kestrel.log.batch;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.log.batch.previous.RecordLayout;
+import io.kestrel.log.field.EventHeader;
+import io.kestrel.log.field.FieldWriter;
 
 /** Gathers appends and control records into batches, one after another. One thread uses it, and makes no object for an append. */
 public final class BatchWriter {
@@ -73,9 +75,33 @@ public final class BatchWriter {
         byte[] section = privateSection.take();
         eventCount = 0;
 
+        if (format < EntryFormat.COMPRESSED_BATCHES) {
+            var all = new EventBlock(ByteRange.of(plain), previous.position() + 1, count, timestamp);
+            return sealAsRecords(all, ByteRange.of(section), previous, term, timestamp);
+        }
         byte[] header = new byte[Batch.HEADER_BYTES];
         Batch.writeHeader(header, EntryFormat.COMPRESSED_BATCHES, count, previous, term, timestamp, plain, section);
-        var batch = new Batch(header, () -> BlockPacker.pack(header, plain, count, section, timestamp));
-        return format >= EntryFormat.COMPRESSED_BATCHES ? batch : RecordLayout.of(batch, previous);
+        return new Batch(header, () -> BlockPacker.pack(header, plain, count, section, timestamp));
+    }
+
+    private static Batch sealAsRecords(
+            EventBlock events, ByteRange section, ChainHead previous, long term, long timestamp) {
+        int count = (int) (events.lastPosition() - previous.position());
+        var out = new FieldWriter(Batch.HEADER_BYTES + events.plain().to() + section.to() + count * EventHeader.BYTES);
+        out.skip(Batch.HEADER_BYTES);
+        var layout = new RecordLayout(out);
+        var keys = new PrivateSection.Keys(section, events.firstPosition());
+        for (long position = events.firstPosition(); events.holds(position); position++) {
+            layout.begin(position, timestamp);
+            keys.visitAt(position, layout::key);
+            EventMessage.copyTo(layout, events.array(), events.offset(position), events.length(position));
+            layout.end();
+        }
+        ByteRange records = PrivateSection.controlRecords(section);
+        out.raw(records.array(), records.from(), records.to() - records.from());
+        byte[] bytes = out.toArray();
+        int format = records.from() == records.to() ? EntryFormat.EVENTS_ONLY : EntryFormat.CONTROL_RECORDS;
+        Batch.writeHeader(bytes, format, count, previous, term, timestamp);
+        return Batch.parseChecksummed(bytes);
     }
 }

@@ -27,7 +27,7 @@ final class BlockBody implements BatchBody {
     private final int plainBytes;
     private final int heapBytes;
     private final @Nullable EventBlock[] unpacked;
-    private volatile byte @Nullable [] privateSection;
+    private volatile @Nullable ByteRange privateSection;
 
     BlockBody(byte[] bytes, long firstPosition, int eventCount, long timestampMillis) {
         this.bytes = bytes;
@@ -52,7 +52,7 @@ final class BlockBody implements BatchBody {
         plainBytes = Batch.HEADER_BYTES + (int) plain + block.plainBytes();
         heapBytes = bytes.length
                 + (keepsAll && largest > 0 ? (int) plain : largest)
-                + block.plainBytes()
+                + (block.isCompressed() ? block.plainBytes() : 0)
                 + (blocks.size() + 1) * BLOCK_OVERHEAD_BYTES
                 + eventCount * 2 * Integer.BYTES;
     }
@@ -87,7 +87,7 @@ final class BlockBody implements BatchBody {
         var hasher = new ChainHash.Hasher().add(bytes, ChainHash.BYTES, Batch.HEADER_BYTES);
         for (int number = 0; number < blocks.size(); number++) {
             requireChecksum(blocks.get(number));
-            (keeps ? block(number) : blocks.get(number).unpack()).addTo(hasher);
+            hasher.add((keeps ? block(number) : blocks.get(number).unpack()).plain());
         }
         requireChecksum(privateBlock);
         return hasher.add(keeps ? privateSection() : privateBlock.plain()).finish();
@@ -133,7 +133,7 @@ final class BlockBody implements BatchBody {
 
     @Override
     public void forEachControlRecord(Consumer<ControlRecord> action) {
-        PrivateSection.forEachControlRecord(privateSection(), action);
+        ControlCodec.forEach(PrivateSection.controlRecords(privateSection()), action);
     }
 
     private int numberOfBlockAt(long position) {
@@ -156,9 +156,9 @@ final class BlockBody implements BatchBody {
         return block;
     }
 
-    private byte[] privateSection() {
-        if (privateSection instanceof byte[] kept) return kept;
-        byte[] section = privateBlock.plain();
+    private ByteRange privateSection() {
+        if (privateSection instanceof ByteRange kept) return kept;
+        ByteRange section = privateBlock.plain();
         privateSection = section;
         return section;
     }

@@ -27,8 +27,8 @@ public record ChainHash(long high, long low) {
             }
         }
 
-        Hasher add(byte[] bytes) {
-            return add(bytes, 0, bytes.length);
+        Hasher add(ByteRange range) {
+            return add(range.array(), range.from(), range.to());
         }
 
         Hasher add(byte[] bytes, int from, int to) {

@@ -3,6 +3,7 @@ package io.kestrel.log.batch;
 import io.kestrel.log.batch.ControlRecord.KeyClosed;
 import io.kestrel.log.batch.ControlRecord.RuleAdded;
 import io.kestrel.log.batch.ControlRecord.RuleRemoved;
+import io.kestrel.log.field.FieldWriter;
 import io.kestrel.model.AppendResult.Abandoned;
 import io.kestrel.model.AppendResult.BrokenLimit;
 import io.kestrel.model.AppendResult.BrokenRule;
@@ -62,6 +63,10 @@ public final class ControlCodec {
     /** Like {@link #decode}, but it holds one record at a time. */
     public static void forEach(byte[] bytes, int offset, Consumer<ControlRecord> action) {
         forEachBeginningIn(bytes, offset, bytes.length, action);
+    }
+
+    static void forEach(ByteRange records, Consumer<ControlRecord> action) {
+        forEachBeginningIn(records.array(), records.from(), records.to(), action);
     }
 
     /** The same for more records than the heap has room for. */

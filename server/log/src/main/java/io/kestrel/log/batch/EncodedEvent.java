@@ -1,5 +1,6 @@
 package io.kestrel.log.batch;
 
+import io.kestrel.log.field.FieldWriter;
 import io.kestrel.model.Event;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

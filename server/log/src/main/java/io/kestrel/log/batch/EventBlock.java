@@ -19,7 +19,7 @@ public final class EventBlock {
     static final int TIMESTAMP = 0x10;
 
     private final byte[] array;
-    private final int from;
+    private final ByteRange plain;
     private final long firstPosition;
     private final long timestampMillis;
     /** Where each message begins, and where it ends. */
@@ -28,14 +28,14 @@ public final class EventBlock {
     private final long @Nullable [] ownMillis;
 
     /** @throws MalformedBatchException unless so many events fill the range */
-    EventBlock(byte[] array, int from, int to, long firstPosition, int eventCount, long timestampMillis) {
-        this.array = array;
-        this.from = from;
+    EventBlock(ByteRange plain, long firstPosition, int eventCount, long timestampMillis) {
+        this.plain = plain;
+        array = plain.array();
         this.firstPosition = firstPosition;
         this.timestampMillis = timestampMillis;
         bounds = new int[2 * eventCount];
-        ownMillis = from < to && array[from] == TIMESTAMP ? new long[eventCount] : null;
-        var in = new FieldReader(array, from, to);
+        ownMillis = plain.reader().skipIf(TIMESTAMP) ? new long[eventCount] : null;
+        var in = plain.reader();
         for (int i = 0; i < eventCount; i++) {
             if (ownMillis != null) {
                 in.require(TIMESTAMP);
@@ -93,8 +93,8 @@ public final class EventBlock {
         EventMessage.scan(array, in, position, visitor);
     }
 
-    void addTo(ChainHash.Hasher hasher) {
-        hasher.add(array, from, bounds[bounds.length - 1]);
+    ByteRange plain() {
+        return plain;
     }
 
     private int numberOf(long position) {

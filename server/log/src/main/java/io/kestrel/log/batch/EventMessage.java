@@ -1,5 +1,7 @@
 package io.kestrel.log.batch;
 
+import io.kestrel.log.batch.previous.RecordLayout;
+import io.kestrel.log.field.FieldWriter;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.util.ArrayList;
@@ -92,6 +94,22 @@ public final class EventMessage {
         }
         Data data = Data.wrap(Arrays.copyOfRange(bytes, dataAt, dataAt + dataBytes));
         return new Event(type, tags, data, id.isEmpty() ? null : parseId(id), metadata);
+    }
+
+    /** Gives the fields that come between {@code begin} and {@code end}. */
+    static void copyTo(RecordLayout record, byte[] bytes, int at, int length) {
+        var in = new FieldReader(bytes, at, at + length);
+        int typeBytes = in.lengthOf(TYPE);
+        record.type(bytes, in.take(typeBytes), typeBytes);
+        while (in.skipIf(TAG)) {
+            int tagBytes = in.varint();
+            record.tag(bytes, in.take(tagBytes), tagBytes);
+        }
+        int dataBytes = in.lengthOf(DATA);
+        record.data(bytes, in.take(dataBytes), dataBytes);
+        String id = in.skipIf(ID) ? in.text() : "";
+        if (!id.isEmpty()) record.id(parseId(id));
+        if (in.hasMore()) readMetadata(bytes, in, record::metadata);
     }
 
     /** @param in over one message */

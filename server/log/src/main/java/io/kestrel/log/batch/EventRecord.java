@@ -1,5 +1,7 @@
 package io.kestrel.log.batch;
 
+import io.kestrel.log.field.EventHeader;
+import io.kestrel.log.field.FieldWriter;
 import io.kestrel.log.io.Bytes;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,42 +11,28 @@ import java.util.UUID;
  * One event's bytes in formats 1 to 3, which can be verified without the batch around them.
  *
  * <pre>
- * length:4 checksum:4 timestamp:8 flags [key appendSize] type tagCount tag* [uuid:16] [pairCount (name value)*] data
+ * {@link EventHeader} [key appendSize] type tagCount tag* [uuid:16] [pairCount (name value)*] data
  * </pre>
- *
- * The checksum is the body's CRC32C mixed with the position and the timestamp. So an intact event that is read from the wrong
- * place still fails.
  */
-public final class EventRecord {
-    public static final int HEADER_BYTES = 16;
-    public static final int TIMESTAMP = 8;
-    public static final int STARTS_APPEND = 1;
-    public static final int HAS_ID = 2;
-    public static final int HAS_METADATA = 4;
-
+final class EventRecord {
     private EventRecord() {}
 
     /** Whether a whole record starts there. */
     static boolean fits(byte[] bytes, int at) {
         int room = bytes.length - at;
-        return room > HEADER_BYTES && length(bytes, at) > HEADER_BYTES && length(bytes, at) <= room;
+        return room > EventHeader.BYTES && length(bytes, at) > EventHeader.BYTES && length(bytes, at) <= room;
     }
 
     static boolean isIntact(byte[] bytes, int at, long position) {
-        return fits(bytes, at) && StoredUnit.checksum(bytes, at) == computeChecksum(bytes, at, position);
-    }
-
-    public static int computeChecksum(byte[] bytes, int at, long position) {
-        int body = Bytes.checksum(bytes, at + HEADER_BYTES, at + length(bytes, at));
-        return body ^ mix(position, Bytes.getLong(bytes, at + TIMESTAMP));
+        return fits(bytes, at) && StoredUnit.checksum(bytes, at) == EventHeader.computeChecksum(bytes, at, position);
     }
 
     /** Turns it into the form that every reader takes. */
     static EventBlock toBlock(byte[] bytes, int at, long position) {
         int end = at + length(bytes, at);
-        var in = new FieldReader(bytes, at + HEADER_BYTES, end);
+        var in = new FieldReader(bytes, at + EventHeader.BYTES, end);
         int flags = skipKey(in);
-        var out = new FieldWriter(end - at + HEADER_BYTES);
+        var out = new FieldWriter(end - at + EventHeader.BYTES);
         int start = out.beginMessage(EventMessage.EVENT);
         int typeLength = in.varint();
         out.field(EventMessage.TYPE, bytes, in.take(typeLength), typeLength);
@@ -52,16 +40,20 @@ public final class EventRecord {
             int tagLength = in.varint();
             out.field(EventMessage.TAG, bytes, in.take(tagLength), tagLength);
         }
-        UUID id = (flags & HAS_ID) != 0 ? new UUID(in.fixedLong(), in.fixedLong()) : null;
-        Map<String, String> metadata = (flags & HAS_METADATA) != 0 ? readMetadata(in) : Map.of();
+        UUID id = (flags & EventHeader.HAS_ID) != 0 ? new UUID(in.fixedLong(), in.fixedLong()) : null;
+        Map<String, String> metadata = (flags & EventHeader.HAS_METADATA) != 0 ? readMetadata(in) : Map.of();
         EventMessage.writeAfterTags(out, bytes, in.take(0), end - in.take(0), id, metadata);
         out.endMessage(start);
-        return new EventBlock(out.array(), 0, out.size(), position, 1, Bytes.getLong(bytes, at + TIMESTAMP));
+        return new EventBlock(
+                new ByteRange(out.array(), 0, out.size()),
+                position,
+                1,
+                Bytes.getLong(bytes, at + EventHeader.TIMESTAMP));
     }
 
     static void scan(byte[] bytes, int at, long position, FieldReader in, Batch.Visitor visitor) {
-        in.moveTo(at + HEADER_BYTES, at + length(bytes, at));
-        if ((in.varint() & STARTS_APPEND) != 0) {
+        in.moveTo(at + EventHeader.BYTES, at + length(bytes, at));
+        if ((in.varint() & EventHeader.STARTS_APPEND) != 0) {
             int keyLength = in.varint();
             int keyAt = in.take(keyLength);
             visitor.key(position, position + in.varint() - 1, bytes, keyAt, keyLength);
@@ -77,7 +69,7 @@ public final class EventRecord {
     /** Returns the flags. */
     private static int skipKey(FieldReader in) {
         int flags = in.varint();
-        if ((flags & STARTS_APPEND) != 0) {
+        if ((flags & EventHeader.STARTS_APPEND) != 0) {
             in.take(in.varint());
             in.varint();
         }
@@ -92,10 +84,5 @@ public final class EventRecord {
         Map<String, String> metadata = new HashMap<>();
         for (int left = in.varint(); left > 0; left--) metadata.put(in.text(), in.text());
         return metadata;
-    }
-
-    /** Any one flipped bit of the timestamp changes the result, and so does any nearby position. */
-    private static int mix(long position, long timestampMillis) {
-        return Long.hashCode(position) * 0x9e3779b1 ^ Long.hashCode(timestampMillis);
     }
 }

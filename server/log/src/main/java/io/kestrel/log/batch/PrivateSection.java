@@ -1,6 +1,6 @@
 package io.kestrel.log.batch;
 
-import java.util.function.Consumer;
+import io.kestrel.log.field.FieldWriter;
 
 /**
  * What a batch holds that is not for its events' readers.
@@ -12,8 +12,12 @@ import java.util.function.Consumer;
  *
  * Each flag announces an optional part. The only one so far counts the imported events before this append that are in none.
  */
-final class PrivateSection {
+public final class PrivateSection {
     private static final int SKIPS_EVENTS = 1;
+
+    public interface KeyVisitor {
+        void key(long firstPosition, long lastPosition, byte[] bytes, int offset, int length);
+    }
 
     private PrivateSection() {}
 
@@ -67,16 +71,16 @@ final class PrivateSection {
 
         private long lastPosition;
 
-        Keys(byte[] section, long firstOfBatch) {
-            this.section = section;
-            in = new FieldReader(section, 0, section.length);
+        Keys(ByteRange section, long firstOfBatch) {
+            this.section = section.array();
+            in = section.reader();
             in.moveTo(in.take(in.varint()), in.take(0));
             lastPosition = firstOfBatch - 1;
             advance();
         }
 
         /** Shows the key of the append that begins there, if one does. Positions must rise. */
-        void visitAt(long position, Batch.Visitor visitor) {
+        void visitAt(long position, KeyVisitor visitor) {
             for (; firstPosition <= position; advance()) {
                 int length = in.varint();
                 int at = in.take(length);
@@ -96,9 +100,9 @@ final class PrivateSection {
         }
     }
 
-    static void forEachControlRecord(byte[] section, Consumer<ControlRecord> action) {
-        var in = new FieldReader(section, 0, section.length);
+    static ByteRange controlRecords(ByteRange section) {
+        var in = section.reader();
         in.take(in.varint());
-        if (in.hasMore()) ControlCodec.forEach(section, in.take(0), action);
+        return new ByteRange(section.array(), in.take(0), section.to());
     }
 }

@@ -12,7 +12,7 @@ final class RecordBody implements BatchBody {
     private final int endOfEvents;
 
     RecordBody(byte[] bytes, long firstPosition, int eventCount) {
-        if (eventCount > bytes.length / EventRecord.HEADER_BYTES)
+        if (eventCount > bytes.length / StoredUnit.START_BYTES)
             throw new MalformedBatchException("impossible event count " + eventCount);
         this.bytes = bytes;
         this.firstPosition = firstPosition;

@@ -1,8 +1,8 @@
 package io.kestrel.log.batch;
 
 import io.kestrel.log.compress.ZstdFrames;
+import io.kestrel.log.field.FieldWriter;
 import io.kestrel.log.io.Bytes;
-import java.util.Arrays;
 
 /**
  * An {@link EventBlock} as it is stored, which can be verified and unpacked without the batch around it.
@@ -18,6 +18,11 @@ public final class StoredBlock {
     public static final int HEADER_BYTES = 32;
     /** So a reader finds where a block ends within this many rows of an offset index. */
     public static final int MOST_EVENTS = 64;
+    /**
+     * Longer content is stored plain and read in place. No event is so long, but a private section may be. So whoever has room for
+     * a batch's payload needs little more to read it.
+     */
+    static final int MOST_COMPRESSED_BYTES = 1280 << 10;
 
     private static final int CHECKSUM = 4;
     private static final int TIMESTAMP = 8;
@@ -34,12 +39,13 @@ public final class StoredBlock {
         this.at = at;
     }
 
-    /** Packs {@code plain} from {@code from} up to {@code to}. */
-    static void write(
-            FieldWriter out, byte[] plain, int from, int to, long firstPosition, int eventCount, long timestampMillis) {
-        int plainBytes = to - from;
-        int at = out.skip(HEADER_BYTES);
-        if (!ZstdFrames.compressIfSmaller(plain, from, plainBytes, out::raw)) out.raw(plain, from, plainBytes);
+    /** Begins a block. Its content is to be written next. Returns what {@link #finish} needs. */
+    static int begin(FieldWriter out) {
+        return out.skip(HEADER_BYTES);
+    }
+
+    static void finish(
+            FieldWriter out, int at, int plainBytes, long firstPosition, int eventCount, long timestampMillis) {
         byte[] bytes = out.array();
         Bytes.putInt(bytes, at, (out.size() - at) | IS_BLOCK);
         Bytes.putLong(bytes, at + TIMESTAMP, timestampMillis);
@@ -55,7 +61,7 @@ public final class StoredBlock {
         var block = new StoredBlock(bytes, at);
         return block.length() >= 0
                 && block.length() <= Math.min(bytes.length - block.offset(), block.plainBytes())
-                && block.plainBytes() <= Batch.MOST_PLAIN_BYTES
+                && (block.plainBytes() <= MOST_COMPRESSED_BYTES || !block.isCompressed())
                 && block.eventCount() >= 0
                 && block.eventCount() <= MOST_EVENTS;
     }
@@ -104,18 +110,14 @@ public final class StoredBlock {
         return StoredUnit.checksum(array, at) == Bytes.checksum(array, at + TIMESTAMP, offset() + length());
     }
 
-    /** Plain content is read in place. */
     EventBlock unpack() {
-        return isCompressed() ? over(plain(), 0) : over(array, offset());
+        return new EventBlock(plain(), firstPosition(), eventCount(), timestampMillis());
     }
 
-    private EventBlock over(byte[] plain, int from) {
-        return new EventBlock(plain, from, from + plainBytes(), firstPosition(), eventCount(), timestampMillis());
-    }
-
-    byte[] plain() {
-        if (!isCompressed()) return Arrays.copyOfRange(array, offset(), offset() + length());
-        if (ZstdFrames.decompress(array, offset(), length(), plainBytes()) instanceof byte[] plain) return plain;
+    ByteRange plain() {
+        if (!isCompressed()) return new ByteRange(array, offset(), offset() + length());
+        if (ZstdFrames.decompress(array, offset(), length(), plainBytes()) instanceof byte[] plain)
+            return ByteRange.of(plain);
         throw new MalformedBatchException("a block cannot be decompressed");
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.log.batch;
 
+import io.kestrel.log.field.EventHeader;
 import io.kestrel.log.io.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredUnit {
     /** Every unit is longer. */
-    public static final int START_BYTES = EventRecord.HEADER_BYTES;
+    public static final int START_BYTES = EventHeader.BYTES;
 
     /** Is told where each unit lies in its batch, in order. */
     public interface Locations {

@@ -2,7 +2,6 @@ package io.kestrel.log.compress;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import com.github.luben.zstd.util.Native;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -64,18 +63,6 @@ public record CompressedFile(int blockBytes, int contentChecksum, long contentBy
         }
         var file = new CompressedFile(in.getInt(), in.getInt(), in.getLong(), in.getLong());
         return file.blockBytes < 1 || file.blockBytes > MAX_BLOCK_BYTES || file.contentBytes < 0 ? null : file;
-    }
-
-    /**
-     * zstd is unpacked into the temporary folder when it is first used, and if that fails its classes are useless for good.
-     * This does it ahead of time, and may be repeated.
-     */
-    public static void loadLibrary() throws IOException {
-        try {
-            Native.load();
-        } catch (LinkageError e) {
-            throw new IOException("cannot unpack zstd; point -Djava.io.tmpdir at a folder with room", e);
-        }
     }
 
     /** Where the table ends. */

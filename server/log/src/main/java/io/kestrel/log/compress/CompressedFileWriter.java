@@ -1,5 +1,6 @@
 package io.kestrel.log.compress;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
@@ -17,8 +18,22 @@ public final class CompressedFileWriter {
 
     private static final int LEVEL = 1;
     private static final int BLOCKS_PER_READ = 16;
+    private static final int SAMPLED_BLOCKS = 8;
 
     private CompressedFileWriter() {}
+
+    /** By a few blocks, whether it would save an eighth. */
+    public static boolean wouldShrink(ByteSource content, long contentBytes) throws IOException {
+        long plainBytes = 0;
+        long storedBytes = 0;
+        long step = Math.max(BLOCK_BYTES, Math.ceilDiv(contentBytes, SAMPLED_BLOCKS));
+        for (long offset = 0; offset < contentBytes; offset += step) {
+            byte[] block = content.read(offset, (int) Math.min(BLOCK_BYTES, contentBytes - offset));
+            plainBytes += block.length;
+            storedBytes += Zstd.compress(block, LEVEL).length;
+        }
+        return storedBytes <= plainBytes - plainBytes / 8;
+    }
 
     /**
      * Replaces what {@code target} holds, and syncs nothing. The content is read once, in order and in pieces of 256 KiB, so

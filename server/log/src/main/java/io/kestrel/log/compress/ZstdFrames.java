@@ -4,6 +4,9 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,19 @@ public final class ZstdFrames {
     }
 
     private ZstdFrames() {}
+
+    /**
+     * zstd is unpacked into the temporary folder when it is first used, and if that fails its classes are useless for good.
+     * This does it ahead of time, and may be repeated.
+     */
+    public static void loadLibrary() {
+        try {
+            Native.load();
+        } catch (LinkageError e) {
+            throw new UncheckedIOException(
+                    "cannot unpack zstd; point -Djava.io.tmpdir at a folder with 20 MB free", new IOException(e));
+        }
+    }
 
     /** Gives the sink a frame and returns true, unless that would be no shorter than the plain bytes. */
     public static boolean compressIfSmaller(byte[] plain, int offset, int length, Sink sink) {

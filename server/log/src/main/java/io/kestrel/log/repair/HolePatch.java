@@ -7,6 +7,7 @@ import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.segment.Hole;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
@@ -35,7 +36,7 @@ final class HolePatch implements Closeable {
     private final SegmentCatalog catalog;
     private final Hole hole;
     private final Fingerprint anchor;
-    private final int segmentBytes;
+    private final LogOptions options;
     private Segment segment;
     private Fingerprint last;
     private long offset;
@@ -47,12 +48,12 @@ final class HolePatch implements Closeable {
             Hole hole,
             Fingerprint before,
             Fingerprint anchor,
-            int segmentBytes) {
+            LogOptions options) {
         this.catalog = catalog;
         this.segment = segment;
         this.hole = hole;
         this.anchor = anchor;
-        this.segmentBytes = segmentBytes;
+        this.options = options;
         this.last = before;
         this.offset = hole.offset();
     }
@@ -122,7 +123,7 @@ final class HolePatch implements Closeable {
 
     /** Returns how many of the records have been written by now. */
     private int writeIntoOneFile(List<LogRecord> records, int from) throws IOException {
-        boolean startsSegment = isSegmentFull(offset);
+        boolean startsSegment = isSegmentFull(offset, last);
         if (startsSegment) {
             segment = Segment.after(last);
             offset = 0;
@@ -130,7 +131,8 @@ final class HolePatch implements Closeable {
         int to = from;
         long end = offset;
         do end += records.get(to++).header().recordBytes();
-        while (to < records.size() && !isSegmentFull(end));
+        while (to < records.size()
+                && !isSegmentFull(end, records.get(to - 1).header().fingerprint()));
         writeInSteps(records.subList(from, to));
         if (draft != null) {
             advance(draft, end, records.get(to - 1).header().fingerprint());
@@ -177,14 +179,14 @@ final class HolePatch implements Closeable {
     private void advance(SegmentDraft unfinished, long end, Fingerprint reached) throws IOException {
         offset = end;
         last = reached;
-        if (last.index() < hole.lastIndex() && !isSegmentFull(offset)) return;
+        if (last.index() < hole.lastIndex() && !isSegmentFull(offset, last)) return;
         unfinished.commit(last.index());
         draft = null;
     }
 
     /** Deleted segments show as a hole at the end of the one before them, and come back as files of their own. */
-    private boolean isSegmentFull(long size) {
-        return size >= segmentBytes
+    private boolean isSegmentFull(long size, Fingerprint end) {
+        return options.isFull(segment, size, end)
                 && (draft == null || draft.isCoveredBy(size))
                 && hole.endOffset() == Hole.OPEN
                 && catalog.ofIndex(nextIndex()).next() != null;

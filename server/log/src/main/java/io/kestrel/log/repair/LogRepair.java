@@ -12,6 +12,7 @@ import io.kestrel.log.read.LogReader;
 import io.kestrel.log.read.LogReader.Proof;
 import io.kestrel.log.segment.DamageList;
 import io.kestrel.log.segment.Hole;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
@@ -53,17 +54,18 @@ public final class LogRepair {
     private final LogWriter writer;
     private final DamageList damage;
     private final StraySegments strays;
-    private final int segmentBytes;
+    private final LogOptions options;
     private final AtomicLong repairedSegments = new AtomicLong();
     private int rewrittenSectors;
 
-    public LogRepair(SegmentCatalog catalog, LogReader reader, LogWriter writer, DamageList damage, int segmentBytes) {
+    public LogRepair(
+            SegmentCatalog catalog, LogReader reader, LogWriter writer, DamageList damage, LogOptions options) {
         this.catalog = catalog;
         this.reader = reader;
         this.writer = writer;
         this.damage = damage;
         this.strays = new StraySegments(catalog, damage);
-        this.segmentBytes = segmentBytes;
+        this.options = options;
     }
 
     /** The listener runs on whichever thread meets new damage, and must not block. */
@@ -350,7 +352,7 @@ public final class LogRepair {
     }
 
     private long fill(Inspection inspection, Hole hole, Fingerprint before, Fingerprint anchor, EntrySource source) {
-        try (var patch = new HolePatch(catalog, inspection.segment(), hole, before, anchor, segmentBytes)) {
+        try (var patch = new HolePatch(catalog, inspection.segment(), hole, before, anchor, options)) {
             while (patch.nextIndex() <= hole.lastIndex()) {
                 try (var _ = LargeEntryLock.forEntryOf(hole.endOffset() - hole.offset())) {
                     if (!write(patch, source.fetch(patch.nextIndex(), hole.lastIndex(), anchor), inspection)) break;

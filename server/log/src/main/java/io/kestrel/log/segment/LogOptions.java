@@ -2,6 +2,7 @@ package io.kestrel.log.segment;
 
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
 import java.time.Duration;
 
 /**
@@ -81,6 +82,11 @@ public record LogOptions(
                 new Scrubbing(128 << 20, Duration.ofSeconds(1)),
                 Compression.NEVER,
                 ChainHead.EMPTY);
+    }
+
+    /** Whether a segment that ends with that entry takes no more. */
+    public boolean isFull(Segment segment, long bytes, Fingerprint last) {
+        return bytes >= segmentBytes || segment.offsetsThrough(last) >= mostOffsets();
     }
 
     /** Events can compress to less than their offsets take, so a segment's bytes alone would not bound those. */

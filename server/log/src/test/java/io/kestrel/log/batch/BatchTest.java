@@ -89,7 +89,12 @@ public class BatchTest {
 
     public static List<String> names(Batch batch) {
         List<String> seen = new ArrayList<>();
-        batch.scan(new Batch.Visitor() {
+        batch.scan(noting(seen));
+        return seen;
+    }
+
+    static Batch.Visitor noting(List<String> seen) {
+        return new Batch.Visitor() {
             @Override
             public void key(long first, long last, byte[] bytes, int offset, int length) {
                 add(first + ".." + last + " ", bytes, offset, length);
@@ -108,7 +113,6 @@ public class BatchTest {
             private void add(String prefix, byte[] bytes, int offset, int length) {
                 seen.add(prefix + new String(bytes, offset, length, StandardCharsets.UTF_8));
             }
-        });
-        return seen;
+        };
     }
 }

@@ -4,7 +4,6 @@ import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.log.SegmentCompressor.Outcome;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.EntryFormat;
-import io.kestrel.log.compress.CompressedFile;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.Segment;
@@ -29,7 +28,10 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides which segments are compressed, and when: old ones, oldest first, while the node is quiet or short of space. */
+/**
+ * Decides which segments are compressed, and when: old ones, oldest first, while the node is quiet or short of space. Only those
+ * of small batches, or of formats 1 to 3, gain by it.
+ */
 final class LogCompression {
     private static final Logger LOG = LoggerFactory.getLogger(LogCompression.class);
 
@@ -52,7 +54,7 @@ final class LogCompression {
     private final QuietDetector quiet;
 
     /** Spares a look into each file at each pass. A repair makes a file plain again, and so empties this. */
-    private final Set<Segment> knownCompressed = new HashSet<>();
+    private final Set<Segment> knownCompact = new HashSet<>();
 
     private long repairsSeen;
     private final AtomicLong segments = new AtomicLong();
@@ -78,8 +80,6 @@ final class LogCompression {
     /** Returns how many nanoseconds to rest. */
     long turn() {
         try {
-            // From the first turn on, since a disk that has filled up may have no room for it.
-            CompressedFile.loadLibrary();
             if (mayWork() && folderShutsOutOlderReleases()) pass();
         } catch (CancellationException notNow) {
             LOG.debug("Compression will go on later");
@@ -108,15 +108,19 @@ final class LogCompression {
 
     private void pass() throws IOException {
         long repairs = log.repair().repairedSegments();
-        if (repairs != repairsSeen) knownCompressed.clear();
+        if (repairs != repairsSeen) knownCompact.clear();
         repairsSeen = repairs;
         var throttle = new ReadThrottle(() -> BYTES_PER_SECOND, () -> REST_FACTOR, () -> !mayWork());
         List<Segment> finished = log.compressor().finishedBy(committedIndex.getAsLong());
         for (Segment segment : finished.subList(0, Math.max(0, finished.size() - NEWEST_LEFT_PLAIN))) {
-            if (knownCompressed.contains(segment) || !isOldEnough(segment)) continue;
+            if (knownCompact.contains(segment) || !isOldEnough(segment)) continue;
             throttle.accept(0);
+            if (log.compressor().isCompact(segment, throttle)) {
+                knownCompact.add(segment);
+                continue;
+            }
             Outcome outcome = log.compressor().compress(segment, throttle);
-            if (!(outcome instanceof Outcome.Declined)) knownCompressed.add(segment);
+            if (!(outcome instanceof Outcome.Declined)) knownCompact.add(segment);
             if (outcome instanceof Outcome.Compressed(long plainBytes, long storedBytes)) {
                 savedBytes.addAndGet(Math.max(0, plainBytes - storedBytes));
                 segments.incrementAndGet();

@@ -36,7 +36,7 @@ public final class LogExport {
                 if (next.bytes().length > HeapLimits.LARGEST_EXPORT_BYTES) throw HeapLimits.tooSmallToExport();
                 turn.leaveBehind(next.bytes());
                 page.add(next.bytes());
-                bytes += next.bytes().length;
+                bytes += next.plainBytes();
                 if (head.isBefore(next.head())) head = next.head();
             }
             return new BatchPage(page, head.hash().toString());

@@ -9,7 +9,6 @@ import io.kestrel.lab.bench.scale.PageCache;
 import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.segment.LogOptions;
-import io.kestrel.log.segment.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -103,7 +102,7 @@ final class AgedHistory {
 
     private int build(Consumer<String> progress) throws IOException {
         var holds = new LastHolds(Fans.of(model, past.plan()), past.plan());
-        long needed = model.indexBytes() + holds.plainBytes();
+        long needed = model.indexBytes() + holds.logBytes();
         long free = Files.getFileStore(folder).getUsableSpace();
         if (needed > free)
             throw new ClusterException(
@@ -113,13 +112,8 @@ final class AgedHistory {
 
         LogOptions usual = model.applyTo(LogOptions.defaults());
         LogOptions options = usual.withPrepareBytes(0)
-                .withSegmentBytes(Math.clamp(holds.plainBytes() / model.segments(), 1, usual.segmentBytes()));
+                .withSegmentBytes(Math.clamp(holds.logBytes() / model.segments(), 1, usual.segmentBytes()));
         past.writeEvents(folder, options, AgedIndex.options(model), holds::write, holds.events(), progress);
-        progress.accept("Compressing the log, as a node does to its old segments");
-        try (SegmentLog log = SegmentLog.open(folder.resolve("log"), options)) {
-            for (Segment segment : log.compressor().finishedBy(log.lastIndex()))
-                log.compressor().compress(segment, _ -> {});
-        }
         return AgedIndex.settle(folder.resolve("index"), model);
     }
 

@@ -28,7 +28,7 @@ final class LastHolds {
     /** Nobody reads the holds. */
     private static final int HOLD_DATA_BYTES = 16;
     /** Measured, for a hold and its release together. */
-    private static final int PLAIN_BYTES_PER_SEAT = 540;
+    private static final int LOG_BYTES_PER_SEAT = 210;
     /** Enough of the warm-up's shows have a past for the code that fetches one to be compiled. */
     private static final int WARM_UP_SHOWS_FOR_EACH_WITH_A_PAST = 8;
     /** A prime, so that stepping by it reaches every seat once. */
@@ -60,8 +60,8 @@ final class LastHolds {
         return 2L * seats();
     }
 
-    long plainBytes() {
-        return (long) seats() * PLAIN_BYTES_PER_SEAT;
+    long logBytes() {
+        return (long) seats() * LOG_BYTES_PER_SEAT;
     }
 
     /** The batches of the first write, the second and so on. There are none after the last seat. */

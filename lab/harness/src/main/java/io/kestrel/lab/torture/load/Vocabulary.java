@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes up events, keys and queries from few enough names that they keep meeting. */
 public final class Vocabulary {
-    /** Begins the data of every event, so that events can be found in a file whose format one does not know. */
-    public static final String DATA_MARK = "torture/";
-
     static final List<String> TYPES =
             List.of("Held", "Sold", "Released", "Used", "Returned", "Viewed", "sold", "show:1");
 
@@ -52,7 +49,7 @@ public final class Vocabulary {
 
     /** No two events are alike, which is how the checker knows who sent each. */
     Event event(Dice dice, String type, List<String> tags) {
-        String data = unique(DATA_MARK) + "/" + "kestrel".repeat(dice.below(40));
+        String data = unique("torture/") + "/" + "kestrel".repeat(dice.below(40));
         Event event = Event.of(type, tags, Data.of(data));
         if (dice.percent(5))
             event = event.withId(

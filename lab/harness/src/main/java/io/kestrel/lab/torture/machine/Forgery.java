@@ -3,9 +3,11 @@ package io.kestrel.lab.torture.machine;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.AppendKey;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.compress.CompressedFileWriter;
@@ -24,6 +26,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -121,31 +124,36 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
         return replaced;
     }
 
+    /** In the same layout and, if any of the ways to alter it compresses as the real one did, of the same length. */
     static Batch altered(Batch batch, ChainHead after) {
-        List<EncodedAppend> appends = new ArrayList<>();
-        batch.scan(new Batch.Visitor() {
-            @Override
-            public void key(long first, long last, byte[] bytes, int offset, int length) {
-                appends.add(EncodedAppend.of(
-                        new String(bytes, offset, length, StandardCharsets.UTF_8),
-                        LongStream.rangeClosed(first, last)
-                                .mapToObj(position ->
-                                        altered(batch.event(position).event()))
-                                .toList()));
-            }
-
-            @Override
-            public void type(long position, byte[] bytes, int offset, int length) {}
-
-            @Override
-            public void tag(long position, byte[] bytes, int offset, int length) {}
-        });
-        return Batch.seal(after, batch.term(), batch.timestampMillis() + 1, appends);
+        return IntStream.range(1, 1 << Byte.SIZE)
+                .mapToObj(mask -> altered(batch, after, mask))
+                .filter(other -> other.bytes().length == batch.bytes().length)
+                .findFirst()
+                .orElseGet(() -> altered(batch, after, 1));
     }
 
-    private static Event altered(Event event) {
+    private static Batch altered(Batch batch, ChainHead after, int mask) {
+        List<EncodedAppend> appends = new ArrayList<>();
+        for (AppendKey append : AppendKey.allIn(batch)) {
+            List<Event> events = LongStream.range(append.firstPosition(), append.firstPosition() + append.eventCount())
+                    .mapToObj(position -> altered(batch.event(position).event(), mask))
+                    .toList();
+            appends.add(EncodedAppend.of(append.key(), events));
+        }
+        return Batch.seal(
+                after,
+                batch.term(),
+                batch.timestampMillis() + 1,
+                appends,
+                batch.controlRecords(),
+                EntryFormat.ofBatch(batch.bytes()));
+    }
+
+    /** All data begins alike, and still does afterwards, so it compresses much as before. */
+    private static Event altered(Event event, int mask) {
         byte[] data = event.data().sharedArray().clone();
-        if (data.length > 0) data[data.length - 1] ^= 1;
+        if (data.length > 0) data[0] ^= (byte) mask;
         return event.withData(Data.wrap(data));
     }
 

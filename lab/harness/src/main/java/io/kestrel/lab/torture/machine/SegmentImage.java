@@ -1,7 +1,10 @@
 package io.kestrel.lab.torture.machine;
 
 import io.kestrel.lab.torture.load.Dice;
-import io.kestrel.lab.torture.load.Vocabulary;
+import io.kestrel.log.batch.AppendKey;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.StoredBlock;
+import io.kestrel.log.batch.StoredUnit;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.compress.CompressedFile;
 import io.kestrel.log.compress.DamagedBlockException;
@@ -14,10 +17,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A segment's file as it was at one moment, in either form. It lets damage find an event inside a compressed one. */
+/** A segment's file as it was at one moment, in either form. It lets damage find an event, however that is compressed. */
 public final class SegmentImage {
+    /** @param offset of its payload in the plain form */
+    private record Placed(int offset, Batch batch) {}
+
     private final byte[] stored;
     private final @Nullable CompressedFile compressed;
 
@@ -30,7 +37,7 @@ public final class SegmentImage {
         content = compressed == null ? stored : decompress(compressed, stored);
     }
 
-    static SegmentImage of(Path file) throws IOException {
+    public static SegmentImage of(Path file) throws IOException {
         return new SegmentImage(Files.readAllBytes(file));
     }
 
@@ -44,10 +51,13 @@ public final class SegmentImage {
 
     /** A byte of the stored file without which an event's data cannot be read, or -1 if there is no event. */
     int anyByteOfAnEvent(Dice dice) throws IOException {
-        String text = text();
-        int mark = text.indexOf(Vocabulary.DATA_MARK, dice.below(text.length()));
-        if (mark < 0) mark = text.indexOf(Vocabulary.DATA_MARK);
-        if (mark < 0 || compressed == null) return mark;
+        List<Integer> units = unitOffsets();
+        if (units.isEmpty()) return -1;
+        int unit = dice.oneOf(units);
+        int mark = unit + dice.below(StoredUnit.length(content, unit));
+        // Zeroing it must do harm. The unit begins with its length, which is not zero.
+        while (content[mark] == 0) mark = mark > unit ? mark - 1 : unit + Integer.BYTES;
+        if (compressed == null) return mark;
         // The last thing that a read of one byte fetches is its block.
         int[] block = new int[2];
         compressed
@@ -74,16 +84,41 @@ public final class SegmentImage {
                 return false;
             at = end;
         }
-        String text = text();
-        return earlier.marks().stream().allMatch(mark -> text.startsWith(Vocabulary.DATA_MARK, mark));
+        return Set.copyOf(unitOffsets()).containsAll(earlier.unitOffsets());
     }
 
-    private List<Integer> marks() {
-        String text = text();
-        List<Integer> marks = new ArrayList<>();
-        for (int at = text.indexOf(Vocabulary.DATA_MARK); at >= 0; at = text.indexOf(Vocabulary.DATA_MARK, at + 1))
-            marks.add(at);
-        return marks;
+    /** Whether the text is anywhere in it, once everything has been decompressed. */
+    public boolean mentions(String text) {
+        var plain = new StringBuilder(text());
+        for (Placed placed : intactBatches()) {
+            Batch batch = placed.batch();
+            plain.append(AppendKey.allIn(batch)).append(batch.controlRecords());
+            for (StoredBlock block : batch.storedBlocks())
+                plain.append(new String(batch.blockAt(block.firstPosition()).array(), StandardCharsets.ISO_8859_1));
+        }
+        return plain.indexOf(text) >= 0;
+    }
+
+    private List<Integer> unitOffsets() {
+        List<Integer> offsets = new ArrayList<>();
+        for (Placed placed : intactBatches())
+            placed.batch().locate((_, _, offset, _) -> offsets.add(placed.offset() + offset));
+        return offsets;
+    }
+
+    private List<Placed> intactBatches() {
+        List<Placed> found = new ArrayList<>();
+        for (int at = 0; at + RecordHeader.BYTES <= content.length; ) {
+            if (!(RecordHeader.decode(content, at, at) instanceof RecordHeader header)) {
+                at++;
+                continue;
+            }
+            int payloadAt = at + header.headerBytes();
+            at += (int) header.recordBytes();
+            if (LogRecord.verified(header, Arrays.copyOfRange(content, payloadAt, at)) instanceof LogRecord record
+                    && record.batch() instanceof Batch batch) found.add(new Placed(payloadAt, batch));
+        }
+        return found;
     }
 
     private static @Nullable CompressedFile headerOf(byte[] stored) throws IOException {

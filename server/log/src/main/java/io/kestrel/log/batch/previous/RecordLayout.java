@@ -1,75 +1,90 @@
 package io.kestrel.log.batch.previous;
 
-import io.kestrel.log.batch.AppendKey;
-import io.kestrel.log.batch.Batch;
-import io.kestrel.log.batch.ChainHead;
-import io.kestrel.log.batch.ControlCodec;
-import io.kestrel.log.batch.EntryFormat;
-import io.kestrel.log.batch.EventRecord;
-import io.kestrel.log.batch.FieldWriter;
+import io.kestrel.log.field.EventHeader;
+import io.kestrel.log.field.FieldWriter;
 import io.kestrel.log.io.Bytes;
-import io.kestrel.model.Event;
-import io.kestrel.model.StoredEvent;
-import java.util.ArrayDeque;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
-/** Writes batches of {@link EventRecord}s, for a cluster in which some voter may not read format 4 yet. */
+/**
+ * Writes events as the records of formats 1 to 3, for a cluster in which some voter may not read format 4 yet. An append's key
+ * comes between {@link #begin} and {@link #type} of its first event.
+ */
 public final class RecordLayout {
-    private RecordLayout() {}
+    private final FieldWriter out;
+    private final SortedMap<String, String> metadata = new TreeMap<>();
+    private long position;
+    private int recordAt;
+    private int tagsAt;
+    private int tagCount;
+    private byte[] data = {};
+    private int dataAt;
+    private int dataBytes;
 
-    /** A batch with the same content, term and time. Its hash differs. */
-    public static Batch of(Batch batch, ChainHead previous) {
-        var out = new FieldWriter(batch.plainBytes() + batch.eventCount() * EventRecord.HEADER_BYTES);
-        out.skip(Batch.HEADER_BYTES);
-        var keys = new ArrayDeque<>(AppendKey.allIn(batch));
-        for (long position = batch.firstPosition(); position <= batch.lastPosition(); position++) {
-            boolean startsAppend = keys.peek() instanceof AppendKey next && next.firstPosition() == position;
-            write(out, batch.event(position), startsAppend ? keys.remove() : null);
-        }
-        byte[] records = ControlCodec.encode(batch.controlRecords());
-        out.raw(records);
-        byte[] bytes = out.toArray();
-        int format = records.length == 0 ? EntryFormat.EVENTS_ONLY : EntryFormat.CONTROL_RECORDS;
-        Batch.writeHeader(bytes, format, batch.eventCount(), previous, batch.term(), batch.timestampMillis());
-        return Batch.parseChecksummed(bytes);
+    public RecordLayout(FieldWriter out) {
+        this.out = out;
     }
 
-    private static void write(FieldWriter out, StoredEvent stored, @Nullable AppendKey key) {
-        int start = out.skip(EventRecord.HEADER_BYTES);
-        Event event = stored.event();
-        UUID id = event.id();
-        boolean hasMetadata = !event.metadata().isEmpty();
-        out.varint((key != null ? EventRecord.STARTS_APPEND : 0)
-                | (id != null ? EventRecord.HAS_ID : 0)
-                | (hasMetadata ? EventRecord.HAS_METADATA : 0));
-        if (key != null) {
-            out.text(key.key());
-            out.varint(key.eventCount());
-        }
-        out.text(event.type());
-        out.varint(event.tags().size());
-        for (String tag : event.tags()) out.text(tag);
-        if (id != null) {
-            out.fixedLong(id.getMostSignificantBits());
-            out.fixedLong(id.getLeastSignificantBits());
-        }
-        if (hasMetadata) {
-            out.varint(event.metadata().size());
-            new TreeMap<>(event.metadata()).forEach((name, value) -> {
+    public void begin(long position, long timestampMillis) {
+        this.position = position;
+        recordAt = out.skip(EventHeader.BYTES);
+        Bytes.putLong(out.array(), recordAt + EventHeader.TIMESTAMP, timestampMillis);
+        out.varint(0);
+    }
+
+    public void key(long firstPosition, long lastPosition, byte[] bytes, int offset, int length) {
+        setFlag(EventHeader.STARTS_APPEND);
+        out.sized(bytes, offset, length);
+        out.varint((int) (lastPosition - firstPosition + 1));
+    }
+
+    public void type(byte[] bytes, int offset, int length) {
+        out.sized(bytes, offset, length);
+        tagsAt = out.size();
+        tagCount = 0;
+    }
+
+    public void tag(byte[] bytes, int offset, int length) {
+        out.sized(bytes, offset, length);
+        tagCount++;
+    }
+
+    /** It comes after the tags, but a record has it last. */
+    public void data(byte[] bytes, int offset, int length) {
+        out.insertVarint(tagsAt, tagCount);
+        data = bytes;
+        dataAt = offset;
+        dataBytes = length;
+    }
+
+    public void id(UUID id) {
+        setFlag(EventHeader.HAS_ID);
+        out.fixedLong(id.getMostSignificantBits());
+        out.fixedLong(id.getLeastSignificantBits());
+    }
+
+    public void metadata(String name, String value) {
+        metadata.put(name, value);
+    }
+
+    public void end() {
+        if (!metadata.isEmpty()) {
+            setFlag(EventHeader.HAS_METADATA);
+            out.varint(metadata.size());
+            metadata.forEach((name, value) -> {
                 out.text(name);
                 out.text(value);
             });
+            metadata.clear();
         }
-        out.raw(event.data().sharedArray());
-
+        out.raw(data, dataAt, dataBytes);
         byte[] bytes = out.array();
-        Bytes.putInt(bytes, start, out.size() - start);
-        Bytes.putLong(bytes, start + EventRecord.TIMESTAMP, stored.timestampMillis());
-        Bytes.putInt(
-                bytes,
-                start + Integer.BYTES,
-                EventRecord.computeChecksum(bytes, start, stored.position().value()));
+        Bytes.putInt(bytes, recordAt, out.size() - recordAt);
+        Bytes.putInt(bytes, recordAt + Integer.BYTES, EventHeader.computeChecksum(bytes, recordAt, position));
+    }
+
+    private void setFlag(int flag) {
+        out.array()[recordAt + EventHeader.BYTES] |= (byte) flag;
     }
 }

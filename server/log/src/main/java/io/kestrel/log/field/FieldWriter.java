@@ -1,4 +1,4 @@
-package io.kestrel.log.batch;
+package io.kestrel.log.field;
 
 import static io.kestrel.model.Invariants.check;
 
@@ -6,7 +6,7 @@ import io.kestrel.log.io.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** Writes what {@link FieldReader} reads, into an array that grows. */
+/** Writes variable-length fields into an array that grows. */
 public final class FieldWriter {
     private static final int MAX_VARINT = (1 << 28) - 1;
     /** A larger array is not kept for the next use. */
@@ -19,7 +19,7 @@ public final class FieldWriter {
         bytes = new byte[expectedBytes];
     }
 
-    static int sizeOfVarint(int value) {
+    public static int sizeOfVarint(int value) {
         return Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(value | 1), 7);
     }
 
@@ -36,7 +36,7 @@ public final class FieldWriter {
         varlong(value);
     }
 
-    void varlong(long value) {
+    public void varlong(long value) {
         long rest = value;
         for (; (rest & ~0x7fL) != 0; rest >>>= 7) oneByte((int) rest | 0x80);
         oneByte((int) rest);
@@ -44,36 +44,44 @@ public final class FieldWriter {
 
     public void text(String text) {
         byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
-        varint(utf8.length);
-        raw(utf8);
+        sized(utf8, 0, utf8.length);
     }
 
     /** A protobuf field. Its tag is its number and wire type. */
-    void text(int tag, String text) {
+    public void text(int tag, String text) {
         oneByte(tag);
         text(text);
     }
 
-    void field(int tag, byte[] source, int offset, int length) {
+    public void field(int tag, byte[] source, int offset, int length) {
         oneByte(tag);
+        sized(source, offset, length);
+    }
+
+    public void sized(byte[] source, int offset, int length) {
         varint(length);
         raw(source, offset, length);
     }
 
     /** Begins a protobuf field whose length is not known yet. Returns what {@link #endMessage} needs. */
-    int beginMessage(int tag) {
+    public int beginMessage(int tag) {
         oneByte(tag);
         return size;
     }
 
-    void endMessage(int start) {
-        int length = size - start;
-        int shift = sizeOfVarint(length);
+    public void endMessage(int start) {
+        insertVarint(start, size - start);
+    }
+
+    /** Moves what has been written from there on. */
+    public void insertVarint(int at, int value) {
+        int moved = size - at;
+        int shift = sizeOfVarint(value);
         skip(shift);
-        System.arraycopy(bytes, start, bytes, start + shift, length);
-        size = start;
-        varint(length);
-        size += length;
+        System.arraycopy(bytes, at, bytes, at + shift, moved);
+        size = at;
+        varint(value);
+        size += moved;
     }
 
     public void fixedLong(long value) {
@@ -85,7 +93,7 @@ public final class FieldWriter {
         raw(source, 0, source.length);
     }
 
-    void raw(byte[] source, int offset, int length) {
+    public void raw(byte[] source, int offset, int length) {
         int at = skip(length);
         System.arraycopy(source, offset, bytes, at, length);
     }
@@ -104,13 +112,13 @@ public final class FieldWriter {
     }
 
     /** Gives what was written, and begins again. */
-    byte[] take() {
+    public byte[] take() {
         byte[] written = bytes.length > MOST_KEPT_BYTES ? toArray() : Arrays.copyOf(bytes, size);
         clear();
         return written;
     }
 
-    void clear() {
+    public void clear() {
         if (bytes.length > MOST_KEPT_BYTES) bytes = new byte[0];
         size = 0;
     }
