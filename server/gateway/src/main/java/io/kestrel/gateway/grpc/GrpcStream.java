@@ -34,16 +34,6 @@ final class GrpcStream {
         /** It takes over the charge, which covers the message's bytes. */
         void onMessage(byte[] message, Charge charge);
 
-        /** Where the next message is put. One that gives a longer array also overrides the method below. */
-        default byte[] arrayFor(int length) {
-            return new byte[length];
-        }
-
-        /** The message is the first {@code length} of these bytes. */
-        default void onMessage(byte[] bytes, int length, Charge charge) {
-            onMessage(bytes, charge);
-        }
-
         /** The account has no room for the next message. Its bytes pass through what is returned, and are not kept. */
         MessageReader.Skipper onNoRoom(int length);
 
@@ -99,10 +89,6 @@ final class GrpcStream {
 
     Client client() {
         return connection.client;
-    }
-
-    SpareArrays spareArrays() {
-        return SpareArrays.ofThisLoop();
     }
 
     FairScheduler.Lane lane() {

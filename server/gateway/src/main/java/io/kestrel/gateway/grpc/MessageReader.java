@@ -26,9 +26,7 @@ final class MessageReader {
 
     private static final int LARGEST_MESSAGE_BYTES =
             Math.min(CallErrors.MAX_MESSAGE_BYTES, HeapLimits.LARGEST_MESSAGE_BYTES);
-    /** Its objects, and what a spare array may have beyond its end. */
-    private static final int MESSAGE_OVERHEAD_BYTES = 256 + SpareArrays.STEP_BYTES;
-
+    private static final int MESSAGE_OVERHEAD_BYTES = 256;
     private static final int FIRST_ARRAY_BYTES = 16 << 10;
     /** So steep that a message is seldom copied, and what is copied is small. */
     private static final int GROWTH = 32;
@@ -40,7 +38,7 @@ final class MessageReader {
         void skip(ByteBuf piece, boolean last);
     }
 
-    private record Message(byte[] bytes, int length, boolean compressed, Charge charge) {}
+    private record Message(byte[] bytes, boolean compressed, Charge charge) {}
 
     private final GrpcStream stream;
     private final GrpcStream.Listener listener;
@@ -119,8 +117,7 @@ final class MessageReader {
         Charge charge = share.tryCharge(length + MESSAGE_OVERHEAD_BYTES);
         keptBytes = 0;
         if (charge != null) {
-            int firstBytes = Math.min(missingBytes, FIRST_ARRAY_BYTES);
-            arriving = flag == 0 ? listener.arrayFor(firstBytes) : new byte[firstBytes];
+            arriving = new byte[Math.min(missingBytes, FIRST_ARRAY_BYTES)];
             arrivingCharge = charge;
         } else if (flag == 0 && waiting.isEmpty()) {
             skipper = listener.onNoRoom(missingBytes);
@@ -142,10 +139,10 @@ final class MessageReader {
 
     private void onWhole(byte[] bytes, boolean compressed) {
         if (waiting.isEmpty() && !compressed) {
-            listener.onMessage(bytes, keptBytes, arrivingCharge);
+            listener.onMessage(bytes, arrivingCharge);
             return;
         }
-        waiting.add(new Message(bytes, keptBytes, compressed, arrivingCharge));
+        waiting.add(new Message(bytes, compressed, arrivingCharge));
         if (waiting.size() == 1) stream.lane().add(this::takeTurn);
     }
 
@@ -155,9 +152,8 @@ final class MessageReader {
         byte[] whole = message.compressed() ? inflateSome(message) : message.bytes();
         if (whole == null) return !closed;
         waiting.remove();
-        int length = message.compressed() ? whole.length : message.length();
-        message.charge().resize(length + MESSAGE_OVERHEAD_BYTES);
-        listener.onMessage(whole, length, message.charge());
+        message.charge().resize(whole.length + MESSAGE_OVERHEAD_BYTES);
+        listener.onMessage(whole, message.charge());
         if (halfClosed && waiting.isEmpty()) onHalfClose();
         return !waiting.isEmpty();
     }
