@@ -15,14 +15,15 @@ import io.kestrel.index.rocks.CheckedMark;
 import io.kestrel.index.rocks.IndexScrubber;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.RocksStore;
+import io.kestrel.index.rocks.TableProof;
 import io.kestrel.log.batch.ChainHead;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -31,8 +32,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -70,6 +74,9 @@ public final class ContentCheck {
         List<String> damaged = IndexScrubber.damagedFilesIn(folder, onProgress);
         if (!damaged.isEmpty()) throw new DamagedIndexException(damaged.getFirst());
         onProgress.run();
+        int threads = 2 * options.threads() - 1;
+        List<TableProof> proofs =
+                inParallel(tablesIn(folder, options), threads, table -> TableProof.of(folder, table, onProgress));
         try (var store = new RocksStore(folder, options)) {
             var files = new IndexFiles(store, options.withMemoryBytes(1 << 16));
             IndexCheckpoint checkpoint = files.checkpoint();
@@ -81,7 +88,7 @@ public final class ContentCheck {
             // One that an earlier release has written to claims nothing, and its contents decide all the same.
             requireThat(claimed.orElse(digest) == digest, "its source computed another digest from the log");
             var whole = new ContentCheck(checkpoint, files.typeCodes(checkpoint.typeCodesAssigned()));
-            whole.scan(store, 2 * options.threads() - 1, onProgress);
+            whole.scan(store, proofs, threads, onProgress);
             whole.requireDigest(digest, _ -> false);
         }
         CheckedMark.putIn(folder);
@@ -96,29 +103,41 @@ public final class ContentCheck {
         requireThat(codedTypes == checkpoint.typeCodesAssigned(), "it has a code for a type with no events");
     }
 
-    private void scan(RocksStore store, int threads, Runnable onProgress) {
+    /** It must start no merge, which would take tables away. */
+    private static List<LiveFileMetaData> tablesIn(Path folder, IndexOptions options) {
+        try (var store = RocksStore.readOnly(folder, options)) {
+            return store.call(RocksDB::getLiveFilesMetaData);
+        }
+    }
+
+    private void scan(IndexStore store, List<TableProof> proofs, int threads, Runnable onProgress) {
         var cuts = new TreeSet<byte[]>(Arrays::compareUnsigned);
         cuts.add(new byte[0]);
-        cuts.addAll(store.firstKeysOfFiles());
-        List<CompletableFuture<ContentCheck>> parts = new ArrayList<>();
-        // Closing the pool waits for every scan, so none outlives the store.
+        proofs.forEach(proof -> cuts.addAll(proof.cuts()));
+        boolean proved = proofs.stream().allMatch(TableProof::holds);
+        inParallel(
+                        cuts,
+                        threads,
+                        from -> scanRange(store, from, cuts.higher(from), new LookUpCheck(store, proved), onProgress))
+                .forEach(this::add);
+    }
+
+    private static <T, R> List<R> inParallel(Collection<T> parts, int threads, Function<T, R> work) {
+        // Closing the pool waits for every part, so none outlives the store.
         try (ExecutorService pool = Executors.newFixedThreadPool(
                 threads, Thread.ofPlatform().name("index-check-", 1).daemon().factory())) {
-            for (byte[] from : cuts) {
-                byte[] to = cuts.higher(from);
-                parts.add(CompletableFuture.supplyAsync(() -> scanRange(store, from, to, onProgress), pool));
-            }
-        }
-        try {
-            parts.forEach(part -> add(part.join()));
+            List<CompletableFuture<R>> results = parts.stream()
+                    .map(part -> CompletableFuture.supplyAsync(() -> work.apply(part), pool))
+                    .toList();
+            return results.stream().map(CompletableFuture::join).toList();
         } catch (CompletionException failure) {
             throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
         }
     }
 
-    private ContentCheck scanRange(IndexStore store, byte[] from, byte @Nullable [] to, Runnable onProgress) {
+    private ContentCheck scanRange(
+            IndexStore store, byte[] from, byte @Nullable [] to, LookUpCheck lookUps, Runnable onProgress) {
         var part = new ContentCheck(checkpoint, typeCodes);
-        var lookUps = new LookUpCheck(store);
         for (byte[] next = from; next != null; ) {
             onProgress.run();
             next = store.scan(next, IndexStore.Cache.SPARE, entries -> part.addSome(entries, to, lookUps))

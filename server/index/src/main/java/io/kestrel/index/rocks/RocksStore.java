@@ -353,13 +353,6 @@ public final class RocksStore implements IndexStore {
         });
     }
 
-    /** They cut the keys into ranges of which none is much larger than a file of each sorted run. */
-    public List<byte[]> firstKeysOfFiles() {
-        return call(RocksDB::getLiveFilesMetaData).stream()
-                .map(LiveFileMetaData::smallestKey)
-                .toList();
-    }
-
     @Override
     public void ingest(List<String> files) {
         call(open -> {

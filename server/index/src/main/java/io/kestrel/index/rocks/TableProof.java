@@ -2,6 +2,7 @@ package io.kestrel.index.rocks;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.encoding.ReusedBytes;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +33,7 @@ public record TableProof(boolean holds, List<byte[]> cuts) {
         try {
             Path path = Path.of(folder.toString(), file.fileName());
             return new TableProof(TableFile.read(path, table -> walk(table, file, cuts, onProgress)), cuts);
-        } catch (DamagedIndexException | RocksDBException notAsExpected) {
+        } catch (DamagedIndexException | RocksDBException | UncheckedIOException notAsExpected) {
             return new TableProof(false, cuts);
         }
     }
