@@ -19,7 +19,6 @@ import io.kestrel.index.flush.MemtableWriter;
 import io.kestrel.index.keys.KeyFilter;
 import io.kestrel.index.memtable.BatchNames;
 import io.kestrel.index.memtable.MemtableList;
-import io.kestrel.index.memtable.PreparedBatch;
 import io.kestrel.index.query.LayeredView;
 import io.kestrel.index.query.WalkedBalances;
 import io.kestrel.index.rocks.CheckedMark;
@@ -255,14 +254,6 @@ public final class EventIndex implements AutoCloseable {
      */
     public boolean addSlice(Batch batch) {
         return memory.addSlice(batch);
-    }
-
-    public void add(PreparedBatch batch) {
-        add(batch.batch());
-    }
-
-    public boolean addSlice(PreparedBatch batch) {
-        return addSlice(batch.batch());
     }
 
     /** @param phase from 0 up to 1. Nodes with different ones flush at different times. */

@@ -10,7 +10,7 @@ import io.kestrel.index.memtable.ImmutableMemtable;
 public interface DerivedStructure extends AutoCloseable {
     /**
      * Saves what a start would need if the process died just after the memtable's ingestion. It comes before the memtable's
-     * files are written, and again whenever that flush is retried.
+     * files are written, or in a hurry beside that, and again whenever that flush is retried.
      *
      * @throws java.io.UncheckedIOException to fail the flush, which is then retried
      */

@@ -146,6 +146,10 @@ public final class NameTable {
         return Hashing.of(bytes, limits[number], limits[number + 1] - limits[number]);
     }
 
+    public long digest(int number) {
+        return ContentDigest.ofBytes(bytes, start(number), length(number));
+    }
+
     /** All names, end to end. Ask for it after learning of a name. */
     public byte[] bytes() {
         return bytes;
@@ -186,6 +190,11 @@ public final class NameTable {
     public synchronized int[] sorted() {
         if (sorted == null || sorted.length != size) sorted = NameSorter.sort(bytes, bounds, size);
         return sorted;
+    }
+
+    /** Zero, unless a bit has flipped in that order. */
+    public long errorOfOrder() {
+        return Arrays.stream(sorted()).asLongStream().sum() - size * (size - 1L) / 2;
     }
 
     public int size() {

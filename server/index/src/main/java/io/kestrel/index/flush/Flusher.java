@@ -153,8 +153,7 @@ public final class Flusher {
             if (frozen == null || frozen.through() > log.through() || !log.has(frozen.head())) return false;
             FlushRateLimiter spread = paceFor(frozen.memtable());
             if (!ingestInDoubt || !reopen(frozen).equals(frozen.checkpoint())) {
-                for (DerivedStructure structure : derived) structure.beforeIngest(frozen, spread);
-                List<String> written = writer.write(frozen, random, memory.memtablesToFlush() > 1, spread);
+                List<String> written = writer.write(frozen, derived, random, memory.memtablesToFlush() > 1, spread);
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }

@@ -1,6 +1,7 @@
 package io.kestrel.index.flush;
 
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.derived.DerivedStructure;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.ReusedBytes;
 import io.kestrel.index.encoding.TypeCodes;
@@ -14,8 +15,6 @@ import io.kestrel.index.rocks.SortedFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,7 +23,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
-/** Writes an immutable memtable as sorted files, ready to be ingested together. */
+/**
+ * Writes an immutable memtable as sorted files, ready to be ingested together, and has the derived structures save theirs.
+ * That takes one core: on several at once it showed in every buyer's wait. Only in a hurry do the parts run side by side.
+ */
 public final class MemtableWriter implements AutoCloseable {
     /** In a hurry, this many times as many threads read tails as write files. */
     private static final int READERS_PER_THREAD = 4;
@@ -65,40 +67,61 @@ public final class MemtableWriter implements AutoCloseable {
      * @param hurry whether other memtables are waiting for this one
      * @throws RocksDBException if a file cannot be written. That says nothing against the index itself.
      */
-    List<String> write(ImmutableMemtable frozen, RandomGenerator random, boolean hurry, FlushRateLimiter pace)
+    List<String> write(
+            ImmutableMemtable frozen,
+            List<DerivedStructure> derived,
+            RandomGenerator random,
+            boolean hurry,
+            FlushRateLimiter pace)
             throws RocksDBException {
         Memtable memtable = frozen.memtable();
         database.discardNewFiles();
-        Executor executor = executor(hurry);
-        List<CompletableFuture<NewFiles>> tasks = new ArrayList<>();
-        try {
-            if (hasKeysApart(memtable))
-                tasks.add(start(() -> readBack(writeKeysApart(memtable, pace), pace), executor));
-            int[] order = memtable.terms.sorted();
-            int[] elected = TailSealer.elect(memtable, order, blockPostings, random);
-            TailSealer sealing = seal(memtable, elected, hurry ? READERS_PER_THREAD * threads : 1, executor);
-            var postings = new PostingFiles(frozen, order, sealing, files, typeCodes, pace);
-            int slices = hurry ? Math.clamp(1 + memtable.terms.size() / termsPerSlice, 1, threads) : 1;
-            IntStream.range(0, slices)
-                    .mapToObj(slice ->
-                            start(() -> readBack(writeSlice(memtable, postings, slice, slices), pace), executor))
-                    .forEach(tasks::add);
-        } finally {
-            awaitAll(tasks);
+        Executor executor = hurry && helpers != null ? helpers : Runnable::run;
+        boolean sideBySide = hurry && helpers != null;
+        NewFiles all;
+        try (var tasks = new FlushTasks<NewFiles>(executor)) {
+            for (DerivedStructure structure : derived) {
+                tasks.start(() -> {
+                    structure.beforeIngest(frozen, pace);
+                    return NewFiles.NONE;
+                });
+            }
+            if (hasKeysApart(memtable)) tasks.start(() -> readBack(writeKeysApart(memtable, pace), pace));
+            tasks.start(() -> writePostings(frozen, random, sideBySide ? threads : 1, executor, pace));
+            all = NewFiles.together(tasks.results());
         }
-        List<NewFiles> written = results(tasks);
-        check.requireEqual(
-                written.stream().mapToLong(NewFiles::added).sum(), NewFilesCheck.expectedOf(frozen, typeCodes));
-        return written.stream().flatMap(some -> some.paths().stream()).toList();
+        check.requireEqual(all.added, NewFilesCheck.expectedOf(frozen, typeCodes));
+        // That vouches for what the derived structures have read only if they read it first.
+        if (sideBySide) check.requireEqual(memtable.digestOfArrays(), memtable.digest());
+        return all.paths;
     }
 
-    private Executor executor(boolean hurry) {
-        // Unhurried, a flush takes one core. On several at once it showed in every buyer's wait.
-        return hurry && helpers != null ? helpers : Runnable::run;
+    private NewFiles writePostings(
+            ImmutableMemtable frozen, RandomGenerator random, int cores, Executor executor, FlushRateLimiter pace)
+            throws RocksDBException {
+        Memtable memtable = frozen.memtable();
+        int[] order = memtable.terms.sorted();
+        int[] elected = TailSealer.elect(memtable, order, blockPostings, random);
+        TailSealer sealing = seal(memtable, elected, READERS_PER_THREAD * cores, executor);
+        var postings = new PostingFiles(frozen, order, sealing, files, typeCodes, pace);
+        int slices = Math.clamp(1 + order.length / termsPerSlice, 1, cores);
+        try (var tasks = new FlushTasks<NewFiles>(executor)) {
+            IntStream.range(0, slices)
+                    .forEach(slice -> tasks.start(() -> readBack(writeSlice(memtable, postings, slice, slices), pace)));
+            return NewFiles.together(tasks.results());
+        }
     }
 
     /** @param added to the digest by them */
-    private record NewFiles(List<String> paths, long added) {}
+    private record NewFiles(List<String> paths, long added) {
+        static final NewFiles NONE = new NewFiles(List.of(), 0);
+
+        static NewFiles together(List<NewFiles> parts) {
+            return new NewFiles(
+                    parts.stream().flatMap(part -> part.paths.stream()).toList(),
+                    parts.stream().mapToLong(NewFiles::added).sum());
+        }
+    }
 
     private NewFiles readBack(List<String> paths, FlushRateLimiter pace) throws RocksDBException {
         long added = 0;
@@ -108,12 +131,14 @@ public final class MemtableWriter implements AutoCloseable {
 
     private TailSealer seal(Memtable memtable, int[] elected, int shares, Executor executor) throws RocksDBException {
         TailSealer sealing = TailSealer.empty();
-        results(IntStream.range(0, shares)
-                        .mapToObj(share -> Arrays.copyOfRange(
-                                elected, elected.length * share / shares, elected.length * (share + 1) / shares))
-                        .map(terms -> start(() -> TailSealer.of(memtable, terms, files, blockPostings), executor))
-                        .toList())
-                .forEach(sealing::addAll);
+        try (var tasks = new FlushTasks<TailSealer>(executor)) {
+            for (int share = 0; share < shares; share++) {
+                int[] terms = Arrays.copyOfRange(
+                        elected, elected.length * share / shares, elected.length * (share + 1) / shares);
+                tasks.start(() -> TailSealer.of(memtable, terms, files, blockPostings));
+            }
+            tasks.results().forEach(sealing::addAll);
+        }
         return sealing;
     }
 
@@ -157,44 +182,6 @@ public final class MemtableWriter implements AutoCloseable {
             memtable.keys.nameInto(order[i], name);
             memtable.keyValueInto(order[i], value, out);
             (name.array()[0] == Name.TIMED_KEY ? timed : other).put(name, value);
-        }
-    }
-
-    private interface Task<T> {
-        T run() throws RocksDBException;
-    }
-
-    private static <T> CompletableFuture<T> start(Task<T> task, Executor executor) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return task.run();
-                    } catch (RocksDBException e) {
-                        throw new CompletionException(e);
-                    }
-                },
-                executor);
-    }
-
-    /** Nothing may still be running when the caller tries again or closes the database. */
-    private static void awaitAll(List<? extends CompletableFuture<?>> tasks) {
-        for (var task : tasks) task.handle((_, _) -> true).join();
-    }
-
-    private static <T> List<T> results(List<CompletableFuture<T>> tasks) throws RocksDBException {
-        awaitAll(tasks);
-        List<T> results = new ArrayList<>();
-        for (var task : tasks) results.add(result(task));
-        return results;
-    }
-
-    private static <T> T result(CompletableFuture<T> task) throws RocksDBException {
-        try {
-            return task.join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof RocksDBException failure) throw failure;
-            if (e.getCause() instanceof RuntimeException failure) throw failure;
-            throw e;
         }
     }
 

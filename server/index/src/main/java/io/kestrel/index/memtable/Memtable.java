@@ -130,11 +130,24 @@ public final class Memtable {
 
     /** A log may hold a key twice, and a memtable then keeps only the later. */
     private long digestOfKey(int number) {
-        byte[] name = keys.name(number);
         long range = keyRanges[number];
         return range < 0
-                ? ContentDigest.ofClosedKey(name, closedKeys[(int) ~range])
-                : ContentDigest.ofKey(ContentDigest.ofBytes(name), after + (range >>> 32), after + (int) range);
+                ? ContentDigest.ofClosedKey(keys.name(number), closedKeys[(int) ~range])
+                : ContentDigest.ofKey(keys.digest(number), after + (range >>> 32), after + (int) range);
+    }
+
+    /** Equals the {@link #digest}, unless a bit has flipped in its arrays. Once it is immutable. */
+    public long digestOfArrays() {
+        long sum = terms.errorOfOrder();
+        for (int number = 0; number < terms.size(); number++) {
+            long term = terms.digest(number);
+            long list = postings.list(number);
+            int[] all = postings.array(list);
+            for (int at = PostingLists.start(list), end = at + PostingLists.size(list); at < end; at++)
+                sum += ContentDigest.ofPosting(term, after + (all[at] >>> TypeCodes.BITS), all[at] & TypeCodes.MAX);
+        }
+        for (int number = 0; number < keys.size(); number++) sum += digestOfKey(number);
+        return sum;
     }
 
     void addToDigest(long ofNames) {

@@ -4,6 +4,7 @@ import com.sun.management.ThreadMXBean;
 import io.kestrel.index.ContentCheck;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.query.LayeredView;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
@@ -65,6 +66,12 @@ public final class WriteBenchmark {
                     waits[waits.length * 99 / 100] / 1000,
                     waits[(int) (waits.length * 0.999)] / 1000,
                     waits[waits.length - 1] / 1000);
+            long waiting =
+                    ((LayeredView) index.view()).memory().layers().memtables().getLast().after;
+            while (index.flushedThrough() < waiting) LockSupport.parkNanos(1_000_000);
+            System.out.printf(
+                    "%,.0f appends/s, until every full memtable was flushed%n",
+                    1e9 * appends * waiting / index.head().position() / (System.nanoTime() - start));
             digest = index.view().end().digest().orElseThrow();
         }
         if (Boolean.getBoolean("check")) check(folder, batches.getLast().head(), digest);
