@@ -3,24 +3,19 @@ package io.kestrel.client;
 import io.kestrel.client.decision.Decider;
 import io.kestrel.client.decision.Store;
 import io.kestrel.client.flow.ConcurrencyLimit;
-import io.kestrel.client.flow.Promise;
 import io.kestrel.client.flow.Receiver;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AddressList;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
-import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
-import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.NodeStatus;
-import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.protocol.Wire;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -37,12 +32,8 @@ final class ClusterRoute extends Route implements Store {
     private static final int READ_PATIENCE_TICKS = Loop.ticksIn(150);
     private static final int LONE_READ_PATIENCE_TICKS = Loop.ticksIn(1_000);
     private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
-    private static final Duration FIND_HEAD = Duration.ofMillis(900);
     private static final int REPLICA_PATIENCE_MILLIS = 5;
     private static final int MOST_SLACK_MILLIS = 1_000;
-
-    /** One may come from a stray address, which the next search avoids. */
-    private static final int OTHER_HISTORIES_TO_BELIEVE = 3;
 
     final Members members;
     private final Discovery discovery;
@@ -54,14 +45,6 @@ final class ClusterRoute extends Route implements Store {
     private final int mostCalls;
     private long leaderSinceTick;
     private long appendAnsweredTick;
-    private long findHeadAtTick;
-    private Position headFound = Position.END;
-    private long headSoughtAtTick;
-
-    // How often the search for the head has met another history since it last succeeded, and the latest such answer.
-    private int otherHistories;
-    private @Nullable InvalidRequestException otherHistory;
-    private long otherHistorySoughtAtTick;
 
     // What had been seen one and two reviews ago. A healthy read replica lags by less than that.
     private long seenLately;
@@ -251,7 +234,7 @@ final class ClusterRoute extends Route implements Store {
         if (probe != null && !probe.isDone() && probe.attempts == 1 && probe.attemptTick >= leaderSinceTick)
             return loop.ticks() - probe.attemptTick >= Exchange.PATIENCE_TICKS + slackTicks()
                     && leader.exchange().silentTicks() < REVIEW_EVERY_TICKS;
-        exchange.probe = exchange.sendProbe(Consistency.FRESH, deadline(FIND_HEAD));
+        exchange.probe = exchange.sendProbe(Consistency.FRESH, deadline(HeadSearch.TIMEOUT));
         leader.exchange().ping();
         return false;
     }
@@ -262,7 +245,7 @@ final class ClusterRoute extends Route implements Store {
         boolean stalled = exchange.stalledTicks(Call.Kind.READ) >= READ_PATIENCE_TICKS + slackTicks();
         int patience = stalled ? READ_PATIENCE_TICKS : LONE_READ_PATIENCE_TICKS;
         if (!stalled && !exchange.hasBeenOvertakenBy(patience)) return;
-        for (Call<?> call : exchange.overdue(Call.Kind.READ, read -> patience * read.attempts)) {
+        for (Call<?> call : exchange.overdue(Call.Kind.READ, read -> (long) patience * read.attempts)) {
             if (!exchange.isSilent() && ((ReadCall<?>) call).isLikelyAtWork(exchange)) continue;
             call.setBack(node.address + " did not answer in time");
             attemptFailed(call, node);
@@ -316,7 +299,7 @@ final class ClusterRoute extends Route implements Store {
     void learn(NodeStatus status) {
         if (isClosed() || !pin.follow(status)) return;
         // Nothing more may be heard of the history that was left: it could lie beyond the fork point.
-        otherHistories = 0;
+        headSearch.startOver();
         members.startOver();
         List.copyOf(feeds).forEach(Feed::startOver);
         appendRetries.startAfresh();
@@ -331,37 +314,5 @@ final class ClusterRoute extends Route implements Store {
     @Override
     void see(long position) {
         pin.see(position);
-    }
-
-    @Override
-    void findHead() {
-        if (loop.ticks() < findHeadAtTick) return;
-        findHeadAtTick = loop.ticks() + Loop.ticksIn((int) FIND_HEAD.toMillis());
-        long soughtAtTick = loop.ticks();
-        Promise<ReadResult> found = new Promise<>();
-        admit(ReadCall.empty(this, Consistency.FRESH, deadline(FIND_HEAD), found));
-        found.whenComplete((fresh, failure) -> {
-            if (failure == null) {
-                headFound = fresh.head();
-                headSoughtAtTick = soughtAtTick;
-                otherHistories = 0;
-            } else if (Causes.unwrap(failure) instanceof InvalidRequestException invalid
-                    && invalid.answer().kind() == Invalid.Kind.OTHER_HISTORY) {
-                otherHistories++;
-                otherHistory = invalid;
-                otherHistorySoughtAtTick = soughtAtTick;
-            }
-        });
-    }
-
-    @Override
-    @Nullable
-    InvalidRequestException otherHistoryFoundSince(long tick) {
-        return otherHistories >= OTHER_HISTORIES_TO_BELIEVE && otherHistorySoughtAtTick > tick ? otherHistory : null;
-    }
-
-    @Override
-    Position headFoundSince(long tick) {
-        return headSoughtAtTick > tick ? headFound : Position.END;
     }
 }

@@ -8,7 +8,6 @@ import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
-import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -47,6 +46,7 @@ abstract class Route implements Task.Owner {
     final Credentials credentials;
     final Pin pin;
     final Counters counters = new Counters();
+    final HeadSearch headSearch = new HeadSearch(this);
     final Set<Feed<?>> feeds = new HashSet<>();
 
     // Clients on one loop take their turns to review, so that their probes do not arrive together.
@@ -134,20 +134,6 @@ abstract class Route implements Task.Owner {
     void succeeded(Call<?> call, long reach) {}
 
     void see(long position) {}
-
-    /** A subscription stands still. Only a fresh head can tell a quiet log from a node that is cut off. */
-    void findHead() {}
-
-    /** What {@link #findHead} last found, if it began to look after this tick, and otherwise {@code Position.END}. */
-    Position headFoundSince(long tick) {
-        return Position.END;
-    }
-
-    /** Set if {@link #findHead} keeps finding a cluster of another history, and last began to look after this tick. */
-    @Nullable
-    InvalidRequestException otherHistoryFoundSince(long tick) {
-        return null;
-    }
 
     /** One line for all of a client's subscriptions, which may be thousands. */
     final void warnOfStuckSubscription(String why) {

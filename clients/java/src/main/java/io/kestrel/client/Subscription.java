@@ -161,7 +161,7 @@ public final class Subscription implements AutoCloseable {
             Delivery delivery = new Delivery(message.matches().events(), message.reach());
             advanced = delivery.through().isAfter(through);
             if (advanced) through = delivery.through();
-            else route.findHead();
+            else route.headSearch.begin();
             route.see(delivery.through().value());
             if (visitor == null) return delivery;
             EventReader.visit(bytes, length, visitor);
@@ -186,18 +186,18 @@ public final class Subscription implements AutoCloseable {
         public @Nullable RuntimeException checkPosition() {
             beganAtTick = Math.min(beganAtTick, route.loop.ticks());
             // Nor can a read replica tell a quiet log from a cluster that has been restored out of its reach.
-            RuntimeException restored = route.otherHistoryFoundSince(beganAtTick);
+            RuntimeException restored = route.headSearch.otherHistoryFoundSince(beganAtTick);
             if (restored != null && !advanced) return restored;
             if (!mayOpen()) {
-                route.findHead();
+                route.headSearch.begin();
                 return null;
             }
             Invalid objection = route.pin.objectionToReader(history, through);
             if (objection != null) return new InvalidRequestException(objection);
             history = route.history();
             if (through.value() <= route.lastSeen()) return null;
-            route.findHead();
-            Position head = route.headFoundSince(beganAtTick);
+            route.headSearch.begin();
+            Position head = route.headSearch.headFoundSince(beganAtTick);
             if (!through.isAfter(head)) return null;
             return new InvalidRequestException(new Invalid(
                     Invalid.Kind.BEYOND_HEAD,

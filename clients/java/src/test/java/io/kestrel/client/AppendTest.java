@@ -286,6 +286,50 @@ class AppendTest {
     }
 
     @Test
+    void aCallThatAnotherThreadHadToAnswerNoLongerCountsTowardsTheBound() {
+        cluster.onAppend = group -> null;
+        KestrelClient client = KestrelClient.builder(List.of(cluster.nodes.get(0).address))
+                .runtime(cluster.runtime)
+                .mostCalls(1)
+                .build();
+        client.status();
+        var answer = client.async().withTimeout(Duration.ofSeconds(2)).append(SALE);
+        FakeCluster.await(() -> !cluster.received(Wire.Request::hasAppend).isEmpty());
+
+        client.async().executor().execute(answer::join);
+
+        assertThat(answer).succeedsWithin(FakeCluster.PATIENCE).isInstanceOf(Unknown.class);
+        cluster.onAppend = cluster.log::append;
+        FakeCluster.await(() -> client.append(SALE) instanceof Committed);
+    }
+
+    @Test
+    void closingAClientLeavesTheCallsOfOthersOnItsLoopAlone() {
+        cluster.onAppend = group -> group.answerAll(BUSY);
+        try (var runtime = ClientRuntime.start(1)) {
+            var builder = KestrelClient.builder(List.of(cluster.nodes.get(0).address))
+                    .runtime(runtime)
+                    .timeout(FakeCluster.PATIENCE);
+            KestrelClient closing = builder.build();
+            var staying = builder.build().async().append(SALE);
+            var ended = closing.async().append(Append.of(Event.of("Viewed")));
+
+            closing.close();
+
+            assertThat(ended.join()).isInstanceOfAny(Refused.class, Unknown.class);
+            cluster.onAppend = cluster.log::append;
+            assertThat(staying.join()).isInstanceOf(Committed.class);
+        }
+    }
+
+    @Test
+    void anAppendWithNoEventsIsInvalidAndClosesNoKey() {
+        assertThat(cluster.connectAndSettle().append(Append.of().withKey("order-17")))
+                .isInstanceOf(Invalid.class);
+        assertThat(cluster.requests).isEmpty();
+    }
+
+    @Test
     void aBlockingCallOnTheEventLoopFailsInsteadOfHanging() {
         KestrelClient client = cluster.connectAndSettle();
 

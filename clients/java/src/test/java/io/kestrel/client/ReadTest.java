@@ -14,8 +14,10 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.Wire;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -141,6 +144,23 @@ class ReadTest {
                         .toList());
         assertThat(positions(result.matches().get(2).events())).isEqualTo(range(1, 20));
         assertThat(result.matches()).map(Matches::truncated).containsExactly(false, false, true);
+    }
+
+    @Test
+    void aLongReadKeepsItsDeadlineIfTheLoopIsHeldUpBetweenItsPages() {
+        add(1_000);
+        cluster.pageEvents = 1;
+        cluster.nodes.forEach(node -> node.readMillis = 10);
+        AsyncClient client = cluster.connectAndSettle().async().withTimeout(Duration.ofSeconds(3));
+        var failure = client.read(Read.of(EVERYTHING)).handle((result, why) -> why);
+        FakeCluster.await(() -> client.stats().reads() > 1);
+
+        client.executor().execute(failure::join);
+
+        assertThat(failure).succeedsWithin(FakeCluster.PATIENCE);
+        assertThat(failure.join())
+                .isInstanceOf(CompletionException.class)
+                .hasCauseInstanceOf(UnavailableException.class);
     }
 
     @Test

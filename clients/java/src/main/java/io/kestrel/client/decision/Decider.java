@@ -1,6 +1,5 @@
 package io.kestrel.client.decision;
 
-import io.kestrel.model.Query;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -18,7 +17,7 @@ public final class Decider {
     final Executor loop;
 
     /** The lane whose decisions both read and change each of these. */
-    final Map<Query, Lane> writers = new HashMap<>();
+    final Map<Fact.Subject, Lane> writers = new HashMap<>();
 
     public Decider(Store store, Executor loop) {
         this.store = store;
@@ -32,10 +31,10 @@ public final class Decider {
     /** Returns false if no lane but {@code own} is changing any of its facts. */
     boolean joinAWriter(PendingDecision<?> call, @Nullable Lane own) {
         for (int i = 0; i < call.decision.facts.size() && !writers.isEmpty(); i++) {
-            Query query = call.decision.facts.get(i).selection().query();
-            Lane lane = writers.get(query);
+            Fact.Subject subject = call.decision.facts.get(i).subject;
+            Lane lane = writers.get(subject);
             if (lane == null || lane.equals(own)) continue;
-            lane.join(call, query);
+            lane.join(call, subject);
             return true;
         }
         return false;

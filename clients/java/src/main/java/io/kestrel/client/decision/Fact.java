@@ -15,6 +15,20 @@ import java.util.function.Function;
  * if no further event has matched that query, so the fact is still true at the commit.
  */
 public final class Fact<T> {
+    /** A query that is hashed once, while it is in the processor's cache. A decision looks it up four times. */
+    record Subject(int hash, Query query) {
+        @Override
+        public int hashCode() {
+            return hash;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Subject subject && query.equals(subject.query);
+        }
+    }
+
+    final Subject subject;
     private final Selection selection;
     private final Function<Reading, T> meaning;
     private final boolean seesPositions;
@@ -25,6 +39,7 @@ public final class Fact<T> {
 
     private Fact(Selection selection, Function<Reading, T> meaning, boolean seesPositions) {
         this.selection = selection;
+        this.subject = new Subject(selection.query().hashCode(), selection.query());
         this.seesPositions = seesPositions;
         this.meaning = meaning;
     }

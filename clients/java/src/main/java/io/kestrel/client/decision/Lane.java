@@ -49,7 +49,7 @@ final class Lane {
     private int roundSize = 1;
 
     /** What it stands for in {@link Decider#writers}: each fact that its first decision changes, until another joins on one. */
-    private List<Query> claims = List.of();
+    private List<Fact.Subject> claims = List.of();
 
     private boolean shared;
 
@@ -66,7 +66,7 @@ final class Lane {
         queue.add(first);
     }
 
-    void join(PendingDecision<?> call, Query contested) {
+    void join(PendingDecision<?> call, Fact.Subject contested) {
         queue.add(call);
         if (!shared) {
             shared = true;
@@ -230,7 +230,7 @@ final class Lane {
     /** Only now is it known which facts the round changes. Returns true if its one decision has gone to wait elsewhere. */
     private boolean yieldsToAnotherLane(GroupDraft draft) {
         if (shared) {
-            if (!draft.changes(claims.get(0))) dropClaims();
+            if (!draft.changes(claims.get(0).query())) dropClaims();
             return false;
         }
         dropClaims();
@@ -242,8 +242,9 @@ final class Lane {
         List<Fact<?>> facts = only.decision.facts;
         if (!facts.isEmpty()) claims = new ArrayList<>(facts.size());
         for (int i = 0; i < facts.size(); i++) {
-            Query query = facts.get(i).selection().query();
-            if (draft.changes(query) && decider.writers.putIfAbsent(query, this) == null) claims.add(query);
+            Fact.Subject subject = facts.get(i).subject;
+            if (draft.changes(subject.query()) && decider.writers.putIfAbsent(subject, this) == null)
+                claims.add(subject);
         }
         return false;
     }

@@ -39,6 +39,7 @@ public final class Deadlines {
 
     public void giveUpAll(Task.Owner owner, Refused why) {
         giveUp(tasks.stream().filter(task -> task.owner.equals(owner)).toList(), why);
+        tasks.removeIf(task -> task.owner.equals(owner));
     }
 
     /** Newest first: a decision's own call knows better than the decision what became of it. */
