@@ -241,8 +241,9 @@ final class Feed<T> {
         }
         if (decoded != null) {
             arrived.add(decoded);
-            arrivedBytes +=
-                    length + OVERHEAD_BYTES * (1L + message.matches().events().size());
+            arrivedBytes += length
+                    + message.unpackedBytes()
+                    + OVERHEAD_BYTES * (1L + message.matches().events().size());
         }
         if (route.lastSeen() > seenBefore) from.node.reached = route.lastSeen();
         if (source.keepsUp()) {
