@@ -1,6 +1,5 @@
 package io.kestrel.cli.process;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.ManagedChannel;

@@ -5,11 +5,11 @@ import io.kestrel.node.api.Subscription;
 import io.kestrel.protocol.direct.PageCodec;
 
 /** Takes a gRPC subscriber's live events. They are encoded on its event loop, together with those of the loop's other subscribers. */
-record LiveDeliveries(GrpcStream stream, Outbox outbox) implements Subscription.Shortcut {
+record LiveDeliveries(GrpcStream stream, DeliveryRound round) implements Subscription.Shortcut {
     @Override
     public boolean offer(Delivery delivery) {
         Runnable send = stream.sendBorrowed(PageCodec.expectedBytes(delivery), () -> PageCodec.lend(delivery));
-        outbox.execute(() -> {
+        round.execute(() -> {
             try {
                 send.run();
             } catch (RuntimeException failure) {
@@ -22,6 +22,6 @@ record LiveDeliveries(GrpcStream stream, Outbox outbox) implements Subscription.
 
     @Override
     public void flush() {
-        outbox.flush();
+        round.flush();
     }
 }

@@ -48,7 +48,7 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
     private final @Nullable UUID pinned;
     private final Duration timeout;
     private final boolean acceptsBlocks;
-    private final Outbox outbox;
+    private final DeliveryRound round;
     private @Nullable Call call;
     private volatile Charge charge = Charge.NONE;
     private boolean received;
@@ -63,7 +63,7 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
         this.pinned = GrpcHeaders.pinnedHistory(headers);
         this.timeout = GrpcHeaders.timeout(headers);
         this.acceptsBlocks = headers.contains(PageCodec.ACCEPT_BLOCKS, PageCodec.ZSTD, false);
-        this.outbox = Outbox.of(stream.connection().channel.eventLoop());
+        this.round = DeliveryRound.of(stream.connection().channel.eventLoop());
     }
 
     @Override
@@ -149,7 +149,7 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
 
     @Override
     public Subscription.Shortcut liveDeliveries() {
-        return new LiveDeliveries(stream, outbox);
+        return new LiveDeliveries(stream, round);
     }
 
     @Override

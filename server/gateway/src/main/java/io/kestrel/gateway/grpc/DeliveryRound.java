@@ -7,19 +7,19 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 
 /** Gathers a round's live deliveries for one event loop, and hands them over as one task. */
-final class Outbox implements Executor {
-    private static final FastThreadLocal<Outbox> OF_THIS_LOOP = new FastThreadLocal<>();
+final class DeliveryRound implements Executor {
+    private static final FastThreadLocal<DeliveryRound> OF_THIS_LOOP = new FastThreadLocal<>();
 
     private final Executor loop;
     private List<Runnable> tasks = new ArrayList<>();
 
-    private Outbox(Executor loop) {
+    private DeliveryRound(Executor loop) {
         this.loop = loop;
     }
 
     /** To be called on the loop. */
-    static Outbox of(Executor loop) {
-        if (!OF_THIS_LOOP.isSet()) OF_THIS_LOOP.set(new Outbox(loop));
+    static DeliveryRound of(Executor loop) {
+        if (!OF_THIS_LOOP.isSet()) OF_THIS_LOOP.set(new DeliveryRound(loop));
         return OF_THIS_LOOP.get();
     }
 
