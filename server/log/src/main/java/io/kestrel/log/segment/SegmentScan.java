@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -25,6 +26,21 @@ public final class SegmentScan {
     private interface Opening {
         SegmentReader open() throws IOException;
     }
+
+    /**
+     * The listener of a scan that is repeated for ever. It hears of bytes as they were before compression, so a pass over the same
+     * events takes as long in every format. Such a scan decompresses and hashes only a sample of the compressed batches, if all
+     * still have the checksums that were noted outside the segment when they were written or last hashed.
+     */
+    public record Routine(LongConsumer onBytesRead) implements LongConsumer {
+        @Override
+        public void accept(long bytes) {
+            onBytesRead.accept(bytes);
+        }
+    }
+
+    private static final int BATCHES_PER_SAMPLE = 16;
+    private static final int MOST_PACED_RATIO = 4;
 
     private final Segment segment;
     private final SegmentTable table;
@@ -60,6 +76,8 @@ public final class SegmentScan {
     private long unreportedBytes;
     private boolean holdsLargeRecord;
     private boolean compressed;
+    private boolean samples;
+    private boolean hasLeftOneUnhashed;
     private boolean fileHeaderIsDamaged;
     private boolean chainIsInterrupted;
     private long position;
@@ -139,7 +157,28 @@ public final class SegmentScan {
             @Nullable Fingerprint before,
             LongConsumer onBytesRead)
             throws IOException {
+        if (onBytesRead instanceof Routine) {
+            SegmentScan quick = of(catalog, segment, lastIndex, before, onBytesRead, true);
+            if (!quick.hasLeftOneUnhashed || quick.hasTheNotedChecksums(catalog.directory)) return quick;
+        }
+        return of(catalog, segment, lastIndex, before, onBytesRead, false);
+    }
+
+    /** Those of the last segment have been compared one by one. */
+    private boolean hasTheNotedChecksums(Path directory) throws IOException {
+        return holes.isEmpty() && (written != null || matchesOffsetIndex(directory));
+    }
+
+    private static SegmentScan of(
+            SegmentCatalog catalog,
+            Segment segment,
+            long lastIndex,
+            @Nullable Fingerprint before,
+            LongConsumer onBytesRead,
+            boolean samples)
+            throws IOException {
         var scan = new SegmentScan(segment, before);
+        scan.samples = samples;
         scan.unlinked = catalog.unlinked.forOneScan();
         SegmentTable tail = catalog.tail();
         if (tail.segment().equals(segment)) {
@@ -175,6 +214,7 @@ public final class SegmentScan {
         // A copy in the page cache would hide damage to the disk.
         this.onBytesRead = onBytesRead;
         read(() -> SegmentReader.pastTheCache(file, this::count), lastIndex);
+        if (unreportedBytes > 0) count(0);
         long next = table.lastIndex() + 1;
         if (next <= lastIndex) holes.add(new Hole(next, lastIndex, offset, Hole.OPEN));
         return this;
@@ -308,9 +348,27 @@ public final class SegmentScan {
     }
 
     private @Nullable LogRecord verified(RecordHeader header, byte @Nullable [] payload) {
-        LogRecord record = LogRecord.verifiedWithItsHash(header, payload);
+        LogRecord record = samples ? unsampled(header, payload) : null;
+        if (record == null) record = LogRecord.verifiedWithItsHash(header, payload);
         if (record == null || unlinked.contradictsThePayloadOf(record)) return null;
         return record.batch() instanceof Batch batch && batch.firstPosition() <= position ? null : record;
+    }
+
+    /** Null unless this is a compressed batch that has its checksum, and is not to be hashed this time. */
+    private @Nullable LogRecord unsampled(RecordHeader header, byte @Nullable [] payload) {
+        LogRecord record = LogRecord.verified(header, payload);
+        if (record == null
+                || !(record.batch() instanceof Batch batch)
+                || batch.storedBlocks().isEmpty()) return null;
+        // A batch of zeros must not put the next one off for minutes.
+        unreportedBytes += Math.clamp(
+                batch.plainBytes() - (long) header.payloadBytes(), 0, (MOST_PACED_RATIO - 1L) * header.payloadBytes());
+        boolean isNoted = written == null || written.vouchesFor(header);
+        if (!isNoted
+                || !batch.head().equals(header.chain())
+                || ThreadLocalRandom.current().nextInt(BATCHES_PER_SAMPLE) == 0) return null;
+        hasLeftOneUnhashed = true;
+        return record;
     }
 
     /**

@@ -10,6 +10,7 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.repair.LogRepair;
+import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.node.heal.AuditBudget.Share;
 import io.kestrel.node.heal.ScrubBookmark.Place;
 import io.kestrel.node.state.Indexer;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,13 +54,13 @@ final class Scrubber {
 
     /** One pass over every checksum. Returns what it found wrong. */
     List<String> pass(ReadThrottle throttle) {
-        return pass(throttle, Optional.empty(), _ -> {});
+        return pass(throttle, throttle, Optional.empty(), _ -> {});
     }
 
     /** The same, from where an unfinished one had got to, and with an audit of the index beside it. */
     void pass(ReadThrottle throttle, ScrubBookmark bookmark, BooleanSupplier isRush) {
         audit.repeat();
-        pass(throttle, bookmark.take(), place -> {
+        pass(throttle, new SegmentScan.Routine(throttle), bookmark.take(), place -> {
             bookmark.reached(place);
             throttle.excluding(() ->
                     checkSoundIndex(open -> auditForAWhile(open, isRush.getAsBoolean(), throttle), new ArrayList<>()));
@@ -89,7 +91,8 @@ final class Scrubber {
         return checkIndex(index, check, found);
     }
 
-    private List<String> pass(ReadThrottle throttle, Optional<Place> start, Consumer<Place> afterEachFile) {
+    private List<String> pass(
+            ReadThrottle throttle, LongConsumer onLogRead, Optional<Place> start, Consumer<Place> afterEachFile) {
         List<String> found = new ArrayList<>(consensus.mendFiles());
         log.repair().mendSegmentDigests().ifPresent(found::add);
         log.anchor().mend().ifPresent(found::add);
@@ -107,7 +110,7 @@ final class Scrubber {
                     checkIndex(index, open -> throttle.accept(open.verifyFile(place.indexFile())), found);
                 order.onIndexFile(throttle.bytes() - before);
             } else {
-                LogRepair.Scrubbed segment = scrubSegment(place.entry(), throttle, found);
+                LogRepair.Scrubbed segment = scrubSegment(place.entry(), onLogRead, found);
                 order.onSegment(segment.firstIndex(), segment.lastIndex(), throttle.bytes() - before, log.lastIndex());
             }
             afterEachFile.accept(order.place());
@@ -132,9 +135,9 @@ final class Scrubber {
         return index;
     }
 
-    private LogRepair.Scrubbed scrubSegment(long index, ReadThrottle throttle, List<String> found) {
+    private LogRepair.Scrubbed scrubSegment(long index, LongConsumer onLogRead, List<String> found) {
 
-        LogRepair.Scrubbed segment = log.repair().scrub(index, throttle);
+        LogRepair.Scrubbed segment = log.repair().scrub(index, onLogRead);
         if (segment.damagedHeader()) {
             found.add("the header of the compressed segment that starts at entry %d was damaged"
                     .formatted(segment.firstIndex()));
