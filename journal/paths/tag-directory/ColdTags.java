@@ -14,7 +14,7 @@ import java.util.function.*;
 /**
  * Look-ups of tags on one thread, in the aged model's index of 100 million events. It runs on the build before the directory too.
  *
- * <pre>ColdTags write|ask FOLDER</pre>
+ * <pre>ColdTags write|settle|ask DATA/index</pre>
  */
 public class ColdTags {
     static final AgedModel MODEL = new AgedModel(100_000_000);
@@ -26,7 +26,8 @@ public class ColdTags {
     public static void main(String[] arguments) throws Exception {
         Path folder = Path.of(arguments[1]);
         if (arguments[0].equals("write")) write(folder);
-        else ask(folder);
+        else if (arguments[0].equals("ask")) ask(folder);
+        else AgedIndex.settle(folder, MODEL);
     }
 
     static void write(Path folder) {
@@ -74,7 +75,7 @@ public class ColdTags {
     static void time(Path folder, String what, int count, int passes, Supplier<String> names, Consumer<byte[]> ask) throws Exception {
         byte[][] tags = new byte[count][];
         Arrays.setAll(tags, _ -> names.get().getBytes());
-        PageCache.evict(folder);
+        PageCache.evict(folder.getParent());
         for (int pass = 1; pass < passes; pass++) for (byte[] tag : tags) ask.accept(tag);
         long reads = reads(), bytes = THREADS.getCurrentThreadAllocatedBytes(), cpu = THREADS.getCurrentThreadCpuTime();
         for (byte[] tag : tags) ask.accept(tag);
