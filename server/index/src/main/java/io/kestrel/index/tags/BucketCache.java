@@ -1,50 +1,41 @@
 package io.kestrel.index.tags;
 
-import io.kestrel.index.encoding.Hashing;
 import io.kestrel.index.encoding.TermProbe;
 import java.util.Arrays;
 import java.util.concurrent.locks.StampedLock;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A cache of short values by name, in no objects. It grows with its contents, up to a fixed number of bytes. A name has one bucket of a few cache lines,
- * which holds records end to end, the last written first. What falls off its end is forgotten.
+ * A cache of short values by name, in no objects. It grows with its contents, up to a fixed number of bytes. Each shard writes
+ * records round a ring, so the oldest are forgotten first, and finds them through buckets of one cache line.
  *
  * <pre>
- * record = nameLength:1 valueLength:1 name value
+ * record = nameLength:2 valueLength:2 name value
+ * slot   = 24 bits of the name's hash, then how many bytes the ring had taken before the record; or 0
  * </pre>
  */
 final class BucketCache {
     static final int ABSENT = -1;
 
-    /** Names do not spread evenly. With room for only a few in a bucket, many are forgotten while others stand half empty. */
-    private static final int BUCKET_BYTES = 384;
+    private static final int WAYS = 8;
+    private static final int HEADER_BYTES = 4;
+    private static final int PLACE_BITS = 40;
+    private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
+    private static final int RING_BYTES_PER_SLOT = 16;
+    private static final int LEAST_RING_BYTES = 512;
+    /** Each shard doubles by itself, so that neither a reader nor the collector meets one huge array. */
+    private static final int MOST_RING_BYTES = 256 << 10;
 
-    private static final int CACHE_LINE_BYTES = 64;
-    private static final int HEADER_BYTES = 2;
-    private static final int MOST_RECORD_BYTES = 160;
-
-    /** Each page doubles by itself when it is half full, so that neither a reader nor the collector meets one huge array. */
-    private static final int PAGE_BUCKETS = 512;
-
-    private static final class Page {
-        final StampedLock lock = new StampedLock();
-        byte @Nullable [] bytes;
-        int usedBytes;
-    }
-
-    private final Page[] pages;
-    private final int pageBuckets;
-
+    private final Shard[] shards;
+    private final int ringBytes;
     private volatile long version;
     private volatile boolean used;
 
     BucketCache(long bytes, long version) {
+        long forRings = bytes / (RING_BYTES_PER_SLOT + Long.BYTES) * RING_BYTES_PER_SLOT;
         this.version = version;
-        long buckets = Math.max(1, bytes / BUCKET_BYTES);
-        pageBuckets = Integer.highestOneBit((int) Math.min(PAGE_BUCKETS, buckets));
-        pages = new Page[(int) (buckets / pageBuckets)];
-        Arrays.setAll(pages, _ -> new Page());
+        this.ringBytes = Integer.highestOneBit(Math.clamp(forRings, LEAST_RING_BYTES, MOST_RING_BYTES));
+        this.shards = new Shard[(int) Math.max(1, forRings / ringBytes)];
+        Arrays.setAll(shards, _ -> new Shard());
     }
 
     /** From now on a {@link #put} for an earlier version does nothing. One that got in before is seen by any later {@link #get}. */
@@ -58,128 +49,144 @@ final class BucketCache {
 
     /** Copies the name's value into the probe's scratch space, and returns its length, or {@link #ABSENT}. */
     int get(TermProbe name) {
-        Page page = pageOf(name.hash());
-        long stamp = page.lock.tryOptimisticRead();
-        int length = copyValue(page.bytes, name);
-        if (page.lock.validate(stamp)) return length;
-        stamp = page.lock.readLock();
+        Shard shard = shardOf(name.hash());
+        long stamp = shard.lock.tryOptimisticRead();
+        int length = shard.copyValue(name);
+        if (shard.lock.validate(stamp)) return length;
+        stamp = shard.lock.readLock();
         try {
-            return copyValue(page.bytes, name);
+            return shard.copyValue(name);
         } finally {
-            page.lock.unlockRead(stamp);
+            shard.lock.unlockRead(stamp);
         }
-    }
-
-    /** Loads the name's bucket into the processor's cache. The caller must use the result. */
-    int touch(long hash) {
-        byte[] page = pageOf(hash).bytes;
-        if (page == null) return 0;
-        int start = startOf(page, hash);
-        int sum = page[start + BUCKET_BYTES - 1];
-        for (int at = start; at < start + BUCKET_BYTES; at += CACHE_LINE_BYTES) sum += page[at];
-        return sum;
     }
 
     /** A value that is too long only removes the old one. */
     void put(TermProbe name, byte[] value, int length, long ofVersion) {
         if (!used) used = true;
-        Page page = pageOf(name.hash());
-        long stamp = page.lock.writeLock();
+        Shard shard = shardOf(name.hash());
+        long stamp = shard.lock.writeLock();
         try {
-            if (ofVersion != version) return;
-            if (page.bytes == null) page.bytes = new byte[BUCKET_BYTES];
-            if (page.usedBytes > page.bytes.length / 2 && page.bytes.length < pageBuckets * BUCKET_BYTES)
-                page.bytes = doubled(page.bytes);
-            page.usedBytes -= remove(page.bytes, name);
-            if (HEADER_BYTES + name.length() + length <= MOST_RECORD_BYTES)
-                page.usedBytes += addFirst(page.bytes, name, value, length);
+            if (ofVersion == version) shard.put(name, value, length, ringBytes);
         } finally {
-            page.lock.unlockWrite(stamp);
+            shard.lock.unlockWrite(stamp);
         }
     }
 
-    private int copyValue(byte @Nullable [] page, TermProbe name) {
-        int at = page == null ? ABSENT : find(page, name);
-        if (page == null || at == ABSENT) return ABSENT;
-        int from = at + HEADER_BYTES + name.length();
-        // A writer may have changed the length since it was found.
-        int length = Math.min(page[at + 1] & 0xFF, page.length - from);
-        System.arraycopy(page, from, name.scratch(length), 0, length);
-        return length;
+    /** Loads a name's bucket into the processor's cache. The caller must use the result. */
+    long touchBucket(long hash) {
+        long[] slots = shardOf(hash).slots;
+        int bucket = bucketOf(slots, hash << PLACE_BITS);
+        return slots[bucket] + slots[bucket + WAYS - 1];
     }
 
-    /** Stays within the bucket even while that is being rewritten. */
-    private int find(byte[] page, TermProbe name) {
-        int end = startOf(page, name.hash()) + BUCKET_BYTES;
-        for (int at = end - BUCKET_BYTES; at + HEADER_BYTES < end && page[at] != 0; ) {
-            int nameAt = at + HEADER_BYTES;
-            int nameEnd = nameAt + (page[at] & 0xFF);
-            int next = nameEnd + (page[at + 1] & 0xFF);
-            if (next > end) break;
-            if (Arrays.equals(page, nameAt, nameEnd, name.name(), 0, name.length())) return at;
-            at = next;
+    /** The same for its record. */
+    long touchRecord(long hash) {
+        Shard shard = shardOf(hash);
+        long[] slots = shard.slots;
+        byte[] ring = shard.ring;
+        int way = wayOf(slots, hash);
+        return way == ABSENT ? 0 : ring[(int) slots[way] & (ring.length - 1)];
+    }
+
+    private Shard shardOf(long hash) {
+        return shards[(int) Math.unsignedMultiplyHigh(hash, shards.length)];
+    }
+
+    private static int bucketOf(long[] slots, long slot) {
+        return ((int) (slot >>> PLACE_BITS) * WAYS) & (slots.length - 1);
+    }
+
+    /** Names whose bits of the hash are the same take turns in one slot. */
+    private static int wayOf(long[] slots, long hash) {
+        long mark = hash << PLACE_BITS;
+        int bucket = bucketOf(slots, mark);
+        for (int way = bucket; way < bucket + WAYS; way++) {
+            if (slots[way] != 0 && (slots[way] & ~PLACE_MASK) == mark) return way;
         }
         return ABSENT;
     }
 
-    /** Returns how many bytes that frees. */
-    private int remove(byte[] page, TermProbe name) {
-        int at = find(page, name);
-        if (at == ABSENT) return 0;
-        int length = lengthAt(page, at);
-        int end = startOf(page, name.hash()) + BUCKET_BYTES;
-        System.arraycopy(page, at + length, page, at, end - at - length);
-        Arrays.fill(page, end - length, end, (byte) 0);
-        return length;
-    }
+    private static final class Shard {
+        final StampedLock lock = new StampedLock();
+        byte[] ring = new byte[LEAST_RING_BYTES];
+        long[] slots = new long[LEAST_RING_BYTES / RING_BYTES_PER_SLOT];
+        /** How many bytes the ring has taken. No record is at 0. */
+        long end = 1;
 
-    /** Returns how many more bytes are in use. */
-    private int addFirst(byte[] page, TermProbe name, byte[] value, int valueLength) {
-        int start = startOf(page, name.hash());
-        int length = HEADER_BYTES + name.length() + valueLength;
-        int kept = 0;
-        while (length + kept < BUCKET_BYTES
-                && page[start + kept] != 0
-                && length + kept + lengthAt(page, start + kept) <= BUCKET_BYTES) kept += lengthAt(page, start + kept);
-        int before = endOfRecords(page, start + kept, start + BUCKET_BYTES) - start;
-        System.arraycopy(page, start, page, start + length, kept);
-        Arrays.fill(page, start + length + kept, start + BUCKET_BYTES, (byte) 0);
-        page[start] = (byte) name.length();
-        page[start + 1] = (byte) valueLength;
-        System.arraycopy(name.name(), 0, page, start + HEADER_BYTES, name.length());
-        System.arraycopy(value, 0, page, start + length - valueLength, valueLength);
-        return length + kept - before;
-    }
-
-    /** Each bucket is split in two, so everything fits. */
-    private static byte[] doubled(byte[] page) {
-        byte[] larger = new byte[2 * page.length];
-        for (int start = 0; start < page.length; start += BUCKET_BYTES) {
-            int end = endOfRecords(page, start, start + BUCKET_BYTES);
-            for (int at = start; at < end; at += lengthAt(page, at)) {
-                int target = startOf(larger, Hashing.of(page, at + HEADER_BYTES, page[at] & 0xFF));
-                System.arraycopy(
-                        page, at, larger, endOfRecords(larger, target, target + BUCKET_BYTES), lengthAt(page, at));
-            }
+        /** Stays within the arrays even while they are being rewritten. */
+        int copyValue(TermProbe name) {
+            byte[] records = ring;
+            int at = find(records, name);
+            if (at == ABSENT) return ABSENT;
+            int from = at + HEADER_BYTES + name.length();
+            int length = Math.min(Sections.intAt(records, at) & 0xFFFF, records.length - from);
+            System.arraycopy(records, from, name.scratch(length), 0, length);
+            return length;
         }
-        return larger;
-    }
 
-    private static int endOfRecords(byte[] page, int from, int bucketEnd) {
-        int at = from;
-        while (at < bucketEnd && page[at] != 0) at += lengthAt(page, at);
-        return at;
-    }
+        private int find(byte[] records, TermProbe name) {
+            long[] table = slots;
+            int way = wayOf(table, name.hash());
+            if (way == ABSENT || end - (table[way] & PLACE_MASK) > records.length) return ABSENT;
+            int at = (int) table[way] & (records.length - 1);
+            int nameEnd = at + HEADER_BYTES + name.length();
+            boolean isIt = nameEnd <= records.length
+                    && Sections.intAt(records, at) >>> Short.SIZE == name.length()
+                    && Arrays.equals(records, at + HEADER_BYTES, nameEnd, name.name(), 0, name.length());
+            return isIt ? at : ABSENT;
+        }
 
-    private static int lengthAt(byte[] page, int at) {
-        return HEADER_BYTES + (page[at] & 0xFF) + (page[at + 1] & 0xFF);
-    }
+        void put(TermProbe name, byte[] value, int length, int mostRingBytes) {
+            int header = (name.length() << Short.SIZE) | length;
+            int bytes = HEADER_BYTES + name.length() + length;
+            if (bytes > mostRingBytes / 4) {
+                int way = wayOf(slots, name.hash());
+                if (way != ABSENT) slots[way] = 0;
+                return;
+            }
+            int at = find(ring, name);
+            if (at == ABSENT || Sections.intAt(ring, at) != header) {
+                long place = takeRoom(bytes, mostRingBytes);
+                long slot = (name.hash() << PLACE_BITS) | place;
+                int way = wayOf(slots, name.hash());
+                slots[way == ABSENT ? oldestWay(slots, slot) : way] = slot;
+                at = (int) place & (ring.length - 1);
+                Sections.putInt(ring, at, header);
+                System.arraycopy(name.name(), 0, ring, at + HEADER_BYTES, name.length());
+            }
+            System.arraycopy(value, 0, ring, at + HEADER_BYTES + name.length(), length);
+        }
 
-    private Page pageOf(long hash) {
-        return pages[(int) (((hash >>> 32) * pages.length) >>> 32)];
-    }
+        private long takeRoom(int bytes, int mostRingBytes) {
+            if (end > PLACE_MASK - mostRingBytes) {
+                Arrays.fill(slots, 0);
+                end = 1;
+            }
+            while (end + bytes > ring.length && ring.length < mostRingBytes) grow();
+            int left = ring.length - ((int) end & (ring.length - 1));
+            if (bytes > left) end += left;
+            end += bytes;
+            return end - bytes;
+        }
 
-    private static int startOf(byte[] page, long hash) {
-        return (int) (((hash & 0xFFFFFFFFL) * (page.length / BUCKET_BYTES)) >>> 32) * BUCKET_BYTES;
+        /** The ring has not wrapped yet, so every record keeps its place. Each bucket is split in two, so every slot fits. */
+        private void grow() {
+            long[] more = new long[2 * slots.length];
+            for (long slot : slots) {
+                if (slot != 0) more[oldestWay(more, slot)] = slot;
+            }
+            slots = more;
+            ring = Arrays.copyOf(ring, 2 * ring.length);
+        }
+
+        private static int oldestWay(long[] table, long slot) {
+            int bucket = bucketOf(table, slot);
+            int oldest = bucket;
+            for (int way = bucket + 1; way < bucket + WAYS; way++) {
+                if ((table[way] & PLACE_MASK) < (table[oldest] & PLACE_MASK)) oldest = way;
+            }
+            return oldest;
+        }
     }
 }

@@ -14,7 +14,7 @@ import java.util.Arrays;
  */
 final class SummaryCache {
     /** So many terms' memory is asked for at once, so that their misses in the processor's cache overlap. */
-    private static final int GROUP = 16;
+    private static final int GROUP = 32;
 
     private static final ThreadLocal<Varints.Writer> ENCODED = ThreadLocal.withInitial(Varints.Writer::new);
 
@@ -49,6 +49,7 @@ final class SummaryCache {
         if (buckets.isUnused()) return;
         Memtable memtable = frozen.memtable();
         NameTable terms = memtable.terms;
+        int[] numbers = new int[GROUP];
         TermProbe[] group = new TermProbe[GROUP];
         Arrays.setAll(group, _ -> new TermProbe());
         for (int first = 0; first < terms.size(); first += GROUP) {
@@ -56,8 +57,10 @@ final class SummaryCache {
             pace.step(count);
             for (int i = 0; i < count; i++)
                 group[i].aimAt(terms.bytes(), terms.start(first + i), terms.length(first + i));
-            long sum = 0;
-            for (int i = 0; i < count; i++) sum += buckets.touch(group[i].hash());
+            for (int i = 0; i < count; i++) numbers[i] = first + i;
+            long sum = memtable.touchTerms(numbers, 0, count);
+            for (int i = 0; i < count; i++) sum += buckets.touchBucket(group[i].hash());
+            for (int i = 0; i < count; i++) sum += buckets.touchRecord(group[i].hash());
             touched = sum;
             for (int i = 0; i < count; i++) {
                 if (!get(group[i]) || group[i].found.newest() > memtable.after) continue;

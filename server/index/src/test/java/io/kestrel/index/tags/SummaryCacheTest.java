@@ -105,7 +105,7 @@ class SummaryCacheTest {
     @Test
     void aBucketForgetsButNeverGivesAnOldValueOrAnothersValue() {
         var random = new Random(1);
-        var buckets = new BucketCache(1 << 10, 0);
+        var buckets = new BucketCache(1536, 0);
         Map<String, byte[]> latest = new HashMap<>();
         int remembered = 0;
         for (int step = 0; step < 200_000; step++) {
