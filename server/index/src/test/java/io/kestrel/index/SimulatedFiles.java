@@ -33,12 +33,6 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
 
     private volatile boolean full;
     private boolean losesTheFirstFile;
-    private boolean failsTheNextScan;
-
-    /** A passing shortage, which is no damage. */
-    public void failTheNextScan() {
-        failsTheNextScan = true;
-    }
 
     /** A store that lies, to show that the checks notice. */
     SimulatedFiles losingTheFirstFile() {
@@ -108,10 +102,6 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
 
         @Override
         public <T> T scan(byte[] firstKey, Cache cache, Scan<T> scan) {
-            if (failsTheNextScan) {
-                failsTheNextScan = false;
-                throw new UncheckedIOException(new IOException("Too many open files"));
-            }
             return new Place(stored, firstKey).give(scan);
         }
 

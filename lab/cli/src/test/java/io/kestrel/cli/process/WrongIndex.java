@@ -22,7 +22,17 @@ final class WrongIndex {
                 return true;
             });
         }
+        dropTagSummaries(dataFolder.resolve("index"));
         stallTheScrubber(dataFolder.resolve("scrub-place"));
+    }
+
+    /** They would still answer rightly. The node builds them again from the wrong postings. */
+    private static void dropTagSummaries(Path index) {
+        try (var runs = Files.newDirectoryStream(index, "*.tags")) {
+            for (Path run : runs) Files.delete(run);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** It begins each pass by reading its bookmark, and nobody writes to this pipe. */

@@ -15,8 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Chooses which parts of the runs are held in memory. The room goes first to what saves the most reads for each byte: fences, the
- * younger runs' filters, the blocks that the operator has asked for, the oldest run's filters, and then blocks, youngest first.
+ * Chooses which parts of the runs are held in memory. What saves the most reads for each byte gets room first, and is loaded first:
+ * the younger runs' filters and fences, the oldest run's fences, the blocks that the operator has asked for, the oldest run's
+ * filters, and then blocks, youngest first.
  */
 final class Residency {
     private static final Logger LOG = LoggerFactory.getLogger(Residency.class);
@@ -56,7 +57,7 @@ final class Residency {
         } catch (IOException e) {
             run.release();
             Disk.deleteTree(file);
-            throw e;
+            throw new IOException("a new run does not read back", e);
         }
     }
 
@@ -64,8 +65,11 @@ final class Residency {
     Queue<Load> plan(List<Run> runs) {
         var plan = new Plan(bytes);
         if (runs.isEmpty()) return plan.loads;
-        for (Run run : runs.reversed()) plan.offer(run, Part.FENCES, all(run));
-        for (Run run : runs.subList(1, runs.size()).reversed()) plan.offer(run, Part.FILTER, all(run));
+        for (Run run : runs.subList(1, runs.size()).reversed()) {
+            plan.offer(run, Part.FILTER, all(run));
+            plan.offer(run, Part.FENCES, all(run));
+        }
+        plan.offer(runs.getFirst(), Part.FENCES, all(runs.getFirst()));
         long lacking = 0;
         for (Run run : runs.reversed()) lacking += plan.offer(run, Part.BLOCKS, kept(run));
         warnOnce(lacking);

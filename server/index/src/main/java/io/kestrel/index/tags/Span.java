@@ -1,7 +1,6 @@
 package io.kestrel.index.tags;
 
 import io.kestrel.index.encoding.ContentDigest;
-import java.util.HexFormat;
 
 /** The stretch of the log that a {@link Run} summarizes. It also names the file, so writing a run twice leaves one. */
 public record Span(Boundary after, Boundary through) {
@@ -12,7 +11,6 @@ public record Span(Boundary after, Boundary through) {
     }
 
     String fileName() {
-        return after.position() + "-" + through.position() + "-"
-                + HexFormat.of().toHexDigits(fingerprint()) + SUFFIX;
+        return after.position() + "-" + through.position() + "-" + Long.toUnsignedString(fingerprint()) + SUFFIX;
     }
 }

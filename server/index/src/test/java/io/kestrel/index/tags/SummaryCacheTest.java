@@ -15,6 +15,8 @@ import io.kestrel.index.memtable.Memtable;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -77,7 +79,7 @@ class SummaryCacheTest {
     }
 
     @Test
-    void aFlushThatFailsAtItsLastReadIsCountedOnce() {
+    void aFlushThatFailsAfterItsIngestionIsCountedOnce() {
         var medium = new SimulatedFiles();
         var history = new History(ChainHead.EMPTY);
         var random = new Random(1);
@@ -88,7 +90,7 @@ class SummaryCacheTest {
             index.add(history.append("order", sale, sale, sale));
             assertThat(index.flusher().flushOne(random, files -> {
                         index.database().ingest(files);
-                        medium.failTheNextScan();
+                        throw new UncheckedIOException(new IOException("simulated"));
                     }))
                     .isFalse();
 

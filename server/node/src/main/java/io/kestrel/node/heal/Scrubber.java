@@ -169,7 +169,12 @@ final class Scrubber {
     /** Returns false if the check came to no verdict. */
     private boolean checkIndex(@Nullable EventIndex index, Consumer<EventIndex> check, List<String> found) {
         try {
-            if (index != null) check.accept(index);
+            if (index == null) return true;
+            check.accept(index);
+            for (String damage : index.summaries().takeReports()) {
+                found.add("a file of tag summaries was damaged: " + damage);
+                incidents.report("A file of tag summaries was damaged, and they are being built again: " + damage);
+            }
         } catch (DamagedIndexException damage) {
             found.add("the index was damaged: " + damage.getMessage());
             incidents.report("The index is damaged, and is being rebuilt from the log: " + damage.getMessage());
