@@ -38,6 +38,11 @@ public record GatewayOptions(
         return Math.clamp(cores / 2, 1, 8);
     }
 
+    /** For a node beside other voters, which take their part of the clients. Each loop pays for its naps. See journal/ticks.md. */
+    public static int eventLoopsOnShared(int cores) {
+        return Math.clamp(cores / 4, 1, 4);
+    }
+
     /**
      * A gRPC loop gains by being busy, as its requests then share messages. An HTTP request shares nothing and costs many
      * times as much, above all before the compiler has warmed up. On full cores each thread gets the same share, so

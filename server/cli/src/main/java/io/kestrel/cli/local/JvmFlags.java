@@ -24,7 +24,7 @@ public final class JvmFlags {
     /**
      * The system property that tells a node that others work on the same cores.
      *
-     * <p>It then starts event loops for half of the cores. With three nodes on 8 cores the worst p99 was 17 to 82 ms
+     * <p>It then starts half as many event loops. With three nodes on 8 cores the worst p99 was 17 to 82 ms
      * with two loops each, and 27 to 114 with four. Off because a node with four cores of its own peaked at 178,096
      * appends a second with two loops, and 114,575 with one. Turn it on where nodes share a machine, as local clusters
      * do. See journal/event-loops.md.

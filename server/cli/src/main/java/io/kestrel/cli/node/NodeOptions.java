@@ -199,7 +199,7 @@ final class NodeOptions {
         if (eventLoops != null) return options.withEventLoops(atLeast(1, "--event-loops", eventLoops));
         if (!Boolean.getBoolean(JvmFlags.SHARED_CORES)) return options;
         return options.withEventLoops(
-                GatewayOptions.eventLoopsFor(Runtime.getRuntime().availableProcessors() / 2));
+                GatewayOptions.eventLoopsOnShared(Runtime.getRuntime().availableProcessors()));
     }
 
     private List<String> hostNames() {
