@@ -35,6 +35,7 @@ At full size on 32 shared cores, a leader's six loops are about 70% busy in the 
 One loop for every two cores, and at most eight. The nodes of a local cluster count half of the machine's cores as theirs,
 which leaves them as they were below 28 cores. On 32 they have eight: that buys room for the rush with some processor time.
 Two pairs of runs on a machine with other work are weak evidence for that last step. `--event-loops` overrides the rule.
+Since every voter became a front, the nodes of a local cluster have [at most four](ticks.md).
 
 *Wrong guess:* that too few loops were why separate machines carried so little. With voters of 8 cores, four loops did
 no better than two at 36,000, 45,000 or 60,000 appends a second. The network between those machines was the limit: at
