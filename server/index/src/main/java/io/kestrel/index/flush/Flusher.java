@@ -153,11 +153,11 @@ public final class Flusher {
             if (frozen == null || frozen.through() > log.through() || !log.has(frozen.head())) return false;
             FlushRateLimiter spread = paceFor(frozen.memtable());
             if (!ingestInDoubt || !reopen(frozen).equals(frozen.checkpoint())) {
-                List<String> written = writer.write(frozen, derived, random, memory.memtablesToFlush() > 1, spread);
+                List<String> written = writer.write(frozen, derived, random, memory.secondToFlush(), spread);
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }
-            for (DerivedStructure structure : derived) structure.afterIngest(frozen, spread);
+            writer.afterIngest(frozen, derived, memory.memtablesToFlush() > 1, spread);
             memory.flushed();
             sweepsWait = false;
             if (frozen.memtable().usedBytes() >= fullMemtableBytes) pace.onFullMemtable(System.nanoTime());

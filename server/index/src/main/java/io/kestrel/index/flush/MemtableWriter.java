@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,36 +65,63 @@ public final class MemtableWriter implements AutoCloseable {
     /**
      * Returns the files' paths, once they have been read back. Every earlier memtable must have been ingested, since tails are read from the files.
      *
-     * @param hurry whether other memtables are waiting for this one
+     * @param waiting the memtable behind this one, if there is one. Then the flush is in a hurry.
      * @throws RocksDBException if a file cannot be written. That says nothing against the index itself.
      */
     List<String> write(
             ImmutableMemtable frozen,
             List<DerivedStructure> derived,
             RandomGenerator random,
-            boolean hurry,
+            @Nullable Memtable waiting,
             FlushRateLimiter pace)
             throws RocksDBException {
         Memtable memtable = frozen.memtable();
         database.discardNewFiles();
-        Executor executor = hurry && helpers != null ? helpers : Runnable::run;
-        boolean sideBySide = hurry && helpers != null;
-        NewFiles all;
+        boolean sideBySide = waiting != null && helpers != null;
+        Executor executor = executor(sideBySide);
         try (var tasks = new FlushTasks<NewFiles>(executor)) {
-            for (DerivedStructure structure : derived) {
-                tasks.start(() -> {
-                    structure.beforeIngest(frozen, pace);
-                    return NewFiles.NONE;
-                });
-            }
+            tasks.start(() -> {
+                forEach(derived, executor, structure -> structure.beforeIngest(frozen, pace));
+                return NewFiles.NONE;
+            });
             if (hasKeysApart(memtable)) tasks.start(() -> readBack(writeKeysApart(memtable, pace), pace));
             tasks.start(() -> writePostings(frozen, random, sideBySide ? threads : 1, executor, pace));
-            all = NewFiles.together(tasks.results());
+            if (sideBySide && waiting != null) tasks.start(() -> sortAhead(waiting));
+            NewFiles all = NewFiles.together(tasks.results());
+            check.requireEqual(all.added, NewFilesCheck.expectedOf(frozen, typeCodes));
+            // That vouches for what the derived structures have read only if they read it first.
+            if (sideBySide) check.requireEqual(memtable.digestOfArrays(), memtable.digest());
+            return all.paths;
         }
-        check.requireEqual(all.added, NewFilesCheck.expectedOf(frozen, typeCodes));
-        // That vouches for what the derived structures have read only if they read it first.
-        if (sideBySide) check.requireEqual(memtable.digestOfArrays(), memtable.digest());
-        return all.paths;
+    }
+
+    void afterIngest(ImmutableMemtable frozen, List<DerivedStructure> derived, boolean hurry, FlushRateLimiter pace)
+            throws RocksDBException {
+        forEach(derived, executor(hurry), structure -> structure.afterIngest(frozen, pace));
+    }
+
+    private Executor executor(boolean hurry) {
+        return hurry && helpers != null ? helpers : Runnable::run;
+    }
+
+    private static void forEach(List<DerivedStructure> derived, Executor executor, Consumer<DerivedStructure> hook)
+            throws RocksDBException {
+        try (var tasks = new FlushTasks<DerivedStructure>(executor)) {
+            for (DerivedStructure structure : derived) {
+                tasks.start(() -> {
+                    hook.accept(structure);
+                    return structure;
+                });
+            }
+            tasks.results();
+        }
+    }
+
+    /** Every other part of its flush waits for this one. */
+    private static NewFiles sortAhead(Memtable next) {
+        var _ = next.terms.sorted();
+        var _ = next.keys.sorted();
+        return NewFiles.NONE;
     }
 
     private NewFiles writePostings(

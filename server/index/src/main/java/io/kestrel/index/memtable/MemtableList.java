@@ -243,6 +243,20 @@ public final class MemtableList {
         }
     }
 
+    /** The memtable that waits behind {@link #nextToFlush}, if one does. */
+    public @Nullable Memtable secondToFlush() {
+        lock.lock();
+        try {
+            return unflushed.stream()
+                    .skip(1)
+                    .map(ImmutableMemtable::memtable)
+                    .findFirst()
+                    .orElse(null);
+        } finally {
+            lock.unlock();
+        }
+    }
+
     /** The memtable that {@link #nextToFlush} gave is now in the files, and readers of the files can see it. */
     public void flushed() {
         lock.lock();

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /**
  * What the index's write side costs for each append, by thread, and with {@code -Dcheck=true} what checking a copy of that index costs. The
@@ -103,6 +104,10 @@ public final class WriteBenchmark {
             batches.add(Batch.seal(head, 1, System.currentTimeMillis(), some));
             head = batches.getLast().head();
         }
+        // As a follower has them.
+        IntStream.range(0, batches.size())
+                .parallel()
+                .forEach(i -> batches.set(i, Batch.parse(batches.get(i).bytes())));
         System.gc();
         return batches;
     }
