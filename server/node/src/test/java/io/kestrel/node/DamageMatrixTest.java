@@ -107,6 +107,7 @@ class DamageMatrixTest {
             var late = EnumSet.of(
                     FileKind.COMPRESSED_SEGMENT,
                     FileKind.INDEX_TABLE,
+                    FileKind.INDEX_KEYS_MANIFEST,
                     FileKind.SEALS,
                     FileKind.FORMAT,
                     FileKind.OUTLINE);
@@ -118,6 +119,7 @@ class DamageMatrixTest {
             cluster.stopVictim();
             noteNames(cluster);
             Set<FileKind> kinds = EnumSet.copyOf(Specimens.OF_ANY_NODE);
+            kinds.add(FileKind.INDEX_KEYS_JOURNAL);
             if (votes) kinds.addAll(Specimens.OF_A_VOTER);
             Stream.of(FileKind.values())
                     .filter(kind -> kind.findIn(cluster.folder()).isPresent())

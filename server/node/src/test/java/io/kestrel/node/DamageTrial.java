@@ -66,7 +66,7 @@ final class DamageTrial {
                 .isEmpty();
         if (trial.tail) addTail();
         if (trial.reboot) cluster.reboot();
-        for (String evidence : List.of("damaged", "log/damaged", "index.damaged"))
+        for (String evidence : List.of("damaged", "log/damaged", "index/keys/damaged", "index.damaged"))
             Disk.deleteTree(folder.resolve(evidence));
         // Nothing heals it, so it may still hold an earlier trial's bytes, which are no damage to the file they came
         // from.
@@ -104,6 +104,11 @@ final class DamageTrial {
                 cluster.sell(10);
                 cluster.awaitVictim();
             }
+            // Once every page has been saved, only a flush makes a journal.
+            while (needs(FileKind.INDEX_KEYS_JOURNAL) && !has(FileKind.INDEX_KEYS_JOURNAL)) {
+                cluster.sell(10);
+                cluster.awaitVictim();
+            }
             cluster.await("the files to be there", this::hasTheFiles);
             cluster.stopVictim();
             if (hasTheFiles() && (trial.kind != FileKind.LAST_SEGMENT || endsInALaterSector())) return;
@@ -117,7 +122,13 @@ final class DamageTrial {
                 && has(FileKind.SEALS)
                 && (!(trial.damage instanceof Damage.BytesOf(FileKind other)) || has(other))
                 // Without a table, an index that is lost is just like a new one.
-                && (!trial.kind.name().startsWith("INDEX") || has(FileKind.INDEX_TABLE));
+                && (!trial.kind.name().startsWith("INDEX") || has(FileKind.INDEX_TABLE))
+                // Without a manifest, no page or journal is read.
+                && (!trial.kind.name().startsWith("INDEX_KEYS") || has(FileKind.INDEX_KEYS_MANIFEST));
+    }
+
+    private boolean needs(FileKind kind) {
+        return trial.kind == kind || trial.damage.equals(new Damage.BytesOf(kind));
     }
 
     private boolean has(FileKind kind) {

@@ -134,6 +134,7 @@ public final class Torture {
             workload.settle(patience);
             narrator.accept(workload.offered().describe());
             workload.awaitSubscribers(patience);
+            if (whole) workload.probes().lookUpFirstKeys();
             if (whole) nemesis.damageUnread();
             narrator.accept("reading every node's log");
             workload.recordLogs(patience);

@@ -28,7 +28,13 @@ enum Bug {
             new Gutted("consensus.rejoin.Rejoin", "raiseFloor")),
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
     /** It shows once the keys' memtables have left memory, as they do at a restart. */
-    FILTER_MISSES_KEYS(Fault.POLITE_STOP, Promise.KEY_LOOK_UPS_ARE_RIGHT, new Gutted("index.keys.KeyAdder", "add")),
+    FILTER_MISSES_KEYS(
+            Fault.POLITE_STOP,
+            Promise.KEY_LOOK_UPS_ARE_RIGHT,
+            new Gutted("index.keys.KeyAdder", "add"),
+            // Without these two the node notices, and rebuilds its index.
+            new Gutted("index.keys.KeyFilter", "requireHeld"),
+            new Gutted("index.BatchCheck", "disagreement")),
     /** Every key passes for one that was never sent before. */
     DECLINE_IS_NOT_RECORDED(
             Fault.DELAY, Promise.DECLINED_IS_FINAL, new Gutted("sequencer.flat.FlatGroup", "neverSent", 1)),

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class Calls {
     static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final int REMEMBERED = 2_048;
+    private static final int FIRST_KEYS = 8;
 
     private final Doors doors;
     private final HistoryWriter history;
@@ -48,6 +50,8 @@ final class Calls {
     private final LongAccumulator newestCommitSentAt = new LongAccumulator(Math::max, Long.MIN_VALUE);
     /** Settled requests that are not recorded yet, since they may be sent again much later. */
     private final AtomicReferenceArray<@Nullable Exchange> remembered = new AtomicReferenceArray<>(REMEMBERED);
+
+    private final List<String> firstKeys = new CopyOnWriteArrayList<>();
 
     private volatile boolean givingUp;
 
@@ -73,6 +77,11 @@ final class Calls {
     /** @param time by the history's clock */
     boolean hasCommittedOneSentAfter(long time) {
         return newestCommitSentAt.get() > time;
+    }
+
+    /** Of the first few appends that committed. */
+    List<String> firstKeys() {
+        return firstKeys;
     }
 
     boolean isGivingUp() {
@@ -120,7 +129,10 @@ final class Calls {
             commits.increment();
             newestCommitSentAt.accumulate(sentAt);
         }
-        return results.getFirst() instanceof AppendResult.Committed;
+        boolean acknowledged = results.getFirst() instanceof AppendResult.Committed;
+        if (acknowledged && firstKeys.size() < FIRST_KEYS)
+            firstKeys.add(exchange.group().members().getFirst().key());
+        return acknowledged;
     }
 
     /** Half of the refused requests are dropped, for only then would a Refused that was applied show in the log. */

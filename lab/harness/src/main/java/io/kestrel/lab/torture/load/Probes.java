@@ -50,6 +50,16 @@ public final class Probes {
         };
     }
 
+    /** Asks each node for the oldest keys, which are the likeliest to have left its memory. It draws from none of the round's dice. */
+    public void lookUpFirstKeys() {
+        var dice = new Dice(0);
+        for (String node : doors.nodes()) {
+            for (String key : calls.firstKeys()) {
+                if (!calls.lookUp(doors.to(node, dice), key, Consistency.ANY)) break;
+            }
+        }
+    }
+
     /**
      * Lists seats on two tags that nobody has read, and returns a clause on them that holds. Once they have left memory only the
      * index's files can tell so, whereas what the load asks for is mostly cached.
