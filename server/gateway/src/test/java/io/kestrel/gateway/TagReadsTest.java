@@ -107,6 +107,25 @@ class TagReadsTest extends GatewayTest {
     }
 
     @Test
+    void itsAnswersStayRightWhileEventsMoveToTheFiles(@TempDir Path other) {
+        index.close();
+        index = EventIndex.open(other, IndexOptions.TINY, () -> Long.MAX_VALUE);
+        int checkedSinceAFlush = 0;
+        while (checkedSinceAFlush < 1000) {
+            commit(Event.of(TYPES.get(random.nextInt(3)), random.nextInt(4) == 0 ? anyTag() : "fan:" + log.size()));
+            Selection selection = anySelection();
+            int before = answered.get();
+            Wire.Reply reply = exchange.ask(request(1, Read.of(selection).with(Consistency.ANY)));
+            if (answered.get() == before) continue;
+
+            assertThat(FromWire.readResult(reply.getRead()).first())
+                    .as("%s", selection)
+                    .isEqualTo(scan(selection));
+            if (index.view().memoryStart() > 0) checkedSinceAFlush++;
+        }
+    }
+
+    @Test
     void whateverBytesItAnswersMeanTheSameToTheGeneratedParser() throws Exception {
         for (int i = 0; i < 100; i++) commit(Event.of(TYPES.get(random.nextInt(3)), anyTag()));
         round.complete(_ -> true);

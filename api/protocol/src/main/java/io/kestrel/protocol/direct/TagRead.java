@@ -176,6 +176,10 @@ public final class TagRead {
             return after;
         }
 
+        public boolean hasMatch() {
+            return newest > 0;
+        }
+
         /** @param type in UTF-8, which must not change */
         public void see(byte[] type, long countOfType, long lastOfType) {
             if (lastOfType <= after || !accepts(type)) return;

@@ -71,8 +71,7 @@ public final class ReadIndex {
                 .thenApply(FreshHead::decode);
     }
 
-    /** Without a deadline. Others may have the same future. */
-    CompletableFuture<FreshHead> shared() {
+    private CompletableFuture<FreshHead> shared() {
         return isLeader() ? confirmHere() : joinNextQuestion();
     }
 
@@ -90,7 +89,8 @@ public final class ReadIndex {
                 .thenApply(head -> new FreshHead(head.position(), head.timestampMillis()));
     }
 
-    private CompletableFuture<FreshHead> joinNextQuestion() {
+    /** Without a deadline. Others may have the same future. */
+    CompletableFuture<FreshHead> joinNextQuestion() {
         CompletableFuture<FreshHead> answer;
         synchronized (this) {
             if (nextAnswer == null) nextAnswer = new CompletableFuture<>();

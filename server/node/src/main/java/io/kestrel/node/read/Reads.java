@@ -69,8 +69,9 @@ public final class Reads {
         return readiness.isReady() && indexed.current() instanceof IndexView view ? view.withoutFileReads() : null;
     }
 
+    /** These gather on the leader too, where each would otherwise begin a round of heartbeats. */
     public CompletableFuture<FreshHead> freshHead() {
-        return readIndex.shared();
+        return readIndex.joinNextQuestion();
     }
 
     public void onNextView(Runnable signal) {
