@@ -160,7 +160,7 @@ final class Lane {
                 }
             }
 
-            /** An invalid read does not say whose fact is at fault, so each then reads for itself. */
+            // An invalid read does not say whose fact is at fault, so each then reads for itself.
             @Override
             public void onFailure(Throwable why) {
                 if (why instanceof InvalidRequestException && round.size() > 1)

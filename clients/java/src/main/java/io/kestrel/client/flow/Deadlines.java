@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Deadlines {
     /** Under a backlog the sweeps must not take the time that would clear it. */
-    private static final long REST_NANOS_A_TASK = 250;
+    private static final long REST_NANOS_A_TASK = 500;
+
+    /** While no deadline is due, a sweep only frees memory. */
+    private static final int RESTS_WHILE_NONE_IS_DUE = 40;
 
     private List<Task> tasks = new ArrayList<>();
+    private long sweptNanos;
+    private long restNanos;
     private long dueNanos;
 
     int size() {
@@ -21,19 +26,22 @@ public final class Deadlines {
     }
 
     public void add(Task task) {
+        if (tasks.isEmpty() || task.deadlineNanos - dueNanos < 0) dueNanos = task.deadlineNanos;
         tasks.add(task);
     }
 
     public void expire(long nowNanos) {
-        if (tasks.isEmpty() || (dueNanos != 0 && nowNanos - dueNanos < 0)) return;
+        long rests = nowNanos - dueNanos >= 0 ? 1 : RESTS_WHILE_NONE_IS_DUE;
+        if (tasks.isEmpty() || (restNanos > 0 && nowNanos - sweptNanos < rests * restNanos)) return;
         List<Task> swept = tasks;
         tasks = new ArrayList<>(swept.size());
         List<Task> late = new ArrayList<>();
         for (Task task : swept) {
             if (nowNanos - task.deadlineNanos >= 0) late.add(task);
-            else if (!task.done || task.limit != null) tasks.add(task);
+            else if (!task.done || task.limit != null) add(task);
         }
-        dueNanos = nowNanos + REST_NANOS_A_TASK * tasks.size();
+        sweptNanos = nowNanos;
+        restNanos = REST_NANOS_A_TASK * tasks.size();
         giveUp(late, null);
     }
 

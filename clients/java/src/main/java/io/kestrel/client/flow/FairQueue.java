@@ -19,6 +19,7 @@ final class FairQueue {
     private final List<String> tags = new ArrayList<>();
     private long servedRank;
     private long arrivals;
+    private int tagsKept;
 
     int size() {
         return tasks.size();
@@ -45,8 +46,10 @@ final class FairQueue {
     }
 
     void forgetServedTags() {
-        // A map keeps the table of its largest crowd, and walks all of it.
-        if (tasks.isEmpty() && !lastRankOfTag.isEmpty()) lastRankOfTag = new HashMap<>();
+        // Each walk is paid for by as many new tags, however long the backlog lasts.
+        if (lastRankOfTag.isEmpty() || (!tasks.isEmpty() && lastRankOfTag.size() < 2 * tagsKept)) return;
+        if (tasks.isEmpty()) lastRankOfTag = new HashMap<>();
         else lastRankOfTag.values().removeIf(rank -> rank <= servedRank);
+        tagsKept = lastRankOfTag.size();
     }
 }

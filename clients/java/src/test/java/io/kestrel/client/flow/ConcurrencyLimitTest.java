@@ -289,6 +289,23 @@ class ConcurrencyLimitTest {
         assertThat(refused).isEqualTo(40_000);
     }
 
+    @Test
+    void aBacklogIsSweptSeldomUnlessADeadlineIsDue() {
+        Deadlines deadlines = new Deadlines();
+        for (int i = 0; i < 40_000; i++) sent.add(new Plain(TIMEOUT.toNanos()));
+        sent.forEach(deadlines::add);
+        deadlines.expire(0);
+        sent.get(0).end();
+
+        deadlines.expire(300 * MILLI);
+        assertThat(deadlines.size()).isEqualTo(40_000);
+
+        deadlines.add(new Plain(305 * MILLI));
+        deadlines.expire(310 * MILLI);
+        assertThat(refused).isEqualTo(1);
+        assertThat(deadlines.size()).isEqualTo(39_999);
+    }
+
     /** The cluster answers all that was sent once a review, slowly enough to keep the limit down. Returns refusals. */
     private int run(int perReview, int reviews) {
         int before = refused;
