@@ -21,6 +21,10 @@ final class BlockBody implements BatchBody {
     /** The objects that stand for a block, stored and unpacked. */
     private static final int BLOCK_OVERHEAD_BYTES = 128;
 
+    /** Keeps the compiler from removing the touches. */
+    @SuppressWarnings("unused")
+    private int touched;
+
     private final byte[] bytes;
     private final List<StoredBlock> blocks = new ArrayList<>();
     private final StoredBlock privateBlock;
@@ -121,6 +125,7 @@ final class BlockBody implements BatchBody {
         long position = after;
         for (int number = numberOfBlockAt(after + 1); number < blocks.size(); number++) {
             EventBlock block = block(number);
+            touched = block.touchNames();
             var in = new FieldReader(block.array());
             for (long last = block.lastPosition(); position < last; ) {
                 keys.visitAt(++position, visitor);

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * timestamps of their own. Others have the block's.
  */
 public final class EventBlock {
+    private static final int CACHE_LINE_BYTES = 64;
+
     static final int TIMESTAMP = 0x10;
 
     private final byte[] array;
@@ -91,6 +93,14 @@ public final class EventBlock {
         int number = numberOf(position);
         in.moveTo(bounds[2 * number], bounds[2 * number + 1]);
         EventMessage.scan(array, in, position, visitor);
+    }
+
+    /** Loads the events' first bytes into the processor's cache, so that those misses overlap. The caller must use the result. */
+    int touchNames() {
+        int sum = 0;
+        for (int i = 0; i < bounds.length; i += 2)
+            sum += array[bounds[i] - 1] + array[Math.min(bounds[i] + CACHE_LINE_BYTES, bounds[i + 1]) - 1];
+        return sum;
     }
 
     ByteRange plain() {
