@@ -28,7 +28,7 @@ record Applier(
         implements CommitListener {
     @Override
     public void onApply(long index, long term, byte @Nullable [] batch) {
-        if (batch != null) onApplyChecked(index, term, Batch.parse(batch));
+        if (batch != null) onApplyChecked(index, term, appends.batchOf(batch));
         tree.onApplied(index);
     }
 

@@ -48,9 +48,9 @@ public final class Batch {
     /** Null from sealing until something beyond the header is wanted. Until then there is a packer. */
     private volatile @Nullable BatchBody body;
 
-    private @Nullable Supplier<byte[]> packer;
+    private @Nullable Supplier<BatchBody> packer;
 
-    Batch(byte[] header, Supplier<byte[]> packer) {
+    Batch(byte[] header, Supplier<BatchBody> packer) {
         this.header = header;
         this.packer = packer;
     }
@@ -157,7 +157,7 @@ public final class Batch {
     }
 
     private synchronized BatchBody pack() {
-        if (packer != null) body = bodyOf(packer.get());
+        if (packer != null) body = packer.get();
         packer = null;
         return Objects.requireNonNull(body);
     }

@@ -81,7 +81,10 @@ public final class BatchWriter {
         }
         byte[] header = new byte[Batch.HEADER_BYTES];
         Batch.writeHeader(header, EntryFormat.COMPRESSED_BATCHES, count, previous, term, timestamp, plain, section);
-        return new Batch(header, () -> BlockPacker.pack(header, plain, count, section, timestamp));
+        return new Batch(header, () -> {
+            byte[] packed = BlockPacker.pack(header, plain, count, section, timestamp);
+            return new BlockBody(packed, previous.position() + 1, count, timestamp).madeFrom(plain, section);
+        });
     }
 
     private static Batch sealAsRecords(

@@ -1,5 +1,7 @@
 package io.kestrel.log.batch;
 
+import static io.kestrel.model.Invariants.check;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +32,9 @@ final class BlockBody implements BatchBody {
     private final StoredBlock privateBlock;
     private final int plainBytes;
     private final int heapBytes;
+    /** Whether {@link #heapBytes} counts all of the plain events. */
+    private final boolean keepsACopy;
+
     private final @Nullable EventBlock[] unpacked;
     private volatile @Nullable ByteRange privateSection;
 
@@ -54,11 +59,34 @@ final class BlockBody implements BatchBody {
         boolean keepsAll = plain <= MOST_KEPT_BYTES;
         unpacked = new EventBlock[keepsAll ? blocks.size() : 1];
         plainBytes = Batch.HEADER_BYTES + (int) plain + block.plainBytes();
+        keepsACopy = keepsAll && largest > 0;
         heapBytes = bytes.length
-                + (keepsAll && largest > 0 ? (int) plain : largest)
+                + (keepsACopy ? (int) plain : largest)
                 + (block.isCompressed() ? block.plainBytes() : 0)
                 + (blocks.size() + 1) * BLOCK_OVERHEAD_BYTES
                 + eventCount * 2 * Integer.BYTES;
+    }
+
+    /**
+     * Holds the blocks against what they were packed from, and keeps that to spare unpacking them. Followers acknowledge an entry
+     * before they unpack it, so this is what keeps an unreadable one from being committed.
+     */
+    BlockBody madeFrom(byte[] events, byte[] section) {
+        int from = 0;
+        for (int number = 0; number < blocks.size(); number++) {
+            StoredBlock block = blocks.get(number);
+            var plain = new ByteRange(events, from, from + block.plainBytes());
+            check(block.holds(plain), "a block does not hold the events that it was made from");
+            if (keepsACopy)
+                unpacked[number] =
+                        new EventBlock(plain, block.firstPosition(), block.eventCount(), block.timestampMillis());
+            from = plain.to();
+        }
+        check(
+                from == events.length && privateBlock.holds(ByteRange.of(section)),
+                "a batch lacks some of what it was made from");
+        if (privateBlock.isCompressed()) privateSection = ByteRange.of(section);
+        return this;
     }
 
     private StoredBlock blockStarting(int at, long firstPosition, long timestampMillis) {

@@ -3,6 +3,7 @@ package io.kestrel.log.batch;
 import io.kestrel.log.compress.ZstdFrames;
 import io.kestrel.log.field.FieldWriter;
 import io.kestrel.log.io.Bytes;
+import java.util.Arrays;
 
 /**
  * An {@link EventBlock} as it is stored, which can be verified and unpacked without the batch around it.
@@ -108,6 +109,12 @@ public final class StoredBlock {
 
     boolean hasItsChecksum() {
         return StoredUnit.checksum(array, at) == Bytes.checksum(array, at + TIMESTAMP, offset() + length());
+    }
+
+    boolean holds(ByteRange plain) {
+        return isCompressed()
+                ? ZstdFrames.holds(array, offset(), length(), plain.array(), plain.from(), plain.to())
+                : Arrays.equals(array, offset(), offset() + length(), plain.array(), plain.from(), plain.to());
     }
 
     EventBlock unpack() {

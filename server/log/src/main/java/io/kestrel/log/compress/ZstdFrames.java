@@ -7,8 +7,10 @@ import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Small zstd frames, from any thread. Making a context costs more than using it, so idle ones are kept, the warmest first. */
@@ -20,7 +22,7 @@ public final class ZstdFrames {
     private static final int LEAST_BYTES = 64;
 
     private static final BlockingDeque<Compressor> COMPRESSORS = new LinkedBlockingDeque<>(MOST_IDLE);
-    private static final BlockingDeque<ZstdDecompressCtx> DECOMPRESSORS = new LinkedBlockingDeque<>(MOST_IDLE);
+    private static final BlockingDeque<Decompressor> DECOMPRESSORS = new LinkedBlockingDeque<>(MOST_IDLE);
 
     /** The bytes are only lent. */
     public interface Sink {
@@ -30,6 +32,11 @@ public final class ZstdFrames {
     private static final class Compressor {
         final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL);
         final byte[] scratch = new byte[SCRATCH_BYTES];
+    }
+
+    private static final class Decompressor {
+        final ZstdDecompressCtx context = new ZstdDecompressCtx();
+        final byte[] scratch = new byte[SCRATCH_BYTES / 2];
     }
 
     private ZstdFrames() {}
@@ -66,15 +73,29 @@ public final class ZstdFrames {
     /** Null unless the frame holds exactly so many bytes. */
     public static byte @Nullable [] decompress(byte[] frame, int offset, int length, int plainBytes) {
         byte[] plain = new byte[plainBytes];
-        var context = DECOMPRESSORS.pollFirst() instanceof ZstdDecompressCtx idle ? idle : new ZstdDecompressCtx();
+        return succeeds(with ->
+                        with.context.decompressByteArray(plain, 0, plainBytes, frame, offset, length) == plainBytes)
+                ? plain
+                : null;
+    }
+
+    /** Whether the frame holds just those plain bytes. */
+    public static boolean holds(byte[] frame, int offset, int length, byte[] plain, int from, int to) {
+        return succeeds(with -> {
+            byte[] found = to - from <= with.scratch.length ? with.scratch : new byte[to - from];
+            int foundBytes = with.context.decompressByteArray(found, 0, found.length, frame, offset, length);
+            return Arrays.equals(found, 0, foundBytes, plain, from, to);
+        });
+    }
+
+    private static boolean succeeds(Predicate<Decompressor> work) {
+        Decompressor decompressor = DECOMPRESSORS.pollFirst() instanceof Decompressor idle ? idle : new Decompressor();
         try {
-            return context.decompressByteArray(plain, 0, plainBytes, frame, offset, length) == plainBytes
-                    ? plain
-                    : null;
+            return work.test(decompressor);
         } catch (ZstdException e) {
-            return null;
+            return false;
         } finally {
-            if (!DECOMPRESSORS.offerFirst(context)) context.close();
+            if (!DECOMPRESSORS.offerFirst(decompressor)) decompressor.context.close();
         }
     }
 }

@@ -153,6 +153,20 @@ class CompressedBatchTest {
     }
 
     @Test
+    void blocksThatDoNotUnpackToWhatWasSealedAreNeverHandedOut() {
+        byte[] events = EventMessage.encode(Collections.nCopies(50, sale(0)));
+        byte[] noKeys = {0};
+        byte[] header = new byte[Batch.HEADER_BYTES];
+        Batch.writeHeader(header, 4, 50, ChainHead.EMPTY, 1, 1, events, noKeys);
+        var body = new BlockBody(BlockPacker.pack(header, events, 50, noKeys, 1), 1, 50, 1);
+
+        assertThat(body.madeFrom(events, noKeys).blockAt(50).array()).isSameAs(events);
+        assertThatThrownBy(() -> body.madeFrom(events, new byte[] {1})).isInstanceOf(IllegalStateException.class);
+        events[events.length - 1] ^= 1;
+        assertThatThrownBy(() -> body.madeFrom(events, noKeys)).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
     void aWriterBeginsAfreshAfterEachBatch() {
         var writer = new BatchWriter();
         EncodedAppend.of("first", List.of(sale(0), sale(1))).addTo(writer);

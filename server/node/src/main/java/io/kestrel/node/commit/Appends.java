@@ -2,6 +2,7 @@ package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
@@ -141,6 +142,11 @@ public final class Appends implements AutoCloseable {
     /** A batch has been applied, or skipped. */
     public void onBatch(ChainHead head) {
         commitLoop.onBatch(head);
+    }
+
+    /** As {@link Batch#parse}, but a leader need not unpack what it has just packed. */
+    public Batch batchOf(byte[] payload) {
+        return commitLoop.batchOf(payload);
     }
 
     public List<Map<String, Object>> hottestTags() {

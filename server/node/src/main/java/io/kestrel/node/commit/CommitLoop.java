@@ -154,6 +154,10 @@ final class CommitLoop implements AutoCloseable {
         loop.signal();
     }
 
+    Batch batchOf(byte[] payload) {
+        return proposer.batchOf(payload);
+    }
+
     void onBatch(ChainHead head) {
         epochs.onBatch(head);
         if (pipelineFull) loop.wake();

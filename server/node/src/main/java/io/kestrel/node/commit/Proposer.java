@@ -3,6 +3,7 @@ package io.kestrel.node.commit;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.node.work.Loop;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -11,9 +12,14 @@ import java.util.function.Consumer;
 final class Proposer implements AutoCloseable {
     /** Handing over a smaller one would take longer than compressing it. */
     private static final int LEAST_HANDED_OVER_BYTES = 16 << 10;
+    /** A larger one is not worth the memory that keeping it until its commit would take. */
+    private static final int MOST_KEPT_BYTES = 512 << 10;
 
     /** Each stays here until it has been proposed. The limit on batches in flight bounds it. */
     private final Queue<Runnable> proposals = new ConcurrentLinkedQueue<>();
+
+    /** Proposed, and neither applied nor dropped yet. Losing one only costs unpacking it. */
+    private final Queue<Batch> kept = new ConcurrentLinkedQueue<>();
 
     private final Consensus consensus;
     private final Loop loop;
@@ -26,13 +32,29 @@ final class Proposer implements AutoCloseable {
 
     /** For the commit loop's thread alone. */
     void propose(Batch batch, int plainBytes, Runnable onDropped) {
-        Runnable proposal = () -> consensus.propose(batch.term(), batch.bytes(), onDropped);
+        Runnable proposal = () -> {
+            byte[] payload = batch.bytes();
+            if (plainBytes <= MOST_KEPT_BYTES) kept.add(batch);
+            consensus.propose(batch.term(), payload, () -> {
+                kept.clear();
+                onDropped.run();
+            });
+        };
         if (plainBytes < LEAST_HANDED_OVER_BYTES && proposals.isEmpty()) {
             proposal.run();
         } else {
             proposals.add(proposal);
             loop.signal();
         }
+    }
+
+    /** The checked batch of a committed entry, for the applying thread alone. One that was packed here has been checked already. */
+    Batch batchOf(byte[] payload) {
+        while (kept.peek() instanceof Batch own && own.firstPosition() <= Batch.firstPositionIn(payload)) {
+            kept.remove(own);
+            if (Arrays.equals(own.bytes(), payload)) return own;
+        }
+        return Batch.parse(payload);
     }
 
     private long turn() {

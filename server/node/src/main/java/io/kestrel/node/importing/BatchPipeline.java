@@ -72,9 +72,14 @@ final class BatchPipeline implements AutoCloseable {
         gatheredBytes = 0;
         var sealed = sealedThrough.thenApplyAsync(previous -> seal(batches, previous), sealThread);
         sealedThrough = sealed.thenApply(made -> made.getLast().head());
-        written = written.thenAcceptBothAsync(sealed, (_, made) -> addToLog(made), logThread);
+        // Only the hashes must be made in order.
+        var packed = sealed.thenApplyAsync(made -> {
+            made.parallelStream().forEach(Batch::bytes);
+            return made;
+        });
+        written = written.thenAcceptBothAsync(packed, (_, made) -> addToLog(made), logThread);
         // The index may run ahead of the log in memory. Its files never do.
-        indexed = indexed.thenAcceptBothAsync(sealed, (_, made) -> addToIndex(made), indexThread);
+        indexed = indexed.thenAcceptBothAsync(packed, (_, made) -> addToIndex(made), indexThread);
         inFlight.add(CompletableFuture.allOf(written, indexed));
     }
 
