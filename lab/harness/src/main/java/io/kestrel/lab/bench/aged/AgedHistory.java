@@ -113,7 +113,15 @@ final class AgedHistory {
         LogOptions usual = model.applyTo(LogOptions.defaults());
         LogOptions options = usual.withPrepareBytes(0)
                 .withSegmentBytes(Math.clamp(holds.logBytes() / model.segments(), 1, usual.segmentBytes()));
-        past.writeEvents(folder, options, AgedIndex.options(model), holds::write, holds.events(), progress);
+        past.writeEvents(
+                folder,
+                options,
+                AgedIndex.options(model),
+                holds::write,
+                holds.events(),
+                index -> index.flusher().settle(),
+                progress);
+        progress.accept("Building the filter of keys and the tag summaries");
         return AgedIndex.settle(folder.resolve("index"), model);
     }
 

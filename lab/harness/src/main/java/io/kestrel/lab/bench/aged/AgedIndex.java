@@ -4,6 +4,7 @@ import io.kestrel.cli.common.ClusterException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.keys.KeyFilter;
 import io.kestrel.index.rocks.IndexFolder;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.RocksStore;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -75,10 +78,13 @@ final class AgedIndex {
         }
     }
 
-    /** Builds the tag summaries, lets compaction finish what the last flushes have set off, and returns how many sorted runs are left. */
+    /** Builds the filter of keys and the tag summaries, lets compaction finish what the last flushes have set off, and returns how many sorted runs are left. */
     static int settle(Path folder, AgedModel model) throws IOException {
-        AgedTags.write(folder, options(model));
         try (var store = new RocksStore(folder, options(model))) {
+            var filter =
+                    CompletableFuture.runAsync(() -> buildKeyFilter(store, options(model)), Thread.ofPlatform()::start);
+            AgedTags.write(store, options(model));
+            filter.join();
             var idleLooks = new AtomicInteger();
             // It takes a moment to pick up its next job.
             Pacer.await(
@@ -90,6 +96,14 @@ final class AgedIndex {
                     .map(file -> file.level() == 0 ? file.fileName() : "" + file.level())
                     .distinct()
                     .count();
+        }
+    }
+
+    /** From RocksDB, as a node does. */
+    private static void buildKeyFilter(RocksStore store, IndexOptions options) {
+        try (var filter =
+                new KeyFilter(store, options, Objects.requireNonNull(new IndexFiles(store, options).checkpoint()))) {
+            filter.settle();
         }
     }
 

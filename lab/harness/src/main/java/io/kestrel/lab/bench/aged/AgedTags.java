@@ -28,13 +28,14 @@ final class AgedTags {
 
     private AgedTags() {}
 
-    static void write(Path folder, IndexOptions options) throws IOException {
+    static void write(RocksStore store, IndexOptions options) throws IOException {
+        Path folder = store.folder();
         // These know only of the log's own events.
         try (var runs = Files.newDirectoryStream(folder, "*.tags")) {
             for (Path run : runs) Files.delete(run);
         }
         List<RunWriter> writers = new ArrayList<>();
-        try (var store = new RocksStore(folder, options)) {
+        try {
             var files = new IndexFiles(store, options);
             Boundary end = Boundary.of(Objects.requireNonNull(files.checkpoint()));
             try (var stored = new StoredSummaries(files, end.position())) {

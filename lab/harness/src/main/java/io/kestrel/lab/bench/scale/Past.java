@@ -91,6 +91,7 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
                 IndexOptions.DEFAULT,
                 number -> makeUp(orders, number),
                 events,
+                EventIndex::settle,
                 progress);
     }
 
@@ -98,6 +99,7 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
      * The same with other events and other sizes of files.
      *
      * @param writes gives the batches of the first write, the second and so on. Several threads ask it ahead of time.
+     * @param upkeep does what a real past has had quiet moments for
      */
     public long writeEvents(
             Path folder,
@@ -105,6 +107,7 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
             IndexOptions indexOptions,
             LongFunction<List<List<EncodedAppend>>> writes,
             long events,
+            Consumer<EventIndex> upkeep,
             Consumer<String> progress) {
         IndexOptions options = indexOptions.withCompactionBytesPerSecond(UNLIMITED_BYTES_PER_SECOND);
         try (SegmentLog log = SegmentLog.open(folder.resolve("log"), logOptions);
@@ -131,8 +134,7 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
                 tenthsDone = 10 * head / events;
             }
             indexed.join();
-            // A real past has had quiet moments.
-            index.settle();
+            upkeep.accept(index);
             return log.head().position();
         }
     }
