@@ -83,13 +83,12 @@ public final class Appends implements AutoCloseable {
 
         this.uplink = new Uplink(tuning.batchInterval().dividedBy(2), consensus, network, state.indexed(), workers);
         var closedKeys = new ClosedKeyCheck(state.indexed(), workers.resolves(), workers.failures(), uplink::send);
-        this.asFront = new Front(consensus, state.indexed(), workers.resolves(), workers.failures(), closedKeys::pass)
-                ::resolve;
+        this.asFront = new Front(consensus, state, workers.resolves(), workers.failures(), closedKeys::pass)::resolve;
 
         this.spotChecks = new SpotChecks(
                 consensus, network, commitLoop.epochs(), state.indexed(), workers.resolves(), auditIndex);
-        var callers = new RemoteCallers(network, memory);
-        var receipts = new Receipts(network, callers, workers.deadlines(), workers.verdicts());
+        var callers = new RemoteCallers(network, memory, workers.deadlines());
+        var receipts = new Receipts(network, workers.deadlines(), workers.verdicts());
         var intake = new Intake(network, callers, receipts, spotChecks, workers);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
         intake.serve(PeerServices.RELAYED_BUNDLE, SingleCalls.RELAYED_APPEND, pending -> relay(pending, closedKeys));

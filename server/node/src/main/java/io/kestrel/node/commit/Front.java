@@ -1,13 +1,14 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.state.IndexHistory;
-import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.sequencer.Findings;
@@ -19,8 +20,7 @@ import java.util.function.Consumer;
  * A front decides nothing. What is large or costly, or has a key that is used up, goes on unresolved, as does all that a read
  * replica gets.
  */
-record Front(
-        Consensus consensus, IndexedLog indexed, FairPool pool, Failures failures, Consumer<PendingAppend> onward) {
+record Front(Consensus consensus, LocalState state, FairPool pool, Failures failures, Consumer<PendingAppend> onward) {
     /** Thousands of rules may cover one tag. */
     private static final int MOST_COUNT_BYTES = 16 << 10;
 
@@ -28,9 +28,9 @@ record Front(
     void resolve(PendingAppend pending) {
         try {
             if (pending.isSmall() && consensus.role() != NodeStatus.Role.REPLICA)
-                TimeLimit.briefly(() -> gather(pending, indexed.view().withoutFileReads()));
+                TimeLimit.briefly(() -> gather(pending, state.indexed().view().withoutFileReads()));
         } catch (OutOfTimeException needsTheDisk) {
-            if (Findings.areQuickToGather(pending.group)) {
+            if (Findings.areQuickToGather(pending.group) && !isLoadingItsFilter()) {
                 resolveInPool(pending);
                 return;
             }
@@ -41,8 +41,14 @@ record Front(
         onward.accept(pending);
     }
 
+    /** Until then each new key would cost several reads. */
+    private boolean isLoadingItsFilter() {
+        return state.indexer().index() instanceof EventIndex index
+                && index.keyFilter().isLoading();
+    }
+
     private void resolveInPool(PendingAppend pending) {
-        pool.submit(pending.caller, () -> gather(pending, indexed.view()), pending.hadTurn)
+        pool.submit(pending.caller, () -> gather(pending, state.indexed().view()), pending.hadTurn)
                 .handle((_, failure) -> {
                     if (failure == null) onward.accept(pending);
                     else pending.giveUp(failures.explain(failure));

@@ -6,7 +6,6 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Limits;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.FieldCounter;
 import io.kestrel.node.admission.RequestSize;
@@ -36,7 +35,8 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Spo
         network.serve(service, bytes -> take(Bundle.decode(bytes), onward));
         SingleCalls.serve(network, previousService, request -> {
             Caller caller = callers.open(request, System.nanoTime());
-            return take(request, caller, onward).whenComplete((_, _) -> callers.close(caller));
+            return take(request, caller, onward)
+                    .whenComplete((_, _) -> caller.charge().release());
         });
     }
 
@@ -53,8 +53,7 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Spo
             Consumer<PendingAppend> next = trust != null && request.findings() instanceof Forwarded.Resolved findings
                     ? pending -> trust.adopt(pending, findings, onward)
                     : pending -> pending.takeTurn(workers.resolves(), onward);
-            take(request, caller, next)
-                    .thenAccept(answers -> receipt.add(number, AnswerSize.charge(caller.charge(), answers), caller));
+            take(request, caller, next).thenAccept(answers -> receipt.add(number, answers, caller.charge()));
         }
         return receipt.next();
     }
@@ -85,7 +84,7 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Spo
             return refuse(Unavailable.garbled());
         }
 
-        workers.deadlines().watch(pending);
+        callers.watch(pending);
         try {
             next.accept(pending);
         } catch (RuntimeException failure) {

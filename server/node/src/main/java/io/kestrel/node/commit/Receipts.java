@@ -2,7 +2,8 @@ package io.kestrel.node.commit;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.model.AppendResult;
-import io.kestrel.node.api.Caller;
+import io.kestrel.node.admission.AnswerSize;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Verdicts;
 import io.kestrel.node.work.Deadlines;
@@ -25,20 +26,19 @@ final class Receipts {
     /** A front asks for the rest at once. After this long it has gone, and its clients have heard Unknown. */
     private static final long UNCLAIMED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private record Answered(int request, List<AppendResult> answers, Caller caller) {}
+    private record Answered(int request, List<AppendResult> answers, Charge charge) {}
 
     /** Only those that have been answered in part. */
     private final Map<Long, Receipt> byTicket = new ConcurrentHashMap<>();
     /** From a random start, so that a ticket from before a restart finds no other bundle's answers. */
     private final AtomicLong tickets = new AtomicLong(new SecureRandom().nextLong(Long.MAX_VALUE / 2));
 
-    private final RemoteCallers callers;
     private final Deadlines deadlines;
     private final Executor afterThisRound;
 
     /** @param afterThisRound the one thread that gives a round's answers, so that a task runs when it has given them all */
-    Receipts(PeerNetwork network, RemoteCallers callers, Deadlines deadlines, Executor afterThisRound) {
-        this.callers = callers;
+    Receipts(PeerNetwork network, Deadlines deadlines, Executor afterThisRound) {
+
         this.deadlines = deadlines;
         this.afterThisRound = afterThisRound;
         network.serve(
@@ -77,16 +77,16 @@ final class Receipts {
             return waiting;
         }
 
-        /** The caller stays charged until its answers have left. */
-        void add(int request, List<AppendResult> answers, Caller caller) {
+        /** The charge is released once the answers have left. */
+        void add(int request, List<AppendResult> answers, Charge charge) {
             int waiting;
             boolean isLast;
             synchronized (this) {
                 if (isUnclaimed) {
-                    callers.close(caller);
+                    charge.release();
                     return;
                 }
-                ready.add(new Answered(request, answers, caller));
+                ready.add(new Answered(request, AnswerSize.charge(charge, answers), charge));
                 waiting = ready.size();
                 isLast = waiting == unsent;
             }
@@ -110,7 +110,7 @@ final class Receipts {
             var verdicts = new Verdicts(ready.size());
             while (verdicts.sizeBytes() < Uplink.BUNDLE_BYTES && ready.poll() instanceof Answered one) {
                 verdicts.add(one.request(), one.answers());
-                callers.close(one.caller());
+                one.charge().release();
                 unsent--;
             }
             if (unsent == 0) return verdicts.finish(Verdicts.COMPLETE);
@@ -129,7 +129,7 @@ final class Receipts {
             if (unsent > 0 && (call != null || nowNanos - sentNanos < UNCLAIMED_NANOS)) return false;
             isUnclaimed = true;
             byTicket.remove(ticket);
-            while (ready.poll() instanceof Answered one) callers.close(one.caller());
+            while (ready.poll() instanceof Answered one) one.charge().release();
             return true;
         }
     }

@@ -1,20 +1,18 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Forwarded;
+import io.kestrel.node.work.Deadlines;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -25,7 +23,7 @@ import java.util.stream.Stream;
  */
 final class RemoteCallers {
     /** Longer than the clients' default timeouts, so that ordinary appends need no such word. */
-    private static final long PATIENT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final Duration PATIENT = Duration.ofSeconds(10);
 
     /** Clients that meet in one share an allowance, which is harmless and keeps the table from growing. */
     private static final int SHARES = 256;
@@ -36,48 +34,42 @@ final class RemoteCallers {
     /** Each token has a group, as it does for its own connections. Two tokens may meet in one, too. */
     private final Map<Integer, List<MemoryAccount.Share>> sharesByToken = new ConcurrentHashMap<>();
 
-    private final Map<Long, Set<Charge>> patient = new ConcurrentHashMap<>();
+    private final Set<Long> justGone = ConcurrentHashMap.newKeySet();
+    private final Deadlines deadlines;
 
-    RemoteCallers(PeerNetwork network, MemoryAccount memory) {
+    RemoteCallers(PeerNetwork network, MemoryAccount memory, Deadlines deadlines) {
         this.memory = memory;
+        this.deadlines = deadlines;
         network.serve(PeerServices.CALLER_GONE, request -> {
-            if (patient.remove(ByteBuffer.wrap(request).getLong()) instanceof Set<Charge> requests)
-                requests.forEach(Charge::abandon);
+            long client = ByteBuffer.wrap(request).getLong();
+            if (justGone.add(client)) deadlines.after(PATIENT, () -> justGone.remove(client));
             return CompletableFuture.completedFuture(new byte[0]);
         });
     }
 
     static boolean isPatient(long nanosLeft) {
-        return nanosLeft > PATIENT_NANOS;
+        return nanosLeft > PATIENT.toNanos();
     }
 
     /** If the word is lost, the deadline ends the work. */
     static void tellGone(PeerNetwork network, String peerAddress, long client) {
         byte[] request = ByteBuffer.allocate(Long.BYTES).putLong(client).array();
-        var _ = network.call(peerAddress, PeerServices.CALLER_GONE, request, Duration.ofNanos(PATIENT_NANOS));
+        var _ = network.call(peerAddress, PeerServices.CALLER_GONE, request, PATIENT);
     }
 
     /** Its charge is for nothing yet. */
     Caller open(Forwarded request, long nowNanos) {
         var sender = new Caller(request.client(), nowNanos + request.nanosLeft());
-        Charge charge = shareOf(sender).open();
-        if (isPatient(request.nanosLeft())) {
-            patient.compute(sender.client(), (_, others) -> {
-                Set<Charge> requests = others == null ? new HashSet<>() : others;
-                requests.add(charge);
-                return requests;
-            });
-        }
-        return sender.holding(charge);
+        return sender.holding(shareOf(sender).open());
     }
 
-    void close(Caller caller) {
-        if (!patient.isEmpty()) {
-            patient.computeIfPresent(
-                    caller.client(),
-                    (_, requests) -> requests.remove(caller.charge()) && requests.isEmpty() ? null : requests);
-        }
-        caller.charge().release();
+    /** Ends its work at its deadline, or once its client has gone. */
+    void watch(PendingAppend pending) {
+        deadlines.watch(nowNanos -> {
+            if (!justGone.isEmpty() && justGone.contains(pending.caller.client()))
+                pending.caller.charge().abandon();
+            return pending.isOver(nowNanos);
+        });
     }
 
     private MemoryAccount.Share shareOf(Caller sender) {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -66,13 +67,17 @@ final class SpotChecks {
     /** Null if that node's findings count for nothing. */
     @Nullable
     Trust trustIn(String front, long itsIndex) {
-        for (Member voter : consensus.members()) {
-            if (!voter.id().equals(front)) continue;
-            Trust trust = fronts.compute(
-                    front, (_, known) -> known != null && known.isOf(itsIndex) ? known : new Trust(voter, itsIndex));
-            return trust.isFenced ? null : trust;
-        }
-        return null;
+        Trust trust = fronts.compute(front, (_, known) -> {
+            if (known != null && known.isOf(itsIndex)) return known;
+            return voterNamed(front).map(voter -> new Trust(voter, itsIndex)).orElse(null);
+        });
+        return trust == null || trust.isFenced ? null : trust;
+    }
+
+    private Optional<Member> voterNamed(String id) {
+        return consensus.members().stream()
+                .filter(voter -> voter.id().equals(id))
+                .findAny();
     }
 
     List<String> fenced() {
@@ -120,6 +125,8 @@ final class SpotChecks {
             indexed.reach(head.position(), pending.giveUpNanos())
                     .thenAccept(view -> pending.takeTurn(pool, _ -> {
                         checked.increment();
+                        if (voterNamed(front.id()).isEmpty()) fronts.remove(front.id());
+
                         Findings own = new Findings(pending.group)
                                 .advance(new IndexHistory(view, head.position()), head.rules());
                         if (own.canBeHandedOn() && Arrays.equals(own.countsToBytes(), counts))

@@ -54,8 +54,8 @@ class IntakeTest {
 
     @BeforeEach
     void serve() {
-        var callers = new RemoteCallers(leader, memory);
-        var receipts = new Receipts(leader, callers, workers.deadlines(), workers.verdicts());
+        var callers = new RemoteCallers(leader, memory, workers.deadlines());
+        var receipts = new Receipts(leader, workers.deadlines(), workers.verdicts());
         var spotChecks = new SpotChecks(following(), leader, null, indexed, workers.resolves(), () -> {});
         new Intake(leader, callers, receipts, spotChecks, workers)
                 .serve(PeerServices.BUNDLE, SingleCalls.APPEND, arrived::add);
