@@ -85,7 +85,7 @@ final class Window implements EventCounts {
                 && slices.getFirst() instanceof Slice oldest
                 && oldest.last() <= position
                 && oldest.closedThrough() <= closedKeys
-                && (names - oldest.names() >= size.keep() || isOversized(oldest))) {
+                && (names - oldest.names() >= size.keep() || !hasRoom() || isOversized(oldest))) {
             slices.removeFirst();
             names -= oldest.names();
             start = oldest.last();

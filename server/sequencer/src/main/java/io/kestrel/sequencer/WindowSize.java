@@ -15,8 +15,9 @@ public record WindowSize(int slice, int keep, int most) {
         if (slice < 1 || keep < 0 || most < 1) throw new IllegalArgumentException("a window needs room for one name");
     }
 
+    /** A look-up visits each slice since its findings, so they stay few. Otherwise a queue would slow the step that drains it. */
     public WindowSize keeping(int names) {
-        return new WindowSize(slice, names, most);
+        return new WindowSize(Math.max(slice, names / 8), names, most);
     }
 
     /** A window of at most {@code names}, in the proportions that suit a busy leader. */

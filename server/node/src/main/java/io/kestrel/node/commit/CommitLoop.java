@@ -39,6 +39,9 @@ final class CommitLoop implements AutoCloseable {
     /** While stalled, only a look for appends whose deadline has passed is due. Whatever ends the stall wakes it. */
     private static final long STALLED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** A longer queue is let in for this long, as during a slow sync. Passing it through the fair queue would cost more than it does. */
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** After a batch of this many events the next one gathers for twice as long. */
     private static final int BUSY_EVENTS = 160;
 
@@ -76,12 +79,14 @@ final class CommitLoop implements AutoCloseable {
     private final Predicate<PendingAppend> tryToCatchUp;
     private final Consumer<PendingAppend> resolveAgain;
     private final long mostInboxBytes;
+    private final long mostBurstBytes;
     private final Epochs epochs;
     private final BatchWriter draft = new BatchWriter();
     private final Proposer proposer;
     private final Loop loop;
     private final AtomicLong rounds = new AtomicLong();
     private final RuleActivity ruleActivity = new RuleActivity();
+    private volatile long filledNanos;
     private volatile boolean pipelineFull;
     private volatile boolean sequencingHugeAppend;
     private volatile @Nullable RuleSet sequencerRules;
@@ -108,6 +113,8 @@ final class CommitLoop implements AutoCloseable {
         // A small window makes small batches, and what waits for many of them goes stale.
         this.mostInboxBytes =
                 Math.min(tuning.batchBytes(), (long) tuning.window().most() * PendingAppend.OVERHEAD_BYTES);
+        // About a third of what the window keeps.
+        this.mostBurstBytes = 64L * tuning.window().keep();
         this.proposer = new Proposer(consensus, onFatal);
         this.loop = new Loop("commit", this::turn, onFatal);
         this.epochs = new Epochs(consensus, applied, answers, deadlines, loop::wake);
@@ -123,7 +130,8 @@ final class CommitLoop implements AutoCloseable {
      * them, they would be resolved again and rejoin the queue, and almost none would ever be sequenced.
      */
     boolean isBacklogged() {
-        return inboxBytes.get() >= mostInboxBytes;
+        long bytes = inboxBytes.get();
+        return bytes >= mostInboxBytes && (bytes >= mostBurstBytes || System.nanoTime() - filledNanos > BURST_NANOS);
     }
 
     boolean hasWaiting() {
@@ -149,7 +157,8 @@ final class CommitLoop implements AutoCloseable {
     }
 
     void offer(PendingAppend resolved) {
-        inboxBytes.addAndGet(resolved.weightBytes);
+        long before = inboxBytes.getAndAdd(resolved.weightBytes);
+        if (before < mostInboxBytes && before + resolved.weightBytes >= mostInboxBytes) filledNanos = System.nanoTime();
         inbox.add(resolved);
         loop.signal();
     }
@@ -176,6 +185,9 @@ final class CommitLoop implements AutoCloseable {
             return STALLED_NANOS;
         sequencer.onIndexed(view.head(), view.end().closedKeys());
         if (!sequencer.hasRoom() || applied.isWaitingForDisk()) return STALLED_NANOS;
+        // What the window keeps for fronts must not let this node's own index fall so far behind that it is unfit to
+        // lead.
+        if (sequencer.tip() - view.head() > tuning.window().most()) return STALLED_NANOS;
         pipelineFull = true;
         if (epoch.inFlight.size() >= tuning.batchesInFlight()) return STALLED_NANOS;
         pipelineFull = false;
