@@ -8,7 +8,7 @@ import java.util.StringJoiner;
  * What rivals compete for: some tags, whatever the type, or else some types, or else the whole log. It outlives the request that
  * lost, and that request's charge, so it keeps none of the query. Two that were taken for one would only share a line.
  *
- * @param id a hash that is the same on every node
+ * @param id a hash of what is competed for
  * @param name for operators; it is cut short
  */
 public record Contest(long id, String name, boolean isOverTags) implements Comparable<Contest> {

@@ -15,18 +15,18 @@ import org.jspecify.annotations.Nullable;
  * defers everyone else's attempts. It ends when somebody wins, or that loser has lost again or not come back in time. The
  * deferred attempts are then judged; if the round was won they have lost, and join the back of the line.
  *
- * <p>While released losers do not come back, each round releases twice as many: the tag is sold out, or its buyers walk away,
- * and the rest should hear that soon, but not all at once.
+ * <p>While released losers do not come back, rounds grow to 2, 8, 128 and then all. One may have walked away, but eleven in a row
+ * show that the tag is sold out. The rest should hear that soon, though not all at once.
  */
 final class Line<T> {
     private static final long SHORTEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final long LONGEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int LARGEST_ROUND = 4096;
 
-    /** Each that is released comes back for a read. Spread over this long, they add little to the load. */
-    private static final long DISPERSAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final long LONGEST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** Each that is released comes back for a read. At 20,000 a second, they add little to the load. */
+    private static final long GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+    /** Gaps are shorter than the time between ticks, so this many that were missed are made up for. */
+    private static final int GAPS_MADE_UP = 30;
 
     private final Consumer<Waiter<T>> release;
     private final PriorityQueue<Waiter<T>> waiters = new PriorityQueue<>(Comparator.comparing(waiter -> waiter.place));
@@ -34,7 +34,7 @@ final class Line<T> {
     private final Map<Long, Long> lastRankOfClient = new HashMap<>();
     private long servedRank;
     private int length;
-    private int longest;
+
     private long nextReleaseNanos;
     private long usualAwayNanos;
     private long lastRetryNanos;
@@ -64,7 +64,7 @@ final class Line<T> {
         }
         waiter.line = this;
         waiters.add(waiter);
-        longest = Math.max(longest, ++length);
+        length++;
     }
 
     void onLeft() {
@@ -126,7 +126,7 @@ final class Line<T> {
     }
 
     private void endRound(long nowNanos) {
-        if (holders > 0 && !anyCameBack) roundSize = Math.min(2 * roundSize, LARGEST_ROUND);
+        if (holders > 0 && !anyCameBack) roundSize = Math.min(2 * roundSize * roundSize, LARGEST_ROUND);
         round++;
         leftInRound = roundSize;
         anyCameBack = false;
@@ -158,9 +158,7 @@ final class Line<T> {
     }
 
     private void keepGap(long nowNanos) {
-        // Gaps may be shorter than the time between ticks, so a little lost time is made up for.
-        if (nowNanos - nextReleaseNanos > LONGEST_GAP_NANOS) nextReleaseNanos = nowNanos;
-        nextReleaseNanos += Math.min(LONGEST_GAP_NANOS, DISPERSAL_NANOS / longest);
+        nextReleaseNanos = nowNanos - Math.min(nowNanos - nextReleaseNanos, GAPS_MADE_UP * GAP_NANOS) + GAP_NANOS;
     }
 
     /** A line may stay open for hours, so it must not keep what deadlines and departed clients leave behind. */

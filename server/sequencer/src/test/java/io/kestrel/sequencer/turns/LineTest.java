@@ -104,24 +104,26 @@ class LineTest {
     }
 
     @Test
-    void whileNobodyComesBackEachRoundReleasesTwiceAsManyALittleApart() {
-        loseInACrowd(12);
+    void whileNobodyComesBackTheRoundsGrowFastButLeaveAtASteadyPace() {
+        loseInACrowd(1000);
 
-        pass(30);
+        pass(23);
+        assertThat(answeredAtMillis).containsExactly(8L, 8L, 16L, 16L, 16L, 16L, 16L, 16L, 16L, 16L);
 
-        assertThat(answeredAtMillis).containsExactly(8L, 8L, 16L, 16L, 18L, 20L, 24L, 24L, 24L, 26L, 28L, 30L);
+        pass(20);
+        assertThat(answered).hasSizeBetween(380, 440);
     }
 
     @Test
     void aWinInALargeRoundBeginsTheNextAtOnce() {
         loseInACrowd(12);
-        pass(17);
-        assertAnswered("fan0", "fan1", "fan2", "fan3");
+        pass(9);
+        assertAnswered("fan0", "fan1");
 
-        attempt("fan2");
-        win("fan2");
+        attempt("fan0");
+        win("fan0");
 
-        assertAnswered("fan4");
+        assertAnswered("fan2", "fan3");
     }
 
     @Test
@@ -150,12 +152,12 @@ class LineTest {
         attempt("fan2");
         win("fan2");
         pass(4);
-        assertAnswered("fan2", "fan3", "fan4");
+        assertAnswered("fan2", "fan3", "fan4", "fan5");
 
-        attempt("fan3", "fan4");
-        lose("fan3", "fan4");
+        attempt("fan4", "fan5");
+        lose("fan4", "fan5");
         pass(4);
-        assertAnswered("fan3");
+        assertAnswered("fan4");
     }
 
     @Test
@@ -311,8 +313,7 @@ class LineTest {
 
     @Test
     void halfASecondAfterTheLastRetryNewLosersAreAnsweredAtOnceWhileTheLineDrains() {
-        loseInACrowd(1000);
-
+        loseInACrowd(9999);
         pass(500);
         lose("bob");
         pass(1);
@@ -321,7 +322,7 @@ class LineTest {
         assertThat(turns.hot()).containsExactly(PROMO);
 
         pass(2000);
-        assertThat(answered).hasSize(1002);
+        assertThat(answered).hasSize(10_001);
         assertThat(turns.hot()).isEmpty();
     }
 
