@@ -74,25 +74,15 @@ index, which is 1 to 2 MB, cannot be told apart, and stays.
 - Cancelling first has RocksDB flush its own memtable, which we never use. On a full disk that waited for ever: `FullDiskTest`
   hung in a close, after it had passed once. `avoid_flush_during_shutdown` removes that flush.
 
-## Not built yet
+## A cap on cold reads
 
-What we learnt from reading the code. None of it has been tried.
+A prototype read 93,000 blocks a second with 16 reads in flight, and the log's syncs had a p99 of 1.7 ms. With 256 it read 131,000, and they took 8.8 ms.
+A node's two pools can grow to 384 threads. So `ReadSlots` lets 16 of them read one device at a time, first come first served. Its own gain in a cluster was not measured.
 
-**A cap on cold reads.** Look-ups and seeks all pass through `RocksStore.lookUp` and `seek`.
+- It lies inside `PendingReads`, through which RocksDB's look-ups, the tag summaries and the log already read.
+- Only the pools' threads take slots. Replication, indexing and event loops read through the same code, and must never queue.
+- A read that has taken 100 ms loses its slot, so hung reads do not shut out the rest.
+- A thread that waits for a slot is not in the kernel's state D. `DiskWait` counts it, so the pool gets a spare thread for warm work. `PendingReads` does not, or a queue would look like a hung disk.
+- A pool's read waits for a slot even if a cache below would have answered it. We did not try RocksDB's cache-only tier first: we could not show that it never reports a miss as an answer.
 
-- A slot should last for one look-up and go to the longest waiter, so that a costly query takes turns. A read that is overdue must lose its slot.
-- A thread that waits for a slot is not in the kernel's state D. `DiskWait` must count it, or the pools get no spare threads and warm work waits too.
-  `PendingReads` must not, or a queue would look like a hung disk.
-- A new key should not queue. A `get` with the cache-only read tier can show that it is absent. `keyMayExist` is not safe for that, as far as we know:
-  it reports any error as absence.
-- Steps of an iterator should take no slot. Each flush makes up to 65,536 of them in `keysSince`.
-
-**A filter of all keys, and a directory of tags.**
-
-| Where | Hook |
-|---|---|
-| Flush | `Flusher.flushOne`, after the ingestion and before `memory.flushed`, where `TailCache` and `TermBloomFilter` are updated. What comes before is retried, so a summary added there would count twice. |
-| Look-up | `LayeredView.lookUp` asks `RecentKeyFilter` before the files, and `IndexFiles.endOfTail` asks `TailCache`. |
-| Crash | Only the ingestion is atomic with `IndexCheckpoint`. A file beside it needs its own position, and a way to catch up: the node replays the log only from the index's head. |
-| Audit | `ContentCheck` visits every key and tail, and `NewFilesCheck` every new one. A new kind of file also needs a `FileKind`. |
-| Copy | `checkpointTo` takes only RocksDB's own files. A node of the previous release can also write to the folder between two of our runs, as `CheckedMark` allows for. |
+[The filter of keys](key-filter.md) and [the directory of tags](tag-directory.md) have files of their own.
