@@ -36,6 +36,10 @@ final class CoreDriver {
     private final StepRunner steps;
     private final PeerTransport transport;
     private final PeerPoller poller;
+    private final ReadIndexPacer<Completion> readIndexes = new ReadIndexPacer<>(
+            () -> request(VoterCore::readIndex),
+            System::nanoTime,
+            nanos -> CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, Runnable::run));
     private final long startedMillis = System.currentTimeMillis();
     private final List<CompletableFuture<Completion>> changes = new CopyOnWriteArrayList<>();
     private volatile @Nullable PeerStatus lastCaller;
@@ -110,7 +114,7 @@ final class CoreDriver {
     }
 
     CompletableFuture<Completion> readIndex() {
-        return request(VoterCore::readIndex);
+        return readIndexes.join();
     }
 
     CompletableFuture<Completion> change(MembershipChange.Command command) {
