@@ -244,7 +244,12 @@ final class DamageTrial {
     private void requireHealed(Path file, byte[] damaged) throws Exception {
         cluster.await("it to say what it found", () -> !warnings.isEmpty() || hasReported());
         boolean isBlank = Arrays.equals(damaged, new byte[damaged.length]);
-        if (!isBlank && !(trial.damage instanceof Damage.Unreadable)) {
+        // A cut between two records leaves no wrong byte to keep.
+        boolean isCutCleanly = trial.damage instanceof Damage.CutInHalf
+                && hasRecords()
+                && !recordsIn(damaged).isEmpty()
+                && endOfRecords(damaged) == damaged.length;
+        if (!isBlank && !isCutCleanly && !(trial.damage instanceof Damage.Unreadable)) {
             String name = String.valueOf(file.getFileName());
             cluster.await(
                     "the evidence",
