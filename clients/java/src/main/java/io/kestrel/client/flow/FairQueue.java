@@ -1,55 +1,73 @@
 package io.kestrel.client.flow;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Start-time fair queueing, with tags as the flows. A task is ranked behind every waiting one that shares a tag with it, and
  * otherwise comes next. So a crowd on one tag keeps its order of arrival, and nobody else waits behind it.
  */
 final class FairQueue {
-    record Waiting(Task task, long sinceNanos, long rank, long arrival) {}
+    record Waiting(Task task, long sinceNanos) {}
 
-    private final PriorityQueue<Waiting> tasks = new PriorityQueue<>(
-            (a, b) -> a.rank != b.rank ? Long.compare(a.rank, b.rank) : Long.compare(a.arrival, b.arrival));
-    private Map<String, Long> lastRankOfTag = new HashMap<>();
-    private final List<String> tags = new ArrayList<>();
-    private long servedRank;
-    private long arrivals;
+    /** The tasks of one rank. Ranks are linked in order, so adding and removing cost the same however many tasks wait. */
+    private static final class Rank {
+        final long number;
+        final Queue<Waiting> tasks = new ArrayDeque<>(1);
+        private @Nullable Rank next;
+
+        Rank(long number) {
+            this.number = number;
+        }
+
+        Rank next() {
+            if (next == null) next = new Rank(number + 1);
+            return next;
+        }
+    }
+
+    private Map<String, Rank> lastRankOfTag = new HashMap<>();
+    private Rank served = new Rank(0);
+    private int size;
     private int tagsKept;
 
     int size() {
-        return tasks.size();
+        return size;
     }
 
     boolean isEmpty() {
-        return tasks.isEmpty();
+        return size == 0;
     }
 
     void add(Task task, long nowNanos) {
-        tags.clear();
+        List<String> tags = new ArrayList<>();
         task.addTagsTo(tags);
-        long behind = servedRank;
-        for (String tag : tags) behind = Math.max(behind, lastRankOfTag.getOrDefault(tag, 0L));
-        Long rank = behind + 1;
-        for (String tag : tags) lastRankOfTag.put(tag, rank);
-        tasks.add(new Waiting(task, nowNanos, rank, arrivals++));
+        Rank behind = served;
+        for (String tag : tags) {
+            Rank last = lastRankOfTag.getOrDefault(tag, served);
+            if (last.number > behind.number) behind = last;
+        }
+        for (String tag : tags) lastRankOfTag.put(tag, behind.next());
+        behind.next().tasks.add(new Waiting(task, nowNanos));
+        size++;
     }
 
     Waiting remove() {
-        Waiting next = tasks.remove();
-        servedRank = next.rank;
-        return next;
+        if (served.tasks.isEmpty()) served = served.next();
+        size--;
+        return served.tasks.remove();
     }
 
     void forgetServedTags() {
         // Each walk is paid for by as many new tags, however long the backlog lasts.
-        if (lastRankOfTag.isEmpty() || (!tasks.isEmpty() && lastRankOfTag.size() < 2 * tagsKept)) return;
-        if (tasks.isEmpty()) lastRankOfTag = new HashMap<>();
-        else lastRankOfTag.values().removeIf(rank -> rank <= servedRank);
+        if (lastRankOfTag.isEmpty() || (size > 0 && lastRankOfTag.size() < 2 * tagsKept)) return;
+        if (size == 0) lastRankOfTag = new HashMap<>();
+        else lastRankOfTag.values().removeIf(rank -> rank.number <= served.number);
         tagsKept = lastRankOfTag.size();
     }
 }
