@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import static io.kestrel.node.ScriptedNode.PATIENCE;
 import static io.kestrel.node.ScriptedNode.await;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -143,7 +144,7 @@ class FrontsTest {
     @Test
     void aFrontWhoseIndexLacksASaleIsFencedUntilItHasAnotherIndex() throws InterruptedException {
         assertThat(claimNothingStandsAgainst(buy("seat:0"), "n2", 7)).isInstanceOf(Refused.class);
-        assertThat(leader.store().status().details().get("warnings").toString()).contains("index of n2 differs");
+        assertThat(detail(leader, "warnings").toString()).contains("index of n2 differs");
         assertThat(claimNothingStandsAgainst(buy("seat:0"), "n2", 7)).isInstanceOf(Conflict.class);
         assertThat(fronts("adopted")).isEqualTo(0L);
 
@@ -222,15 +223,15 @@ class FrontsTest {
 
     private void giveTheFront(byte[] batch) {
         front.consensus.commit(batch);
-        await(() -> front.store()
-                .status()
-                .details()
-                .get("indexHead")
-                .equals(Batch.parse(batch).lastPosition()));
+        await(() -> detail(front, "indexHead").equals(Batch.parse(batch).lastPosition()));
     }
 
     private Object fronts(String figure) {
-        return ((Map<?, ?>) leader.store().status().details().get("fronts")).get(figure);
+        return requireNonNull(((Map<?, ?>) detail(leader, "fronts")).get(figure));
+    }
+
+    private static Object detail(ScriptedNode node, String name) {
+        return requireNonNull(node.store().status().details().get(name));
     }
 
     private Member voter(String id) {

@@ -17,6 +17,7 @@ import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What the window holds and forgets. Here a sale weighs three names, and a closed key four. */
@@ -169,7 +170,7 @@ class WindowTest {
         return flat(Append.of(Event.of("Sold", seat)).withKey(key));
     }
 
-    private static AppendResult lookUp(Window window, String key) {
+    private static @Nullable AppendResult lookUp(Window window, String key) {
         FlatGroup sale = sale("seat:1", key);
         return window.lookUp(sale, sale.key(0), 0, 0);
     }

@@ -64,13 +64,13 @@ public record Forwarded(
     }
 
     static ByteBuffer writePart(ByteBuffer out, ByteBuffer part) {
-        return out.putInt(part.remaining()).put(part.array(), part.position(), part.remaining());
+        return out.putInt(part.remaining()).put(part.array(), part.arrayOffset() + part.position(), part.remaining());
     }
 
     static ByteBuffer readPart(ByteBuffer in) {
         int length = in.getInt();
-        ByteBuffer part = ByteBuffer.wrap(in.array(), in.position(), length);
-        in.position(part.limit());
+        ByteBuffer part = ByteBuffer.wrap(in.array(), in.arrayOffset() + in.position(), length);
+        in.position(in.position() + length);
         return part;
     }
 }

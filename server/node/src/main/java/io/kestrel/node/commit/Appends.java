@@ -86,7 +86,7 @@ public final class Appends implements AutoCloseable {
         this.asFront = new Front(consensus, state, workers.resolves(), workers.failures(), closedKeys::pass)::resolve;
 
         this.spotChecks = new SpotChecks(
-                consensus, network, commitLoop.epochs(), state.indexed(), workers.resolves(), auditIndex);
+                consensus, network, commitLoop.epochs()::current, state.indexed(), workers.resolves(), auditIndex);
         var callers = new RemoteCallers(network, memory, workers.deadlines());
         var receipts = new Receipts(network, workers.deadlines(), workers.verdicts());
         var intake = new Intake(network, callers, receipts, spotChecks, workers);

@@ -96,13 +96,14 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Spo
     /** A large one is counted first, since every thread of the pool may be laying out one that takes many times its bytes. */
     private static FlatGroup layOut(Forwarded request, Charge charge) throws IOException {
         ByteBuffer body = request.body();
+        int offset = body.arrayOffset() + body.position();
         boolean lone = request.kind() == Forwarded.Kind.APPEND;
         if (body.remaining() > Uplink.BUNDLE_BYTES) {
             var type = lone ? Wire.Append.getDescriptor() : Wire.Group.getDescriptor();
-            growTo(charge, FieldCounter.heldBytes(type, body.array(), body.position(), body.remaining(), false));
+            growTo(charge, FieldCounter.heldBytes(type, body.array(), offset, body.remaining(), false));
         }
 
-        FlatGroup group = FlatGroup.read(body.array(), body.position(), body.remaining(), lone);
+        FlatGroup group = FlatGroup.read(body.array(), offset, body.remaining(), lone);
         growTo(charge, RequestSize.of(group));
         return group;
     }

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +44,7 @@ final class SpotChecks {
     private final LongAdder unplaced = new LongAdder();
 
     private final Consensus consensus;
-    private final Epochs epochs;
+    private final Supplier<@Nullable Epoch> currentEpoch;
     private final IndexedLog indexed;
     private final FairPool pool;
     private final PeerNetwork network;
@@ -52,12 +53,12 @@ final class SpotChecks {
     SpotChecks(
             Consensus consensus,
             PeerNetwork network,
-            Epochs epochs,
+            Supplier<@Nullable Epoch> currentEpoch,
             IndexedLog indexed,
             FairPool pool,
             Runnable auditIndex) {
         this.consensus = consensus;
-        this.epochs = epochs;
+        this.currentEpoch = currentEpoch;
         this.indexed = indexed;
         this.pool = pool;
         this.network = network;
@@ -108,14 +109,16 @@ final class SpotChecks {
 
         /** Passes the append on, with the front's findings if they may be used. It does not block. */
         void adopt(PendingAppend pending, Forwarded.Resolved found, Consumer<PendingAppend> onward) {
-            Epoch.Head head = epochs.current() instanceof Epoch epoch ? epoch.headAt(found.head()) : null;
+            Epoch.Head head = currentEpoch.get() instanceof Epoch epoch ? epoch.headAt(found.head()) : null;
             if (head == null || isFenced || !pending.isSmall() || !hasRoomForBalances(pending, head)) {
                 unplaced.increment();
                 pending.takeTurn(pool, onward);
             } else if (isDue()) {
-                ByteBuffer counts = found.counts();
+
                 // A copy, since the rest of its bundle is not charged for while it waits.
-                check(pending, head, Arrays.copyOfRange(counts.array(), counts.position(), counts.limit()), onward);
+                byte[] counts = new byte[found.counts().remaining()];
+                found.counts().get(counts);
+                check(pending, head, counts, onward);
             } else {
                 take(pending, head, found.counts(), onward);
             }

@@ -62,7 +62,7 @@ public final class FlatGroup {
     /** For a group that has passed {@code Limits}, or is {@link Group#abandoning}. */
     public static FlatGroup of(Group group) {
         ByteBuffer encoded = GroupBytes.of(group);
-        return read(encoded.array(), encoded.position(), encoded.remaining(), false);
+        return read(encoded.array(), encoded.arrayOffset() + encoded.position(), encoded.remaining(), false);
     }
 
     /**

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The layout must mean what the generated parser and {@link Limits} would say, or leave the bytes to them. */
@@ -135,7 +136,7 @@ class FlatGroupTest {
                 .isEqualTo(append);
     }
 
-    private static FlatGroup plain(byte[] bytes, boolean lone) {
+    private static @Nullable FlatGroup plain(byte[] bytes, boolean lone) {
         return FlatGroup.readIfPlain(bytes, 0, bytes.length, lone);
     }
 
