@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,10 @@ class ReadIndexPacerTest {
 
     @Test
     void aLoneCallerNeverWaits() {
+        assertThatCallsInTurnDoNotWait();
+    }
+
+    private void assertThatCallsInTurnDoNotWait() {
         for (int call = 0; call < 100; call++) {
             long asked = now;
             CompletableFuture<Long> answer = pacer.join();
@@ -39,7 +44,7 @@ class ReadIndexPacerTest {
 
         assertThat(waits).allSatisfy(wait -> assertThat(wait.getNow(-1L)).isBetween(0L, ReadIndexPacer.GAP_NANOS));
         assertThat(rounds).isBetween(100, 102);
-        aLoneCallerNeverWaits();
+        assertThatCallsInTurnDoNotWait();
     }
 
     private CompletableFuture<Long> round() {
@@ -58,7 +63,7 @@ class ReadIndexPacerTest {
         long end = now + nanos;
         while (!timers.isEmpty() && timers.firstKey() <= end) {
             now = timers.firstKey();
-            timers.remove(now).forEach(Runnable::run);
+            Objects.requireNonNull(timers.remove(now)).forEach(Runnable::run);
         }
         now = end;
     }

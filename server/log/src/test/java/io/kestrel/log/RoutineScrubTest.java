@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,7 +72,7 @@ class RoutineScrubTest {
 
     private static void forgeFirstRecordOf(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        RecordHeader was = RecordHeader.decode(bytes, 0, 0);
+        RecordHeader was = Objects.requireNonNull(RecordHeader.decode(bytes, 0, 0));
         int end = (int) was.recordBytes();
         bytes[end - 1] ^= 1;
         int checksum = Bytes.checksum(bytes, was.headerBytes(), end);
