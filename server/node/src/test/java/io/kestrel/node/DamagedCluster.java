@@ -86,7 +86,8 @@ final class DamagedCluster implements AutoCloseable {
         Founding.through(node("n1"));
         if (victim.equals(REPLICA)) start(REPLICA);
         // Five segments. No batch compresses, but a segment does, since each has the same data.
-        for (int i = 0; i < 5 * 6; i++) sell(SEGMENT_BYTES / 6);
+        // With an odd number in each, a cut in half tears a record.
+        for (int i = 0; i < 5 * 5; i++) sell(SEGMENT_BYTES / 5);
         awaitVictim();
     }
 
