@@ -45,6 +45,9 @@ enum Bug {
             Promise.WITHIN_LIMITS,
             new Gutted("sequencer.Window", "balance"),
             new Gutted("sequencer.Window", "count")),
+    /** Each run's entry for a tag goes into its summary twice. */
+    SUMMARY_IS_APPLIED_TWICE(Fault.POLITE_STOP, Promise.ONE_ORDER, new Repeated("index.tags.SummaryBlock", "search")),
+    DIRECTORY_MISSES_TAGS(Fault.POLITE_STOP, Promise.ONE_ORDER, new Gutted("index.tags.PartitionFilter", "mayHold")),
     /** The leader is asked, but nobody waits to reach the head that it names. */
     STALE_FRESH_READS(Fault.FOLLOWER_LAGS, Promise.FRESH_IS_FRESH, new Gutted("node.read.FreshHead", "position")),
     FRESH_READS_ASK_NOBODY(
@@ -72,6 +75,9 @@ enum Bug {
 
     /** It first calls another method of its object, which takes and returns nothing. */
     record Preceded(String type, String method, String by) implements Change {}
+
+    /** It does its work twice. It must be static and return nothing. */
+    record Repeated(String type, String method) implements Change {}
 
     /** One call of it begins with {@link BugPlanter#stallOnce}. */
     record Stalled(String type, String method) implements Change {}

@@ -111,6 +111,7 @@ public final class BugPlanter implements ClassFileTransformer {
                                 code -> code.aload(0)
                                         .invokevirtual(
                                                 type.thisClass().asSymbol(), preceded.by(), ConstantDescs.MTD_void));
+                    case Bug.Repeated _ -> repeat(type, change);
                     case Bug.Stalled _ ->
                         precede(
                                 type,
@@ -147,6 +148,27 @@ public final class BugPlanter implements ClassFileTransformer {
             } else {
                 builder.with(element);
             }
+        });
+    }
+
+    private static byte[] repeat(ClassModel type, Bug.Change change) {
+        String once = change.method() + "Once";
+        return ClassFile.of().transformClass(type, (builder, element) -> {
+            if (!(element instanceof MethodModel method) || !method.methodName().equalsString(change.method())) {
+                builder.with(element);
+                return;
+            }
+            MethodTypeDesc shape = method.methodTypeSymbol();
+            int flags = method.flags().flagsMask();
+            builder.withMethod(once, shape, flags, method::forEach);
+            builder.withMethodBody(change.method(), shape, flags, code -> {
+                for (int call = 0; call < 2; call++) {
+                    for (int argument = 0; argument < shape.parameterCount(); argument++)
+                        code.loadLocal(TypeKind.from(shape.parameterType(argument)), code.parameterSlot(argument));
+                    code.invokestatic(type.thisClass().asSymbol(), once, shape);
+                }
+                code.return_();
+            });
         });
     }
 
