@@ -26,3 +26,58 @@ Only the last two rows were measured against each other. The others were decided
 
 A summary also has the tag's last position but one, since a read of the latest event asks for two to tell whether it was cut short. A flag in each
 row is kept free for a sum of amounts.
+
+## What it gains
+
+[`ColdTags`](paths/tag-directory/ColdTags.java) asks the aged model's index of 100 million events and 20 million tags, on one thread,
+with the page cache dropped before each row. Both builds had the model's shrunken caches. It checks each answer roughly. This is **one run of
+each,** at a load of about 60 on 32 cores. Times are the thread's processor time, with the kernel's.
+
+| | Before: µs, reads, bytes allocated | With the directory | The same, from the page cache: µs |
+|---|--:|--:|--:|
+| A cold fan's balance | 121, 0.90, 1,228 | 39, 1.04, 775 | 15 |
+| A cold fan's summary | 86, 0.77, 1,274 | 36, 1.04, 177 | 11 |
+| A cold seat, among 100 shows | 33, 0.04, 1,040 | 4.9, 0.02, 72 | 2.6 |
+| An unused tag | 38, 0.04, 565 | 3.4, 0.01, 74 | 2.4 |
+| A warm fan, among 300,000, with empty memtables | 0.56, 0, 543 | 0.30, 0, 0 | 0.44 |
+
+**The target of 15 µs is missed, and the kernel takes the rest:** a bare read of a cold page cost 32 µs in the same minutes, where the prototype
+had measured 11. The reads did not fall. RocksDB's cache held a share of the model's fans, which it would not on a real log.
+
+### Warm look-ups still cost too much
+
+In the first full `onsale` on fronts, which was overloaded, summaries took 4.5 µs an append on a follower: 2.0 in the runs, 1.3 in memtables and 1.0 in
+the cache. With 6 million tags and three fronts, many look-ups are a tag's first on their node. That is about 15 misses of the processor's cache for
+each run that has the tag, and five for each that does not. The roofline of a cached look-up is two, and two more for each memtable.
+
+A look-up now touches the memtables' slots and all filters first, so that those misses overlap. [`WarmTags`](paths/tag-directory/WarmTags.java) suggests a
+gain of a sixth, and does not prove it:
+
+| Pair | Before: first look-up, second, in µs | After |
+|---|--:|--:|
+| One after the other | 3.0, 0.66 | 3.8, 0.87 |
+| Side by side, at a load of 250 | 4.8, 1.16 | 4.6, 1.19 |
+| The same | 4.2, 0.98 | 3.4, 0.69 |
+| The same | 5.1, 1.50 | 3.6, 1.03 |
+
+Not tried: looking up a bundle's tags together; a hash index in each block; letting a read of the latest event stop at the first memtable that has it.
+
+## What it costs
+
+From `WriteBenchmark` and that on-sale, in µs an append on a node: writing the run 0.4 to 0.7, merges 0.3 to 0.6, and keeping the cache up 1.1 if it holds every
+tag. The model's directory took 35 s of one core to build, and has 19 bytes a tag, twice the prototype's.
+
+## What went wrong on the way
+
+- A look-up that a flush overtook counted that memtable twice, once in the summary and once in memory. The tests with threads found it before it
+  landed; the simulation could not have. `SummaryLookUpTest` now forces it.
+- File names first had a hash in hexadecimal. The fault tools tell kinds of file apart by what is not a digit, and would have taken each run for a kind.
+
+## In the aged model
+
+`AgedTags` builds five runs from the model's RocksDB files. The young ones cover a thirty-second of the log, and have 7% of the oldest's bytes, where 12.5% sets
+off a merge. The directory's memory is a sixtieth of 12 GiB. What the model still gets:
+
+- Its fans are in fewer young runs than real ones might be, if buyers come back soon after a purchase.
+- A long run's own flushes set off the merge into one run, which a real log has once in 3 billion events. It pays for that merge, and has cheaper look-ups afterwards.
+- Its positions are shorter, so a page holds about a fifth more tags.

@@ -141,6 +141,12 @@ public final class NameTable {
         return larger;
     }
 
+    /** Loads a name's first slot into the processor's cache. The caller must use the result. */
+    public long touch(long hash) {
+        long[] table = slots;
+        return table[home(table, hash)];
+    }
+
     public long hash(int number) {
         int[] limits = bounds;
         return Hashing.of(bytes, limits[number], limits[number + 1] - limits[number]);

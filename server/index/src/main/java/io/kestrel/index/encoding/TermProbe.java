@@ -7,6 +7,8 @@ public final class TermProbe {
     private static final byte[] NONE = {};
 
     public final TypeCounts found = new TypeCounts();
+    /** Takes the results of touches, so that the compiler keeps them. */
+    public long touched;
 
     private final Varints.Reader reader = new Varints.Reader(NONE);
     private byte[] bytes = NONE;

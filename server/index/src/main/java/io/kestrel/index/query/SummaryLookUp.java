@@ -20,6 +20,7 @@ final class SummaryLookUp {
         if (after >= layers.memoryStart()) {
             split = layers.memtables().get(layers.memtableAt(after + 1)).after;
         } else {
+            touch(probe, layers, files);
             split = files.lookUp(probe, layers, mayRead);
             if (split == TagSummaries.UNKNOWN || rows.newest() > head) {
                 if (!mayRead) return Outcome.NEEDS_DISK;
@@ -29,6 +30,14 @@ final class SummaryLookUp {
         addMemtables(probe, layers, split, head);
         rows.keepAfter(after);
         return rows.size() > 0 && rows.code(0) == TypeCodes.UNCODED ? Outcome.NEEDS_QUERY : Outcome.FILLED;
+    }
+
+    /** So that the misses in the processor's cache overlap. */
+    private static void touch(TermProbe probe, Layers layers, TagSummaries files) {
+        for (int index = layers.memtableAt(layers.flushedThrough() + 1);
+                index < layers.memtables().size();
+                index++) probe.touched += layers.memtables().get(index).terms.touch(probe.hash());
+        files.touch(probe);
     }
 
     /** If the split lies within a memtable, that has been flushed since the layers were read, and the files' summary has all of it. */

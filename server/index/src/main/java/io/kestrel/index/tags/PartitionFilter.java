@@ -42,6 +42,12 @@ final class PartitionFilter {
         return true;
     }
 
+    /** Loads the name's words into the processor's cache. The caller must use the result. */
+    static int touch(byte[] filter, long hash) {
+        int line = lineOf(filter, hash);
+        return filter[line] + filter[line + LINE_BYTES - 1];
+    }
+
     private static int lineOf(byte[] filter, long hash) {
         return CHECKSUM_BYTES + LINE_BYTES * (int) Math.unsignedMultiplyHigh(hash, filter.length / LINE_BYTES);
     }

@@ -30,15 +30,30 @@ final class RunSearch {
     /** Adds each run's summary to what the probe has found. If it throws, or returns false for want of the disk, it may have added some. */
     boolean sum(List<Run> runs, TermProbe probe, boolean mayRead) throws IOException {
         long hash = PartitionFilter.hash(probe.name(), probe.length());
+        byte[] places = placesIn(runs, probe, hash);
         for (int i = 0; i < runs.size(); i++) {
             Run run = runs.get(i);
             if (run.partitions().isEmpty()) continue;
-            RunPartition partition = run.partitions().get(run.partitionFor(probe.name(), probe.length()));
+            RunPartition partition = run.partitions().get(Sections.intAt(places, i * Integer.BYTES));
             if (partition.held(Part.FILTER) instanceof byte[] filter && !PartitionFilter.mayHold(filter, hash))
                 continue;
             if (!search(run, partition, probe, mayRead)) return false;
         }
         return true;
+    }
+
+    /** Returns the number of the name's partition in each run. It touches their filters, so that those misses in the processor's cache overlap. */
+    private static byte[] placesIn(List<Run> runs, TermProbe probe, long hash) {
+        byte[] places = probe.scratch(runs.size() * Integer.BYTES);
+        for (int i = 0; i < runs.size(); i++)
+            Sections.putInt(places, i * Integer.BYTES, runs.get(i).partitionFor(probe.name(), probe.length()));
+        for (int i = 0; i < runs.size(); i++) {
+            List<RunPartition> partitions = runs.get(i).partitions();
+            if (!partitions.isEmpty()
+                    && partitions.get(Sections.intAt(places, i * Integer.BYTES)).held(Part.FILTER)
+                            instanceof byte[] filter) probe.touched += PartitionFilter.touch(filter, hash);
+        }
+        return places;
     }
 
     private boolean search(Run run, RunPartition partition, TermProbe probe, boolean mayRead) throws IOException {

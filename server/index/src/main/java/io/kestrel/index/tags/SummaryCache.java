@@ -36,6 +36,10 @@ final class SummaryCache {
         return true;
     }
 
+    void touch(TermProbe probe) {
+        probe.touched += buckets.touchBucket(probe.hash());
+    }
+
     /** Takes the probe's summary, unless a later flush may have passed it by. */
     void offer(TermProbe probe, long completeThrough) {
         Varints.Writer value = ENCODED.get().clear();

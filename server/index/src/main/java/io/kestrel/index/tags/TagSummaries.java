@@ -99,6 +99,11 @@ public final class TagSummaries implements DerivedStructure {
         return tail.completeThrough();
     }
 
+    /** Starts loading what {@link #lookUp} reads first into the processor's cache. */
+    public void touch(TermProbe probe) {
+        cache.touch(probe);
+    }
+
     private long lookUp(TermProbe probe, Chain chain, boolean mayRead) throws IOException {
         if (!search.sum(chain.runs(), probe, mayRead)) return UNKNOWN;
         cache.offer(probe, chain.end().position());
