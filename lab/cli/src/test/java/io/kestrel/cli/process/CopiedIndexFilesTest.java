@@ -18,10 +18,16 @@ import org.junit.jupiter.api.Test;
 /** Copying an index, while the source or the receiver dies, and from a source that is damaged. */
 class CopiedIndexFilesTest extends CopiedFilesFixture {
     private static final int EVENTS = 600_000;
+    private static final int SMALL_DATA_BYTES = 16;
+    private static final int FULL_DATA_BYTES = 260;
 
     @Test
     void anEmptyVoterGoesOnWithItsCopyAfterItAndThenItsSourceWereKilled() {
-        startWithAPast(options(3));
+        startWithAPast(options(3), FULL_DATA_BYTES);
+        // Otherwise the log arrives while the source restarts, and the receiver rightly indexes that instead.
+        assertThat(bytesIn(cluster.leader(), "log"))
+                .as("the log, which must take far longer to fetch than the index")
+                .isGreaterThan(2 * bytesIn(cluster.leader(), "index"));
         LocalNode receiver = cluster.followers().getFirst();
         Buyers buyers = startBuyers();
         FaultyNetwork.Trouble slow = emptyBehindASlowLink(receiver);
@@ -115,9 +121,13 @@ class CopiedIndexFilesTest extends CopiedFilesFixture {
     }
 
     private void startWithAPast(ClusterOptions options) {
+        startWithAPast(options, SMALL_DATA_BYTES);
+    }
+
+    private void startWithAPast(ClusterOptions options, int dataBytes) {
         cluster = closedAfterwards(
                 LocalCluster.prepare(options.customise(spec -> PeerProxy.behindAProxy(spec, network))));
-        Past.give(cluster, cluster.voters(), OnSalePlan.scaled(0.01, 1), 16, EVENTS, _ -> {});
+        Past.give(cluster, cluster.voters(), OnSalePlan.scaled(0.01, 1), dataBytes, EVENTS, _ -> {});
         cluster.startAll();
         cluster.awaitReady();
     }
