@@ -47,7 +47,6 @@ public final class Flusher {
     private static final int SWEEP_REST_FACTOR = 3;
 
     private final IndexStore database;
-    private final IndexFiles files;
     private final MemtableList memory;
     private final MemtableWriter writer;
     private final List<DerivedStructure> derived;
@@ -83,7 +82,6 @@ public final class Flusher {
         this.failure = failure;
         this.origin = origin;
         this.database = database;
-        this.files = files;
         this.memory = memory;
         this.writer = writer;
         this.derived = derived;

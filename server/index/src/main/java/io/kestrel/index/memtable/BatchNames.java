@@ -7,7 +7,6 @@ import io.kestrel.index.encoding.NameGroup;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ControlRecord;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,6 @@ public final class BatchNames implements Batch.Visitor {
     private @Nullable Memtable memtable;
     private long mostBytes;
     private boolean hasRoom;
-    private final BooleanSupplier goOn = () -> hasRoom;
     private long sum;
 
     BatchNames(TypeCodes typeCodes, boolean assignsCodes) {
@@ -56,7 +54,7 @@ public final class BatchNames implements Batch.Visitor {
         memtable = target;
         mostBytes = targetBytes;
         hasRoom = true;
-        long through = batch.scan(this, after, goOn);
+        long through = batch.scan(this, after, () -> hasRoom);
         drain();
         memtable = null;
         return through;

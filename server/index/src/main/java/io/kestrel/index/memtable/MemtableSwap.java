@@ -2,6 +2,8 @@ package io.kestrel.index.memtable;
 
 import io.kestrel.index.api.IndexOptions;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +22,16 @@ final class MemtableSwap {
     private static final int GROWTH_WHEN_OLD = 2;
     /** The mix of names varies a little from one memtable to the next. */
     private static final double SLACK = 1.125;
-    /** Less than this is allocated sooner than a thread is started. */
+    /** Less than this is allocated sooner than a thread wakes. */
     private static final long LEAST_PREPARED_BYTES = 2 << 20;
     /** The flush of a smaller memtable is over before anyone notices. */
     private static final long LEAST_STAGGERED_BYTES = 16 << 20;
     /** All nodes estimate a memtable's events from the same share of it, since later events find more of their tags there. */
     private static final int SAMPLE_PARTS = 4;
+
+    /** Its thread outlasts a memtable. To start one, the writer would have to wait until that has had a core. */
+    private static final Executor ALLOCATOR = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("index-memtable").daemon().factory());
 
     private final IndexOptions options;
     private @Nullable CompletableFuture<Memtable.Storage> next;
@@ -80,9 +86,7 @@ final class MemtableSwap {
         if (next != null) return;
         double scale = scale(active, growth);
         if (scale * active.usedBytes() < LEAST_PREPARED_BYTES) return;
-        next = CompletableFuture.supplyAsync(
-                active.storageFor(scale),
-                task -> Thread.ofPlatform().name("index-memtable").daemon().start(task));
+        next = CompletableFuture.supplyAsync(active.storageFor(scale), ALLOCATOR);
     }
 
     private double scale(Memtable active, int growth) {
