@@ -33,7 +33,7 @@ final class ReadQueue {
     private final Queue<TagReads.Waiter> waiters = new ArrayDeque<>();
     private final Runnable pass = this::pass;
     private final Runnable onNewView = this::onNewView;
-    private final Runnable signalNewView = () -> signal(onNewView);
+    private final Runnable signalNewView = this::signalNewView;
 
     /** The index that will signal its next view. */
     private @Nullable IndexAccess watchedIndex;
@@ -95,6 +95,10 @@ final class ReadQueue {
         waiter.index.onNextView(signalNewView);
         if (!waiter.mustWait(waiter.index.view(), System.nanoTime())) signal(pass);
         return true;
+    }
+
+    private void signalNewView() {
+        signal(onNewView);
     }
 
     private void onNewView() {

@@ -61,7 +61,7 @@ public record NodeSize(
                 commit,
                 Math.min(heapBytes / 32, 128L * MIB),
                 Math.clamp(cores / 2, 2, 12),
-                Duration.ofMillis(4));
+                Duration.ofMillis(2));
     }
 
     /** Requests and their garbage need about 3 GiB at the highest rate. What they leave goes to the counts of active tags. */
