@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SummaryCacheTest {
@@ -72,7 +73,7 @@ class SummaryCacheTest {
         return new TermProbe().aimAt(name, 0, name.length);
     }
 
-    private static byte[] valueOf(BucketCache buckets, String tag) {
+    private static byte @Nullable [] valueOf(BucketCache buckets, String tag) {
         TermProbe probe = probe(tag);
         int length = buckets.get(probe);
         return length == BucketCache.ABSENT ? null : Arrays.copyOf(probe.scratch(length), length);
