@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,7 +77,10 @@ public class BatchTest {
         byte[] bytes = Batch.seal(previous, 3, 600, appends, List.of(), format).bytes();
         byte[] firstUnit = Arrays.copyOfRange(bytes, Batch.HEADER_BYTES, bytes.length);
 
-        assertThat(StoredUnit.read(firstUnit, 11).event(11).event()).isEqualTo(held);
+        assertThat(Objects.requireNonNull(StoredUnit.read(firstUnit, 11))
+                        .event(11)
+                        .event())
+                .isEqualTo(held);
         assertThat(StoredUnit.read(firstUnit, 10)).isNull();
         assertThat(StoredUnit.read(firstUnit, format == 3 ? 13 : 14)).isNull();
     }
