@@ -147,7 +147,16 @@ final class NodeRuntime implements AutoCloseable {
                 new ReadIndex(config.id(), consensus, network, verdict::allowsServing, applied, workers.deadlines());
         ClusterClock clock = own(new ClusterClock(config.clock(), applied, consensus, network, config.onFatal()));
         Appends appends = own(new Appends(
-                size.commit(), clock, consensus, network, state, readIndex, workers, memory, healing::onIndexRejected));
+                size.commit(),
+                clock,
+                consensus,
+                network,
+                state,
+                readIndex,
+                workers,
+                memory,
+                healing::onIndexRejected,
+                healing::isIndexDisputed));
         Reads reads = new Reads(readiness, applied, indexed, readIndex, workers.reads(), workers.failures());
         Subscriptions subscriptions = own(new Subscriptions(
                 readiness,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.index.api.TagSummary;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
@@ -27,13 +28,18 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.bundle.Verdicts;
 import io.kestrel.node.config.NodeSize;
+import io.kestrel.node.heal.Healing;
+import io.kestrel.node.state.IndexedLog;
 import io.kestrel.protocol.ToWire;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +73,7 @@ class FrontsTest {
 
         commit(leader.send(buy("seat:0")));
         giveTheFront(lastBatch);
+        await(() -> leader.node.state().indexed().head() == 1);
     }
 
     @AfterEach
@@ -155,10 +162,69 @@ class FrontsTest {
     @Test
     void soIsOneWhoseIndexLacksAKey() throws InterruptedException {
         commit(leader.send(buy("seat:1").withKey("order")));
+        await(() -> leader.node.state().indexed().head() == 2);
 
         assertThat(claimNothingStandsAgainst(buy("seat:2").withKey("order"), "n2", 7))
                 .isInstanceOf(Refused.class);
         assertThat(fronts("fenced")).isEqualTo(List.of("n2"));
+    }
+
+    /** Only the leader that fenced it remembers that, and an audit may take hours. */
+    @Test
+    void aFrontOffersNoFindingsToAnyLeaderUntilItsDisputedIndexHasPassedItsAudit() throws Exception {
+        leader.committingAtOnce();
+        Field auditLock = Healing.class.getDeclaredField("verifying");
+        auditLock.setAccessible(true);
+
+        synchronized (auditLock.get(front.node.healing())) {
+            front.node.healing().onIndexRejected();
+            front.commit(buy("seat:1"));
+            assertThat(fronts("adopted")).isEqualTo(0L);
+        }
+
+        await(() -> front.send(buy("seat:0")).join() instanceof Conflict && (Long) fronts("adopted") > 0);
+    }
+
+    @Test
+    void aSampledAppendDoesNotWaitForALeadersIndexThatIsBehindTheFronts() throws InterruptedException {
+        leader.node.state().indexer().hold(true);
+        commit(leader.send(buy("seat:1")));
+        giveTheFront(lastBatch);
+        commit(leader.send(buy("seat:2")));
+        giveTheFront(lastBatch);
+        leader.committingAtOnce();
+
+        assertThat(front.send(buy("seat:3"), Duration.ofSeconds(10)).join()).isInstanceOf(Committed.class);
+        assertThat(claimNothingStandsAgainst(buy("seat:2"), "n2", 7))
+                .as("nor is it taken on trust")
+                .isInstanceOf(Conflict.class);
+    }
+
+    @Test
+    void aFrontWhoseReadsHangLeavesItsAppendsToTheLeader() throws InterruptedException {
+        var hung = new CompletableFuture<Void>();
+        byte[] seat = "seat:0".getBytes(StandardCharsets.UTF_8);
+        IndexedLog indexed = front.node.state().indexed();
+        for (int i = 0;
+                indexed.view().withoutFileReads().summarize(seat, 0, seat.length, new TagSummary())
+                        != TagSummary.Outcome.NEEDS_DISK;
+                i++) {
+            assertThat(i).as("appends until the sale has left memory").isLessThan(5000);
+            commit(leader.send(Append.of(IntStream.range(100 * i, 100 * i + 100)
+                    .mapToObj(fan -> Event.of("Seen", "fan:" + fan))
+                    .toList())));
+            giveTheFront(lastBatch);
+        }
+        for (int thread = 0; thread < 100; thread++) {
+            var _ = front.node.workers().resolves().submit(Caller.within(100 + thread, PATIENCE), hung::join);
+        }
+
+        try {
+            assertThat(front.send(buy("seat:0"), Duration.ofSeconds(10)).join()).isInstanceOf(Conflict.class);
+            assertThat(fronts("adopted")).isEqualTo(0L);
+        } finally {
+            hung.complete(null);
+        }
     }
 
     @Test

@@ -37,6 +37,11 @@ public record Caller(long client, long deadlineNanos, Charge charge) {
         return new Caller(client, deadlineNanos, newCharge);
     }
 
+    /** For a step that the call can do without. It leaves the other steps at least half of the time. */
+    public Caller forAtMost(Duration limit) {
+        return new Caller(client, System.nanoTime() + Math.min(limit.toNanos(), nanosLeft() / 2), charge);
+    }
+
     public long nanosLeft() {
         return deadlineNanos - System.nanoTime();
     }

@@ -55,7 +55,8 @@ public final class Appends implements AutoCloseable {
             ReadIndex readIndex,
             Workers workers,
             MemoryAccount memory,
-            Runnable auditIndex) {
+            Runnable auditIndex,
+            BooleanSupplier isIndexDisputed) {
         this.readiness = state.readiness();
         this.diskHasRoom = state.log()::hasRoom;
         this.workers = workers;
@@ -83,7 +84,7 @@ public final class Appends implements AutoCloseable {
 
         this.uplink = new Uplink(tuning.batchInterval().dividedBy(2), consensus, network, state.indexed(), workers);
         var closedKeys = new ClosedKeyCheck(state.indexed(), workers.resolves(), workers.failures(), uplink::send);
-        this.asFront = new Front(consensus, state, workers.resolves(), workers.failures(), closedKeys::pass)::resolve;
+        this.asFront = new Front(consensus, state, isIndexDisputed, workers, closedKeys::pass)::resolve;
 
         this.spotChecks = new SpotChecks(
                 consensus, network, commitLoop.epochs()::current, state.indexed(), workers.resolves(), auditIndex);

@@ -6,28 +6,38 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.LocalState;
-import io.kestrel.node.work.Failures;
-import io.kestrel.node.work.FairPool;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.Findings;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * Resolves the appends that come to a ready follower, as of its own index's head, so that the leader has only its window to check.
- * A front decides nothing. What is large or costly, or has a key that is used up, goes on unresolved, as does all that a read
- * replica gets.
+ * A front decides nothing, and refuses nothing. What is large or costly, or has a key that is used up, goes on unresolved. So does
+ * all that a read replica gets, and all that comes while this node's index is disputed, damaged or slow.
  */
-record Front(Consensus consensus, LocalState state, FairPool pool, Failures failures, Consumer<PendingAppend> onward) {
+record Front(
+        Consensus consensus,
+        LocalState state,
+        BooleanSupplier isIndexDisputed,
+        Workers workers,
+        Consumer<PendingAppend> onward) {
     /** Thousands of rules may cover one tag. */
     private static final int MOST_COUNT_BYTES = 16 << 10;
+    /** Far longer than a few reads take, unless the disk hangs. Nothing deposes a follower for that. */
+    private static final Duration LONGEST_IN_POOL = Duration.ofMillis(250);
 
     /** Most appends need only memory, and are done on the spot. */
     void resolve(PendingAppend pending) {
         try {
-            if (pending.isSmall() && consensus.role() != NodeStatus.Role.REPLICA)
+            if (pending.isSmall() && consensus.role() != NodeStatus.Role.REPLICA && !isIndexDisputed.getAsBoolean())
                 TimeLimit.briefly(() -> gather(pending, state.indexed().view().withoutFileReads()));
         } catch (OutOfTimeException needsTheDisk) {
             if (Findings.areQuickToGather(pending.group) && !isLoadingItsFilter()) {
@@ -36,7 +46,7 @@ record Front(Consensus consensus, LocalState state, FairPool pool, Failures fail
             }
         } catch (RuntimeException failure) {
             // The leader's index may be sound, and its heap larger.
-            failures.explain(failure);
+            workers.failures().explain(failure);
         }
         onward.accept(pending);
     }
@@ -47,11 +57,15 @@ record Front(Consensus consensus, LocalState state, FairPool pool, Failures fail
                 && index.keyFilter().isLoading();
     }
 
+    /** Findings that come too late are as true as any, whether or not they still catch the bundle. */
     private void resolveInPool(PendingAppend pending) {
-        pool.submit(pending.caller, () -> gather(pending, state.indexed().view()), pending.hadTurn)
-                .handle((_, failure) -> {
-                    if (failure == null) onward.accept(pending);
-                    else pending.giveUp(failures.explain(failure));
+        Caller hurried = pending.caller.forAtMost(LONGEST_IN_POOL);
+        var gathered = workers.resolves()
+                .submit(hurried, () -> gather(pending, state.indexed().view()), pending.hadTurn);
+        workers.deadlines()
+                .limit(gathered, hurried.deadlineNanos(), Unavailable::timedOut)
+                .handle((_, _) -> {
+                    onward.accept(pending);
                     return pending;
                 });
     }

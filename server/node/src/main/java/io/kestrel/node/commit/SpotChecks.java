@@ -2,6 +2,7 @@ package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.index.api.IndexView;
 import io.kestrel.model.Member;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.PeerServices;
@@ -37,6 +38,8 @@ final class SpotChecks {
     private static final Logger LOG = LoggerFactory.getLogger(SpotChecks.class);
     private static final long EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int MOST_IN_A_BURST = 32;
+    /** Commits must not wait for this node's index. If that stays behind the front's, a sample is resolved like a local append. */
+    private static final Duration LONGEST_WAIT_FOR_INDEX = Duration.ofMillis(250);
 
     private final Map<String, Trust> fronts = new ConcurrentHashMap<>();
     private final LongAdder adopted = new LongAdder();
@@ -125,18 +128,26 @@ final class SpotChecks {
         }
 
         private void check(PendingAppend pending, Epoch.Head head, byte[] counts, Consumer<PendingAppend> onward) {
-            indexed.reach(head.position(), pending.giveUpNanos())
-                    .thenAccept(view -> pending.takeTurn(pool, _ -> {
-                        checked.increment();
-                        if (voterNamed(front.id()).isEmpty()) fronts.remove(front.id());
+            indexed.reach(
+                            head.position(),
+                            pending.caller.forAtMost(LONGEST_WAIT_FOR_INDEX).deadlineNanos())
+                    .handle((view, behind) -> {
+                        pending.takeTurn(
+                                pool, behind == null ? _ -> compare(pending, view, head, counts, onward) : onward);
+                        return pending;
+                    });
+        }
 
-                        Findings own = new Findings(pending.group)
-                                .advance(new IndexHistory(view, head.position()), head.rules());
-                        if (own.canBeHandedOn() && Arrays.equals(own.countsToBytes(), counts))
-                            take(pending, head, ByteBuffer.wrap(counts), onward);
-                        else if (own.canBeHandedOn() || own.hadKeyUsedBy(head.position())) fence(pending, head);
-                        else onward.accept(pending);
-                    }));
+        private void compare(
+                PendingAppend pending, IndexView view, Epoch.Head head, byte[] counts, Consumer<PendingAppend> onward) {
+            checked.increment();
+            if (voterNamed(front.id()).isEmpty()) fronts.remove(front.id());
+
+            Findings own = new Findings(pending.group).advance(new IndexHistory(view, head.position()), head.rules());
+            if (own.canBeHandedOn() && Arrays.equals(own.countsToBytes(), counts))
+                take(pending, head, ByteBuffer.wrap(counts), onward);
+            else if (own.canBeHandedOn() || own.hadKeyUsedBy(head.position())) fence(pending, head);
+            else onward.accept(pending);
         }
 
         private void take(PendingAppend pending, Epoch.Head head, ByteBuffer counts, Consumer<PendingAppend> onward) {

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -59,6 +60,10 @@ public final class Healing implements AutoCloseable {
     private final List<Loop> loops = new CopyOnWriteArrayList<>();
     private final Object verifying = new Object();
     private final AtomicBoolean auditWanted = new AtomicBoolean();
+    private final AtomicLong indexRejections = new AtomicLong();
+    /** Those that came before the last audit that ran to its end. */
+    private volatile long indexRejectionsSettled;
+
     private volatile @Nullable Watchers watchers;
     private volatile boolean stopping;
 
@@ -245,8 +250,21 @@ public final class Healing implements AutoCloseable {
     /** The fault may as well be the other node's, or the network's. So only this node's own audit condemns its index. */
     public void onIndexRejected() {
         incidents.report("A comparison with another node's index has failed. This node is checking its own.");
+        indexRejections.incrementAndGet();
         if (auditWanted.compareAndSet(false, true))
             Thread.ofPlatform().name("kestrel-index-audit").daemon().start(this::auditIndex);
+    }
+
+    /** From a failed comparison until an audit has passed or condemned the index. */
+    public boolean isIndexDisputed() {
+        return indexRejections.get() > indexRejectionsSettled;
+    }
+
+    private boolean auditIndex(Scrubber scrubber, ReadThrottle throttle, List<String> found) {
+        long rejections = indexRejections.get();
+        boolean audited = scrubber.auditIndex(throttle, found);
+        if (audited) indexRejectionsSettled = rejections;
+        return audited;
     }
 
     private void auditIndex() {
@@ -254,7 +272,7 @@ public final class Healing implements AutoCloseable {
             auditWanted.set(false);
             if (stopping || !(watchers instanceof Watchers started)) return;
             try {
-                started.scrubber().auditIndex(atFullSpeed(), new ArrayList<>());
+                auditIndex(started.scrubber(), atFullSpeed(), new ArrayList<>());
             } catch (CancellationException stopped) {
                 // The scrubber audits it after the next start.
             }
@@ -278,7 +296,7 @@ public final class Healing implements AutoCloseable {
             List<String> found = started.scrubber().pass(throttle);
             boolean whole = repairer.mendAll(true);
             // After the repairs, since it needs every batch.
-            boolean audited = !whole || started.scrubber().auditIndex(throttle, found);
+            boolean audited = !whole || auditIndex(started.scrubber(), throttle, found);
             Fingerprint agreed = started.chain().agreeNow();
             ChainHead head = agreed == null ? log.head() : agreed.chain();
             List<String> problems = new ArrayList<>();
