@@ -15,7 +15,7 @@ It could not say how many disk reads an append takes, which is what limits the r
 | Seats of shows that are over | 75 million, between the on-sale's shows | Additions, in the run of their show's age |
 | The log | A hold and a release for each of 3.2 million seats, shuffled, in 1,562 compressed segments | The real log and index modules, on top of those runs |
 
-Nodes run `kestrel node` with three sizes changed: the index's cache, the size of its files and the log's open files. Their filter of all tags is off.
+Nodes run `kestrel node` with five sizes shrunk: the index's cache, the filter of keys, the tag summaries' memory, the size of the index's files and the log's open files.
 
 ## Options
 
@@ -72,3 +72,36 @@ The list lacks these:
   Give the warm-up a range of ids of its own, and keep fans' blocks out of the cache, before a cold figure is claimed.
 - **Ids are more even than random ones.** Each key and fan is drawn from a slot of its own, so any range holds almost exactly its share. A structure that divides ids by range, without hashing them, would never meet a full bucket.
 - **A fan has a third of a recent addition,** where the recipe assumed half. Each is one more block to read.
+
+## With the filter of keys and the tag summaries
+
+Commit `16c3b9bc` has [the filter](key-filter.md), [the summaries](tag-directory.md), the cap on cold reads, a read that fetches no event, and the new request path. Their gains in a cluster were not measured apart.
+The 48 GiB that the model's cache stood for are now 12 of cache and 36 of filter, and the summaries get 12 more. Both are built from the model's RocksDB files, side by side, in about 4.5 minutes.
+
+One machine of 32 cores and one disk ran the usual model once at each rate. There were no other runs at this size. Both passed their audit. **The target of 120,000 is missed.**
+
+| | [Baseline](baseline.md#the-aged-log) | 120,000 offered, 30 s | 80,000 offered, 60 s | Target |
+|---|--:|--:|--:|--:|
+| Committed a second | 3,300 to 3,900 | **44,529** | 80,755 | 120,000 |
+| Calls with no answer | Most | **2,188,886** | 0 | 0 |
+| Disk reads an append | 11 | 0.84 | 0.63 | 1 |
+| `coldP99Ms` | | **infinite** | 160 | 250 |
+| `worstP99Ms` | | **infinite** | **1,933** | 50 |
+| `slowdown` | | | **52** | 1.5 |
+| `votesSeconds` | About 3 | **5.6** | 3.8 | 5 |
+| `restartSeconds` | | 19.8 | 13.0 | |
+| µs an append, and cores, in all processes | | 488, 22 | 302, 24 | |
+| Seconds that the cores waited for the machine's host | | 286, with the model's build | 6 | |
+
+At 120,000 the cluster was overloaded already in the warm-up, where it committed 94,000 to 98,000. It fell to 40,000 when the load turned cold, and stayed there.
+It then made 37,000 reads a second on 22 cores, both fewer than the run at 80,000 did (51,000 on 24). So neither the disk nor the cores were full, and **we do not know what held it back.**
+The host's waits may be a part. So may the pools: each cold look-up is handed to a thread by itself, and about 5,000 pool threads came and went in each run.
+At 80,000 the buyers' p99 was 26 to 50 ms in each 5 s of the progress log, but for the rush, where it was 1.6 s.
+
+**Where the reads come from.** At a tenth of the size we traced every read that Java code made, over about 440,000 appends. Tag summaries took 0.44 an append for conditions and limits, 0.06 for decisions' reads,
+and 0.02 for the scrubber. No fetch of an old event showed. RocksDB's own reads are not in that trace.
+
+The model now also gets these, which a real log would not:
+
+- **Its filter of keys is newly built,** with 0.2% false positives where a real one has up to 1.1%. It has tens of pages, not 1,700, and none is being rebuilt.
+- **Fans' pages can still be cached.** The summaries' cache of pages has 51 MiB, which by arithmetic is up to a tenth of the model's fans. The warm-up's fans still share those pages.

@@ -285,7 +285,7 @@ class KeyFilterTest {
         var over = new AtomicBoolean();
         var reader = CompletableFuture.runAsync(() -> {
             while (!over.get())
-                for (String key : known.get())
+                for (String key : Objects.requireNonNull(known.get()))
                     assertThat(index.view().lookUp(key)).as(key).isNotNull();
         });
         for (int batch = 0; batch < 100; batch++) {

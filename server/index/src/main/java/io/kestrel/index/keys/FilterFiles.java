@@ -144,7 +144,7 @@ final class FilterFiles {
             while (in.hasMore()) {
                 int length = in.nextLength();
                 ByteBuffer key = in.next(length);
-                adder.add(key.array(), key.position(), length);
+                adder.add(key.array(), key.arrayOffset() + key.position(), length);
                 key.position(key.position() + length);
             }
         });

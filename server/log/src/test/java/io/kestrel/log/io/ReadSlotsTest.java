@@ -51,14 +51,14 @@ class ReadSlotsTest {
     void aQueryOfManyReadsGoesBehindThoseWhoWait() throws Exception {
         List<CompletableFuture<Boolean>> held = takeAll(reads);
         List<String> order = new CopyOnWriteArrayList<>();
-        var costly = new Capped<>(() -> readAs("costly", order) && readAs("costly", order)).seenWaiting();
+        var costly = new Capped<>(() -> readAs("costly", order) && readAs("costly again", order)).seenWaiting();
         new Capped<>(() -> readAs("first", order)).seenWaiting();
         new Capped<>(() -> readAs("second", order)).seenWaiting();
 
         held.getFirst().complete(true);
 
         costly.result.get();
-        assertThat(order).containsExactly("costly", "first", "second", "costly");
+        assertThat(order).containsExactly("costly", "first", "second", "costly again");
     }
 
     @Test
