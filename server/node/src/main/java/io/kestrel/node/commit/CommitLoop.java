@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jctools.queues.MpscUnboundedArrayQueue;
@@ -44,6 +45,9 @@ final class CommitLoop implements AutoCloseable {
 
     /** After a batch of this many events the next one gathers for twice as long. */
     private static final int BUSY_EVENTS = 160;
+
+    /** While a batch gathers, what has come is judged this often, so that little is left to do when it is due. */
+    private static final int PASSES_AN_INTERVAL = 3;
 
     /** In one round, so that costly clauses cannot hold this thread for long. */
     private static final int MOST_CATCH_UPS = 64;
@@ -86,6 +90,8 @@ final class CommitLoop implements AutoCloseable {
     private final Loop loop;
     private final AtomicLong rounds = new AtomicLong();
     private final RuleActivity ruleActivity = new RuleActivity();
+    private long dueNanos = System.nanoTime();
+
     private volatile long filledNanos;
     private volatile boolean pipelineFull;
     private volatile boolean sequencingHugeAppend;
@@ -192,27 +198,21 @@ final class CommitLoop implements AutoCloseable {
         if (epoch.inFlight.size() >= tuning.batchesInFlight()) return STALLED_NANOS;
         pipelineFull = false;
 
-        long beganNanos = System.nanoTime();
-        long tipBefore = sequencer.tip();
-        boolean filled = sequence(epoch, sequencer);
-        long intervalNanos = tuning.batchInterval().toNanos() * (sequencer.tip() - tipBefore >= BUSY_EVENTS ? 2 : 1);
+        sequence(epoch, sequencer);
         rounds.incrementAndGet();
         sequencingHugeAppend = false;
-        // A batch costs the same hand-offs and syncs whatever its size, so under load it pays to let the next one
-        // gather.
-        return filled ? Loop.AGAIN : Math.max(Loop.AGAIN, intervalNanos - (System.nanoTime() - beganNanos));
+        return Loop.AGAIN;
     }
 
-    /** Returns whether the batch was full. */
-    private boolean sequence(Epoch epoch, Sequencer sequencer) {
-
+    private void sequence(Epoch epoch, Sequencer sequencer) {
+        long tipBefore = sequencer.tip();
         List<Round.Decided> provisional = new ArrayList<>();
         List<Round.Decided> certain = new ArrayList<>();
         long bytes = 0;
         int catchUps = 0;
         while (bytes < tuning.batchBytes()
                 && (bytes < SMALL_BATCH_BYTES || sequencer.hasRoom())
-                && take() instanceof PendingAppend pending) {
+                && takeUntilDue() instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
             if (pending.weightBytes >= HUGE_APPEND_BYTES) sequencingHugeAppend = true;
             if (!sequencer.canAdmit(pending.findings())
@@ -228,11 +228,14 @@ final class CommitLoop implements AutoCloseable {
                     .add(new Round.Decided(pending, verdict, epoch));
         }
         sequencerRules = sequencer.rules();
+        // A batch costs the same hand-overs and syncs whatever its size, so under load the next one gathers.
+        dueNanos = System.nanoTime()
+                + tuning.batchInterval().toNanos() * (sequencer.tip() - tipBefore >= BUSY_EVENTS ? 2 : 1);
+
         // A batch of their own round proves as much as a confirmation, and keeps a bundle's verdicts together.
         if (!draft.isEmpty()) provisional.addAll(certain);
         else if (!certain.isEmpty()) answers.giveIfEpochLasts(certain);
         if (!provisional.isEmpty()) propose(epoch, sequencer, provisional);
-        return bytes >= tuning.batchBytes();
     }
 
     private @Nullable Verdict judge(Epoch epoch, Sequencer sequencer, PendingAppend pending) {
@@ -301,6 +304,15 @@ final class CommitLoop implements AutoCloseable {
                 sequencer.tip());
         if (epoch.inFlight.add(new Round(epoch.tip, true, decided)))
             proposer.propose(batch, plainBytes, () -> epochs.restart(epoch));
+    }
+
+    private @Nullable PendingAppend takeUntilDue() {
+        while (inbox.isEmpty()) {
+            long leftNanos = dueNanos - System.nanoTime();
+            if (leftNanos <= 0) return null;
+            LockSupport.parkNanos(Math.min(leftNanos, tuning.batchInterval().toNanos() / PASSES_AN_INTERVAL));
+        }
+        return take();
     }
 
     private @Nullable PendingAppend take() {
