@@ -22,7 +22,7 @@ final class BlockPacker {
     private static final int LIKELY_RATIO = 3;
 
     /** One thread packs about 250,000 appends a second. Smaller shares wait longer for a thread than they save: see journal/fronts.md. */
-private static final int SHARE_BYTES = 160 << 10;
+    private static final int SHARE_BYTES = 160 << 10;
 
     private static final int MOST_SHARES = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 

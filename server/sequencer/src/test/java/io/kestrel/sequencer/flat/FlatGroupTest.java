@@ -130,7 +130,7 @@ class FlatGroupTest {
     void aSmallRequestDoesNotKeepALargeMessageAlive() {
         byte[] append = ToWire.append(APPEND).toByteArray();
 
-        assertThat(plain(append, true).bytes()).isSameAs(append);
+        assertThat(FlatGroup.read(append, 0, append.length, true).bytes()).isSameAs(append);
         assertThat(FlatGroup.read(Arrays.copyOf(append, 1 << 20), 0, append.length, true)
                         .bytes())
                 .isEqualTo(append);
