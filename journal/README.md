@@ -12,7 +12,14 @@ decides nothing, and is true only of the builds that it names.
 | Entry | Subject | Status |
 |---|---|---|
 | [commit-path](commit-path.md) | Conditions are checked in a small window, and the index only follows | Holds |
-| [fronts](fronts.md) | Rebuilding the request path, so that every voter resolves | Its first step holds. The rest is a plan. |
+| [fronts](fronts.md) | Rebuilding the request path, so that every voter resolves | Holds, but misses its targets |
+| [ticks](ticks.md) | The gateway's sockets, ticks and loops | Holds |
+| [client-home](client-home.md) | One home voter for a client's calls | Holds |
+| [homes-in-python-and-typescript](homes-in-python-and-typescript.md) | The same in the other two clients | Holds |
+| [client-call-path](client-call-path.md) | Fewer steps for a call in the Java client | Holds |
+| [small-reads](small-reads.md) | A decision's read | Holds |
+| [deliveries](deliveries.md) | Delivering the log's blocks as they are stored | Holds |
+| [replication-cost](replication-cost.md) | What it costs to replicate a batch | Holds |
 | [limits-and-rules](limits-and-rules.md) | Balances checked at the commit, and why a Declined is written down | Holds |
 | [hot-show](hot-show.md) | 50,000 buyers on one tag | Turns and groups hold. The gate and the waves were superseded by [limits-and-rules](limits-and-rules.md) and [client-path](client-path.md). |
 | [turns](turns.md) | How the losers on a hot tag take turns | Holds |
@@ -38,7 +45,11 @@ decides nothing, and is true only of the builds that it names.
 | Entry | Subject | Status |
 |---|---|---|
 | [log-format](log-format.md) | One set of files as both Raft log and event store | Holds. [compression](compression.md) adds a second form of segment. |
-| [format-4](format-4.md) | What entry format 4 holds, and what it is yet to | A plan, partly built |
+| [format-4](format-4.md) | What entry format 4 holds, and what it is yet to | Holds |
+| [key-filter](key-filter.md) | One filter in front of all keys | Holds |
+| [tag-directory](tag-directory.md) | A directory of tag summaries | Holds |
+| [index-write-side](index-write-side.md) | What indexing and flushing cost | Holds |
+| [scrubbing-cost](scrubbing-cost.md) | What the scrubber costs | Holds |
 | [entry-chain](entry-chain.md) | Every entry is chained, and the earlier log is anchored | Holds |
 | [index-layout](index-layout.md) | A tag's history is one point look-up | Holds |
 | [index-stubs](index-stubs.md) | An active tag's counts stay in memory | Holds. Stubs are now called the tail cache. |
@@ -145,7 +156,8 @@ Nothing here is part of the build.
 - [prepared-files](paths/prepared-files): a probe of what a sync costs
 - [larger-stubs](paths/larger-stubs/index.patch): a larger cache of active tags, superseded by
   [one that grows](index-stubs.md#a-cache-that-holds-them)
-- [cold-read-cap](paths/cold-read-cap): a draft of the cap on cold reads, which was never compiled
+- [fronts](paths/fronts): prefetching in the serial step, which gained nothing, and timers for a commit's stages
+- [lingering-calls](paths/lingering-calls), [block-decoders](paths/block-decoders) and [index-posting-rows](paths/index-posting-rows): three more designs that lost
 - [segment-copy](paths/segment-copy/README.md): catching up by copying files, as a script; superseded by
   [copying-files](copying-files.md)
 - [import-source](paths/import-source/Source.java): the lines that imports were timed with
