@@ -56,17 +56,13 @@ final class ProtoReader {
         return new String(bytes, offset - length, length, StandardCharsets.UTF_8);
     }
 
-    /** Returns {@code likely} itself if that is the text, and it is ASCII. */
+    /**
+     * Returns {@code likely} itself if that is the text. It has no loop of its own: a crowd may run it on every thread before it is
+     * compiled fully, and each step would then write to counters that they all share.
+     */
     String text(String likely) throws IOException {
-        int length = length();
-        int from = offset;
-        offset += length;
-        int same = 0;
-        if (length == likely.length()) {
-            while (same < length && likely.charAt(same) == bytes[from + same]) same++;
-            if (same == length) return likely;
-        }
-        return new String(bytes, from, length, StandardCharsets.UTF_8);
+        String text = text();
+        return text.equals(likely) ? likely : text;
     }
 
     byte[] array() {
