@@ -111,6 +111,22 @@ class SmallNodeTest extends RealProcessTest {
             assertThat(salesAt(replica)).isEqualTo(42);
     }
 
+    /** They are stored in a few hundred bytes each, so very many arrive before the next write. */
+    @Test
+    void aReadReplicaCatchesUpOnEventsThatCompressToNothing() {
+        start(options(1).replicas(1));
+        LocalNode replica = cluster.replicas().getFirst();
+        var leader = at(cluster.leader());
+        Event blank = Event.of("Poster", "show:1").withData(Data.wrap(new byte[1_000_000]));
+
+        replica.pause();
+        for (int i = 0; i < 1_000; i++) committed(leader.settle(Append.of(blank)));
+        replica.resume();
+
+        assertThat(salesAt(replica)).isEqualTo(1_000);
+        assertVerifies(replica);
+    }
+
     @Test
     void aReadReplicaIndexesAndVerifiesAnAppendWithTheMostTagsAlsoAfterARestart() throws IOException {
         start(options(1).replicas(1));

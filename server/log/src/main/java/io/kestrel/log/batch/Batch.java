@@ -177,6 +177,11 @@ public final class Batch {
         return body().heapBytes();
     }
 
+    /** From now on it holds little more than its payload, and each reader unpacks for itself. */
+    public void stayPacked() {
+        if (body() instanceof BlockBody blocks) blocks.stayPacked();
+    }
+
     public long firstPosition() {
         return firstPositionIn(header);
     }

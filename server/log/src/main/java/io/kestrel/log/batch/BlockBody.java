@@ -3,6 +3,7 @@ package io.kestrel.log.batch;
 import static io.kestrel.model.Invariants.check;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -37,6 +38,7 @@ final class BlockBody implements BatchBody {
 
     private final @Nullable EventBlock[] unpacked;
     private volatile @Nullable ByteRange privateSection;
+    private volatile boolean staysPacked;
 
     BlockBody(byte[] bytes, long firstPosition, int eventCount, long timestampMillis) {
         this.bytes = bytes;
@@ -112,6 +114,12 @@ final class BlockBody implements BatchBody {
         return heapBytes;
     }
 
+    void stayPacked() {
+        staysPacked = true;
+        Arrays.fill(unpacked, null);
+        privateSection = null;
+    }
+
     /** It also verifies the blocks' checksums, which are all that the hash and the layout leave open. */
     @Override
     public ChainHash computeHash() {
@@ -185,14 +193,14 @@ final class BlockBody implements BatchBody {
         int slot = number % unpacked.length;
         if (unpacked[slot] instanceof EventBlock kept && kept.firstPosition() == stored.firstPosition()) return kept;
         EventBlock block = stored.unpack();
-        unpacked[slot] = block;
+        if (!staysPacked) unpacked[slot] = block;
         return block;
     }
 
     private ByteRange privateSection() {
         if (privateSection instanceof ByteRange kept) return kept;
         ByteRange section = privateBlock.plain();
-        privateSection = section;
+        if (!staysPacked) privateSection = section;
         return section;
     }
 }

@@ -35,6 +35,11 @@ public final class AppliedLog {
 
     private final ArrayDeque<Recent> notYetDurable = new ArrayDeque<>();
     private final ArrayDeque<Batch> durable = new ArrayDeque<>();
+
+    /** The newest of those that are not yet durable. The others cannot be let go of either, so they stay packed. */
+    private final ArrayDeque<Recent> mayUnpack = new ArrayDeque<>();
+
+    private long mayUnpackBytes;
     private long bytesHeld;
     private ChainHead durableHead;
     private volatile long forgottenThrough;
@@ -58,7 +63,10 @@ public final class AppliedLog {
         if (!head.accepts(batch)) return false;
         if (batch.eventCount() > 0) byFirstPosition.put(batch.firstPosition(), batch);
         byPreviousHash.put(batch.previousHash(), batch);
-        notYetDurable.addLast(new Recent(index, batch));
+        var recent = new Recent(index, batch);
+        notYetDurable.addLast(recent);
+        mayUnpack.addLast(recent);
+        mayUnpackBytes += batch.heapBytes();
         bytesHeld += BATCH_OVERHEAD_BYTES + batch.heapBytes();
         head = batch.head();
         releaseDurable();
@@ -149,6 +157,22 @@ public final class AppliedLog {
             forgottenThrough = oldest.lastPosition();
             bytesHeld -= BATCH_OVERHEAD_BYTES + oldest.heapBytes();
         }
-        waitingForDisk = bytesHeld > 4 * memoryBytes;
+        waitingForDisk = bytesHeld > mostBytes();
+        limitUnpacking(onDisk);
+    }
+
+    private long mostBytes() {
+        return 4 * memoryBytes;
+    }
+
+    /** Followers and read replicas limit what waits for the disk by its stored size, which may be a thousandth of the plain one. */
+    private void limitUnpacking(long onDisk) {
+        while (mayUnpack.peekFirst() instanceof Recent oldest) {
+            if (oldest.index() > onDisk) {
+                if (mayUnpackBytes <= mostBytes() || mayUnpack.size() == 1) return;
+                oldest.batch().stayPacked();
+            }
+            mayUnpackBytes -= mayUnpack.removeFirst().batch().heapBytes();
+        }
     }
 }
