@@ -87,6 +87,8 @@ Much code took an entry's length for its cost. A megabyte of zeros is now 50 byt
 |---|---|
 | A bound on a segment's events, whose offsets are on the heap | A segment also ends at one event for each 32 bytes of its size. Repairs and copies keep to that. |
 | The memory of recent batches | `Batch.heapBytes` |
+| The memory of batches that wait for the disk | [They stay packed](bugs/compressible-events-fill-a-replicas-heap.md) |
+| The work of checking a segment | [It also ends by its plain size](bugs/a-segment-holds-any-amount-of-plain-data.md) |
 | The size of a page, an export or a look ahead | `Batch.plainBytes` |
 | What a small heap must take turns for | Content over 1.25 MiB is never compressed, and a batch over 1 MiB keeps one unpacked block. So a reader needs little more than the payload. |
 | A large entry or a long log, in some twenty tests | They use data that does not compress. |

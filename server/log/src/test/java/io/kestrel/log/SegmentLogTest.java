@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.disks.Noise;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.repair.RecoveryResult;
@@ -12,6 +13,7 @@ import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -21,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -73,6 +76,32 @@ class SegmentLogTest {
         try (var log = SegmentLog.open(directory, OPTIONS)) {
             assertThat(log.event(batch.lastPosition()).event()).isEqualTo(large);
             assertThat(log.batchAt(batch.firstPosition()).hash()).isEqualTo(batch.hash());
+        }
+    }
+
+    /** A start decompresses and hashes all of the last segment. */
+    @Test
+    void aSegmentEndsByItsPlainSizeTooAlsoAcrossRestarts() {
+        var options = OPTIONS.withSegmentBytes(8 << 20);
+        var append = EncodedAppend.of(
+                "key", Collections.nCopies(8, Event.of("Blank").withData(Data.wrap(new byte[1 << 20]))));
+        for (int restart = 0; restart < 4; restart++) {
+            try (var log = SegmentLog.open(directory, options)) {
+                List<LogEntry> entries = new ArrayList<>();
+                for (ChainHead head = log.head(); entries.size() < 5; ) {
+                    Batch batch = Batch.seal(head, 1, 5, List.of(append));
+                    entries.add(
+                            new LogEntry(log.lastIndex() + entries.size() + 1, 1, LogEntry.Kind.BATCH, batch.bytes()));
+                    head = batch.head();
+                }
+                log.append(entries);
+            }
+        }
+
+        try (var log = SegmentLog.open(directory, options)) {
+            assertThat(LongStream.of(1, 9, 17)
+                            .map(index -> log.repair().scrub(index, _ -> {}).lastIndex()))
+                    .containsExactly(8L, 16L, 20L);
         }
     }
 

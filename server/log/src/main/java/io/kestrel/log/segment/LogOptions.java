@@ -50,6 +50,12 @@ public record LogOptions(
     /** So that a segment's offsets take a quarter of its size at most. */
     private static final int LEAST_BYTES_PER_OFFSET = 32;
 
+    /** Twice what typical events shrink by. */
+    private static final long MOST_PLAIN_RATIO = 8;
+
+    /** Decompressing and hashing so much takes a tenth of a second. */
+    private static final long PLAIN_BYTES_FOR_ANY_SEGMENT = 64 << 20;
+
     public LogOptions {
         if (segmentBytes < 1 || segmentBytes > MAX_SEGMENT_BYTES) {
             throw new IllegalArgumentException("a segment has between 1 byte and 1 GiB, not " + segmentBytes);
@@ -92,6 +98,11 @@ public record LogOptions(
     /** Events can compress to less than their offsets take, so a segment's bytes alone would not bound those. */
     public int mostOffsets() {
         return Math.min(segmentOffsets, Math.max(OFFSETS_FOR_ANY_NODE, segmentBytes / LEAST_BYTES_PER_OFFSET));
+    }
+
+    /** A segment also ends at this size before compression, which is what a start or a repair has to hash. */
+    public long mostPlainBytes() {
+        return Math.max(PLAIN_BYTES_FOR_ANY_SEGMENT, MOST_PLAIN_RATIO * segmentBytes);
     }
 
     public LogOptions withSegmentBytes(int bytes) {

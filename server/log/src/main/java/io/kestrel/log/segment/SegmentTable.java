@@ -26,6 +26,7 @@ public final class SegmentTable implements Offsets {
     private volatile boolean proven;
     private volatile int entryCount;
     private volatile int eventCount;
+    private long plainBytes;
 
     public SegmentTable(Segment segment) {
         this.segment = segment;
@@ -50,6 +51,7 @@ public final class SegmentTable implements Offsets {
         int events = eventsThrough(header.chain().position());
         put(header.index(), Math.toIntExact(offset), header.fingerprint().term(), header.digest(), events);
         if (batch == null) return;
+        plainBytes += batch.plainBytes();
         int[] target = eventOffsets;
         int[] checksums = eventChecksums;
         int first = events - batch.eventCount();
@@ -92,6 +94,12 @@ public final class SegmentTable implements Offsets {
     public synchronized void truncateAfter(long index) {
         entryCount = Math.toIntExact(index - segment.firstIndex() + 1);
         eventCount = entryCount == 0 ? 0 : eventsThroughEntry[entryCount - 1];
+        if (entryCount == 0) plainBytes = 0;
+    }
+
+    /** Of its batches before compression. After a truncation or a repair it may be too high. */
+    public synchronized long plainBytes() {
+        return plainBytes;
     }
 
     public long lastIndex() {

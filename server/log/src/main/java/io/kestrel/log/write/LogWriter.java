@@ -2,6 +2,7 @@ package io.kestrel.log.write;
 
 import static io.kestrel.model.Invariants.check;
 
+import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
@@ -77,11 +78,14 @@ public final class LogWriter implements Closeable {
         guarded(() -> {
             if (tailWasRepaired.getAndSet(false)) tail.switchTo(tailPath(), tail.endOffset());
             for (int from = 0, to; from < records.size(); from = to) {
-                if (tailIsClosed || isSegmentFull(tail.endOffset(), catalog.tip())) startSegment();
+                if (tailIsClosed
+                        || isSegmentFull(tail.endOffset(), catalog.tail().plainBytes(), catalog.tip())) startSegment();
                 long end = tail.endOffset();
+                long plainBytes = catalog.tail().plainBytes();
                 Fingerprint last = catalog.tip();
-                for (to = from; to < records.size() && !isSegmentFull(end, last); to++) {
+                for (to = from; to < records.size() && !isSegmentFull(end, plainBytes, last); to++) {
                     end += records.get(to).header().recordBytes();
+                    if (records.get(to).batch() instanceof Batch batch) plainBytes += batch.plainBytes();
                     last = records.get(to).header().fingerprint();
                 }
                 writeAndSync(records.subList(from, to));
@@ -182,9 +186,8 @@ public final class LogWriter implements Closeable {
         for (boolean again = false; !mark.settle(binds); again = true) awaitRoom(again);
     }
 
-    private boolean isSegmentFull(long bytes, Fingerprint last) {
-        return bytes >= options.segmentBytes()
-                || catalog.tail().segment().offsetsThrough(last) >= options.mostOffsets();
+    private boolean isSegmentFull(long bytes, long plainBytes, Fingerprint last) {
+        return options.isFull(catalog.tail().segment(), bytes, last) || plainBytes >= options.mostPlainBytes();
     }
 
     private void startSegment() throws IOException {
