@@ -391,6 +391,40 @@ class RightDiskTest {
     }
 
     @Test
+    void aRightDiskThatOnlyLagsDoesNotTakeTheVerdictOfAWrongOne() throws IOException {
+        archiving.addAll(VOTERS);
+        takeSnapshots(Later.WRONG_DISKS);
+        sell();
+        nodes.stop("n1");
+        nodes.sellThrough("n3", "seat:the-last");
+        awaitArchived(SALES + 1);
+        Path lagging = nodes.copyDisk("n1");
+        nodes.start("n1");
+        rollBack(Later.WRONG_DISKS);
+        goOnUntilTheVerdict(List.of("n1", "n3"));
+        List.of("n1", "n3").forEach(nodes::stop);
+        VOTERS.forEach(id -> SealDirectory.usual().removeSealsOf(nodes.disk(id)));
+        nodes.mount("n1", lagging);
+        nodes.mount("n3", rightDisk("n3"));
+
+        List.of("n1", "n3", "n2").forEach(nodes::start);
+
+        await(() -> hasTheVerdict("n2") && hasGivenWay("n2"));
+        // It shows its verdict twice a second.
+        long untilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+        await(() -> hasTheVerdict("n1") || System.nanoTime() - untilNanos > 0);
+        assertThat(hasTheVerdict("n1")).isFalse();
+        UUID old = nodes.status("n1").history();
+        await(() -> {
+            List.of("n1", "n3").forEach(id -> vouch(id, false));
+            return !Objects.equals(nodes.status("n1").history(), old);
+        });
+        await(() -> VOTERS.stream()
+                .map(nodes::status)
+                .allMatch(status -> status.ready() && status.head().value() == SALES + 1));
+    }
+
+    @Test
     void oneRightDiskThatReachesTheArchiveGivesItTheVerdict() throws IOException {
         letN2MissTheVerdict(false);
         archiving.remove("n2");

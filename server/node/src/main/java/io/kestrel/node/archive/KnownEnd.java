@@ -25,6 +25,7 @@ final class KnownEnd {
 
     private volatile @Nullable ArchiveEnd held;
     private volatile @Nullable ArchiveEnd heldByAnother;
+    private @Nullable ArchiveEnd onceHeldByAnother;
     private volatile @Nullable ArchiveEnd notFound;
     private long nextSurveyNanos = System.nanoTime();
 
@@ -80,9 +81,16 @@ final class KnownEnd {
         EndSurvey found = survey.apply(known);
         nextSurveyNanos = System.nanoTime() + BETWEEN_SURVEYS.toNanos();
         heldByAnother = found == EndSurvey.HELD ? known : null;
+        if (found == EndSurvey.HELD) onceHeldByAnother = known;
         notFound = found == EndSurvey.HELD ? null : known;
         // It may have caught up meanwhile.
         return found == EndSurvey.LOST && judge.lacks(known) ? known : null;
+    }
+
+    /** Blocks, and is for the thread that reviews. Whether another voter has been found to hold it, so that this log may only lag. */
+    boolean mayOnlyLag(ArchiveEnd lacked) {
+        if (!lacked.equals(onceHeldByAnother) && survey.apply(lacked) == EndSurvey.HELD) onceHeldByAnother = lacked;
+        return lacked.equals(onceHeldByAnother);
     }
 
     /** Blocks. Whether a review would prove a loss now. */

@@ -196,7 +196,8 @@ public final class LossGuard implements AutoCloseable {
         // Those that withdrew first have left no leader to ask, and this log may have their barriers too.
         if (othersVerdict.getAndSet(null) instanceof ArchiveEnd lost
                 && consensus.leader() == null
-                && judge.lacks(lost)) {
+                && judge.lacks(lost)
+                && !knownEnd.mayOnlyLag(lost)) {
             onLossProved(history, lost);
             return Loop.AGAIN;
         }
