@@ -122,6 +122,29 @@ class ArchiveCatchUpTest extends ArchiveFixture {
     }
 
     @Test
+    void anEmptyReplicaAsksTheArchiveAgainBeforeItBurdensAVoter() throws IOException {
+        FaultyBucket bucket = faultyBucket();
+        var network = closedAfterwards(new FaultyNetwork());
+        start(archivingTo(bucket.location(), options(3).replicas(1))
+                .customise(spec -> PeerProxy.behindAProxy(spec, network)));
+        LocalNode replica = cluster.replicas().getFirst();
+        replica.kill();
+        fill(200_000);
+        awaitArchived();
+
+        bucket.suffer(Trouble.FAILS, 100);
+        emptyBehindASlowLink(replica, network);
+        await(
+                "a listing to fail",
+                () -> replica.output().contains("is asked again")
+                        || replica.output().contains("Copying the log"));
+        bucket.heal();
+
+        await("a copy", () -> replica.output().contains("Copying the log"));
+        assertThat(replica.output()).contains("Copying the log of the archive").doesNotContain("Copying the log of n");
+    }
+
+    @Test
     void anEmptyVoterCopiesSegmentsFromTheArchiveIfNoFollowerCanGiveThem() throws IOException {
         String place = archiveFolder().toString();
         var network = closedAfterwards(new FaultyNetwork());

@@ -10,6 +10,7 @@ import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.log.FinishedSegment;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.compress.ByteSource;
+import io.kestrel.model.Causes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,9 +23,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The cluster's archive as a source of files. It is believed no more than a voter is. */
 final class ArchiveSource implements CopySource {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveSource.class);
     private static final String INDEX_FOLDER = "index";
     /** The first call also loads the library, and finds credentials. */
     private static final Duration LISTING_LIMIT = Duration.ofSeconds(10);
@@ -38,12 +42,14 @@ final class ArchiveSource implements CopySource {
     private final ObjectStore store;
     private final UUID history;
     private final OtherVoters voters;
+    private final int mostListings;
     /** By folder and name, as they were listed. */
     private final Map<String, Call<ByteSource>> listed = new ConcurrentHashMap<>();
 
     private final Map<String, CompletableFuture<ByteSource>> opened = new ConcurrentHashMap<>();
 
-    ArchiveSource(ObjectStore store, UUID history, OtherVoters voters) {
+    ArchiveSource(ObjectStore store, UUID history, OtherVoters voters, int mostListings) {
+        this.mostListings = mostListings;
         this.store = store;
         this.history = history;
         this.voters = voters;
@@ -54,9 +60,22 @@ final class ArchiveSource implements CopySource {
         return "the archive";
     }
 
-    /** The names of segments do not say whether an entry within one is this node's, so the voters are asked. */
     @Override
     public CompletableFuture<@Nullable SegmentListing> listSegmentsAfter(Fingerprint tip) {
+        CompletableFuture<@Nullable SegmentListing> listing = listOnceAfter(tip);
+        for (int again = 1; again < mostListings; again++) {
+            listing = listing.exceptionallyCompose(failure -> {
+                LOG.info(
+                        "The archive's segments could not be listed, and it is asked again: {}",
+                        Causes.unwrap(failure).getMessage());
+                return listOnceAfter(tip);
+            });
+        }
+        return listing;
+    }
+
+    /** The names of segments do not say whether an entry within one is this node's, so the voters are asked. */
+    private CompletableFuture<@Nullable SegmentListing> listOnceAfter(Fingerprint tip) {
         CompletableFuture<List<SegmentListing.Item>> found = call(LISTING_LIMIT, () -> {
             if (!voters.majorityServesWith(tip).join())
                 throw new CopyFailedException("the voters have not committed that entry");

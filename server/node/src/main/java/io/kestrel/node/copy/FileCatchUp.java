@@ -50,6 +50,9 @@ public final class FileCatchUp implements AutoCloseable {
     /** Copying and checking an event's postings costs about this many times less than indexing it, but all must be copied. */
     private static final int CHEAPER_BY = 4;
 
+    /** The first often comes while the process is still starting, and the next source would be a voter. */
+    private static final int LISTINGS_BY_A_REPLICA = 3;
+
     private interface Copy {
         /** Returns false if there was nothing worth copying. */
         boolean from(CopySource source, CopyAttempt attempt) throws IOException;
@@ -255,7 +258,8 @@ public final class FileCatchUp implements AutoCloseable {
         if (archive != null && consensus.history() instanceof UUID history)
             sources.add(
                     config.tree().isReadReplica() ? 0 : sources.size() - 1,
-                    new ArchiveSource(archive, history, voters));
+                    new ArchiveSource(
+                            archive, history, voters, config.tree().isReadReplica() ? LISTINGS_BY_A_REPLICA : 1));
         return sources;
     }
 

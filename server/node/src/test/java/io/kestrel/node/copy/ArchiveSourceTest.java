@@ -19,7 +19,7 @@ class ArchiveSourceTest {
         var store = new WatchedStore(
                 new ArchiveLocation.Folder(share).open(), () -> caller.complete(Thread.currentThread()));
 
-        var _ = new ArchiveSource(store, new UUID(1, 1), new OtherVoters(List.of(), 1)).listIndex(1);
+        var _ = new ArchiveSource(store, new UUID(1, 1), new OtherVoters(List.of(), 1), 1).listIndex(1);
 
         assertThat(caller.join().isVirtual()).isFalse();
     }
