@@ -9,7 +9,10 @@ import io.kestrel.consensus.peer.MutualTls;
 import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.consensus.peer.PeerSocket;
 import io.kestrel.consensus.peer.TcpSocket;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +103,45 @@ class MutualTlsTest {
             }
             for (Future<byte[]> each : heard)
                 assertThat(Arrays.mismatch(each.get(), bytes)).isEqualTo(-1);
+        }
+    }
+
+    /** The JDK changes its keys every 128 GiB, and asks for an answer. */
+    @ParameterizedTest
+    @CsvSource({"true,0", "true,16000", "false,0", "false,8000", "false,16000", "false,24000"})
+    void thePeerMayChangeItsKeysWhileTheSocketIsFull(boolean calleeIsBoring, int firstBytes) throws Exception {
+        var tls = new MutualTls(certificate(secrets, CLUSTER, "n2"), CLUSTER, calleeIsBoring);
+        NodeCertificate own = certificate(secrets, CLUSTER, "n1");
+        var jdk = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(own.key(), own.chain())
+                .trustManager(dir.resolve("own")
+                        .resolve(NodeCertificate.AUTHORITY_FILE)
+                        .toFile())
+                .build();
+        var factory = jdk.context().getSocketFactory();
+        byte[] bytes = new byte[32 << 20];
+        new Random(1).nextBytes(bytes);
+        try (var caller = (SSLSocket) factory.createSocket(
+                InetAddress.getLoopbackAddress(), listener.socket().getLocalPort())) {
+            sockets.add(new TcpSocket(listener.accept()));
+            Future<PeerSocket> accepted = handshake(tls, sockets.getLast(), false);
+            caller.startHandshake();
+            PeerSocket callee = accepted.get();
+            // This moves the place in a record at which the socket is full.
+            callee.writeFully(ByteBuffer.wrap(bytes, 0, firstBytes));
+            ByteBuffer unsent = ByteBuffer.wrap(bytes).position(firstBytes);
+
+            for (int change = 1; change <= 20; change++) {
+                assertThat(callee.write(unsent)).isFalse();
+                caller.startHandshake();
+                caller.getOutputStream().write(change);
+                assertThat(callee.input().read()).isEqualTo(change);
+            }
+
+            Future<byte[]> heard = threads.submit(() -> caller.getInputStream().readNBytes(bytes.length));
+            callee.writeFully(unsent);
+            assertThat(Arrays.mismatch(heard.get(), bytes)).isEqualTo(-1);
         }
     }
 
