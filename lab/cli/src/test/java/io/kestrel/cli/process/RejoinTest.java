@@ -113,7 +113,11 @@ class RejoinTest extends RealProcessTest {
         added.forEach(how.equals("paused") ? LocalNode::resume : LocalNode::start);
 
         for (LocalNode node : added) {
-            await(node + " to judge its log", () -> node.output().contains("This node's log"));
+            // Until a majority has answered, it can only say that the logs differ.
+            await(
+                    node + " to judge its log",
+                    () -> node.output().contains("do not count it as a voter")
+                            || node.output().contains("set aside"));
             assertThat(node.output()).contains("do not count it as a voter").doesNotContain("set aside");
             node.await(
                     "it to say so",

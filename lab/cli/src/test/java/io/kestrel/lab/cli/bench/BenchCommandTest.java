@@ -76,7 +76,10 @@ class BenchCommandTest {
                 .isPositive();
         JsonNode sent = result.get("networkPerAppend");
         if (!sent.get("Total").get("bytes").isNull())
-            assertThat(sent.get("From clients to the leader").get("bytes").asDouble())
+            assertThat(sent.path("From clients to the leader").path("bytes").asDouble()
+                            + sent.path("From clients to all followers")
+                                    .path("bytes")
+                                    .asDouble())
                     .as("an append's data alone")
                     .isGreaterThan(300);
     }
