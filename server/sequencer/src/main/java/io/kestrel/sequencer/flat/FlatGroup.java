@@ -1,10 +1,13 @@
 package io.kestrel.sequencer.flat;
 
 import io.kestrel.model.Group;
+import io.kestrel.model.Query;
 import io.kestrel.protocol.direct.GroupBytes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +46,18 @@ public final class FlatGroup {
     static final int WANTS_MISSED = 1;
     static final int NEVER_SENT = 2;
 
+    /** Up to this many names and numbers, a second copy of its queries is small beside the rest of a request. */
+    private static final int MOST_DECODED_AFRESH = 256;
+
     private final byte[] bytes;
     private final int offset;
     private final int length;
     private final boolean lone;
     private final int[] layout;
     private final int members;
+
+    /** Its queries in the model, by their places. A request is charged for one copy of those. Null if they are few. */
+    final @Nullable Map<Integer, Query> decodedQueries;
 
     FlatGroup(byte[] bytes, int offset, int length, boolean lone, int[] layout, int members) {
         this.bytes = bytes;
@@ -57,12 +66,15 @@ public final class FlatGroup {
         this.lone = lone;
         this.layout = layout;
         this.members = members;
+        this.decodedQueries = layout.length > MOST_DECODED_AFRESH ? new ConcurrentHashMap<>() : null;
     }
 
     /** For a group that has passed {@code Limits}, or is {@link Group#abandoning}. */
     public static FlatGroup of(Group group) {
         ByteBuffer encoded = GroupBytes.of(group);
-        return read(encoded.array(), encoded.arrayOffset() + encoded.position(), encoded.remaining(), false);
+        FlatGroup flat = read(encoded.array(), encoded.arrayOffset() + encoded.position(), encoded.remaining(), false);
+        Decoded.shareQueries(flat, group);
+        return flat;
     }
 
     /**

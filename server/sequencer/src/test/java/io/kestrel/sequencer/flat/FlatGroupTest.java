@@ -122,8 +122,29 @@ class FlatGroupTest {
         Append large = Append.of(Collections.nCopies(9000, EVENT))
                 .onlyIf(Clause.noneEver(Query.of(new Query.Item(types, List.of()))));
 
-        for (Group group : List.of(GROUP, Group.of(large), Group.abandoning("k")))
-            assertMeans(FlatGroup.of(group), group);
+        for (Group group : List.of(GROUP, Group.of(large), Group.abandoning("k"))) {
+            FlatGroup flat = FlatGroup.of(group);
+            assertMeans(flat, group);
+            assertMeans(forwarded(flat), group);
+        }
+    }
+
+    @Test
+    void aWideQueryIsInMemoryOnceHoweverManyStepsDecodeIt() throws IOException {
+        List<String> types = IntStream.range(0, 500).mapToObj(i -> "Type" + i).toList();
+        Query wide = Query.of(new Query.Item(types, List.of()));
+        var group = new Group(Condition.of(Clause.noneEver(wide)), GROUP.members());
+        FlatGroup flat = FlatGroup.of(group);
+        FlatGroup onTheLeader = forwarded(flat);
+
+        assertMeans(flat, group);
+        assertThat(Decoded.clauses(flat, 0).getFirst().query()).isSameAs(wide);
+        assertThat(Decoded.clauses(onTheLeader, 0).getFirst().query())
+                .isSameAs(Decoded.clauses(onTheLeader, 1).getFirst().query());
+    }
+
+    private static FlatGroup forwarded(FlatGroup flat) {
+        return FlatGroup.read(flat.bytes(), flat.offset(), flat.length(), false);
     }
 
     @Test
