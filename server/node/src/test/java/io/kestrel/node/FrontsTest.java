@@ -190,14 +190,15 @@ class FrontsTest {
         leader.node.state().indexer().hold(true);
         commit(leader.send(buy("seat:1")));
         giveTheFront(lastBatch);
-        commit(leader.send(buy("seat:2")));
+        Append sale = buy("seat:2");
+        commit(leader.send(sale));
         giveTheFront(lastBatch);
         leader.committingAtOnce();
 
         assertThat(front.send(buy("seat:3"), Duration.ofSeconds(10)).join()).isInstanceOf(Committed.class);
-        assertThat(claimNothingStandsAgainst(buy("seat:2"), "n2", 7))
+        assertThat(claimNothingStandsAgainst(sale, "n2", 7))
                 .as("nor is it taken on trust")
-                .isInstanceOf(Conflict.class);
+                .isEqualTo(new Committed(Position.of(3), Position.of(3), true));
     }
 
     @Test
