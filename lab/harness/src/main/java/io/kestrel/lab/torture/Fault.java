@@ -82,7 +82,15 @@ public enum Fault {
     /** The leader's disk still writes, but no read of its log or index returns. */
     HUNG_READS(Reach.SCRIPTED, Edition.V5),
     /** No peer can call the leader, while its own calls get through and are answered. */
-    UNREACHABLE_LEADER(Reach.SCRIPTED, Edition.V5);
+    UNREACHABLE_LEADER(Reach.SCRIPTED, Edition.V5),
+    /** A follower's index stands still, while it gets more rivals for sold seats than the leader resolves again. */
+    FRONT_LAGS(Reach.SCRIPTED, Edition.V6),
+    /** Each thread that a bundle passes through stalls in turn. */
+    FRONT_STALLS(Reach.SCRIPTED, Edition.V6),
+    /** A follower is killed while the leader holds one of its bundles. */
+    FRONT_DIES(Reach.SCRIPTED, Edition.V6),
+    /** A follower's index overlooks some sales, whose rivals then come through it. */
+    FRONT_HAS_A_WRONG_INDEX(Reach.SCRIPTED, Edition.V6);
 
     /** Which nodes a fault may strike. */
     enum Reach {

@@ -37,6 +37,7 @@ final class Nemesis {
     private final CopyEpisodes copies;
     private final StallEpisodes stalls;
     private final HangEpisodes hangs;
+    private final FrontEpisodes fronts;
     private final Edition edition;
     private boolean healed = true;
     private boolean replacementFailed;
@@ -67,6 +68,7 @@ final class Nemesis {
         copies = new CopyEpisodes(rig, choice, machines, network, damage, dice);
         stalls = new StallEpisodes(rig, choice, operator, workload, dice);
         hangs = new HangEpisodes(rig, choice, machines, network, expect, workload.probes(), dice);
+        fronts = new FrontEpisodes(rig, choice, machines, stalls, workload, history, dice);
         this.edition = edition;
     }
 
@@ -98,6 +100,10 @@ final class Nemesis {
                 case HUNG_DISK -> hangs.diskHangs(episode);
                 case HUNG_READS -> hangs.readsHang(episode);
                 case UNREACHABLE_LEADER -> hangs.leaderCannotBeCalled(episode);
+                case FRONT_LAGS -> fronts.lags(episode);
+                case FRONT_STALLS -> fronts.stalls(episode);
+                case FRONT_DIES -> fronts.dies(episode);
+                case FRONT_HAS_A_WRONG_INDEX -> fronts.hasAWrongIndex(episode);
                 default -> play(fault, episode);
             }
             if (replacementFailed) return false;
@@ -361,6 +367,10 @@ final class Nemesis {
                     HUNG_DISK,
                     HUNG_READS,
                     UNREACHABLE_LEADER,
+                    FRONT_LAGS,
+                    FRONT_STALLS,
+                    FRONT_DIES,
+                    FRONT_HAS_A_WRONG_INDEX,
                     POWER_LOSS_WHILE_COMPRESSING,
                     AMNESIA,
                     MEMBERSHIP_CHANGE,

@@ -125,7 +125,7 @@ record StallEpisodes(Rig rig, Victims choice, Operator operator, Workload worklo
         return new Strike(voters, failed ? "" : "but it succeeded", held, () -> {});
     }
 
-    private CompletableFuture<Boolean> stallBriefly(Machine machine, String methods, int callsSpared, int millis) {
+    CompletableFuture<Boolean> stallBriefly(Machine machine, String methods, int callsSpared, int millis) {
         ThreadStall stall = machine.stallAThread(methods, callsSpared);
         return CompletableFuture.supplyAsync(
                 () -> {
@@ -138,7 +138,7 @@ record StallEpisodes(Rig rig, Victims choice, Operator operator, Workload worklo
     }
 
     /** Returns whether {@code to} leads in the end. The leadership may have moved by itself meanwhile. */
-    private boolean moveLeadership(Machine from, Machine to) {
+    boolean moveLeadership(Machine from, Machine to) {
         return Patience.within(
                 TIME_TO_TAKE_EFFECT,
                 () -> operator.transferLeadership(from, to) || rig.leader().equals(Optional.of(to)));

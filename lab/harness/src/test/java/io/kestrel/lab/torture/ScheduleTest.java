@@ -53,6 +53,14 @@ class ScheduleTest {
     }
 
     @Test
+    void soDoesTheFifth() {
+        assertThat(Fault.of(Edition.V5).stream()
+                        .filter(fault -> !Fault.of(Edition.V4).contains(fault))
+                        .map(fault -> fault + ":" + fault.reach()))
+                .containsExactly("HUNG_DISK:SCRIPTED", "HUNG_READS:SCRIPTED", "UNREACHABLE_LEADER:SCRIPTED");
+    }
+
+    @Test
     void aRecordedSeedDrawsTheSameEpisodes() {
         var schedule =
                 new Schedule(Fault.of(Edition.V1), RoundDice.of(RECORDED_SEED).faults());

@@ -2,6 +2,7 @@ package io.kestrel.lab.torture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.lab.torture.machine.WrongIndex;
 import java.lang.reflect.Method;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,7 +11,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The episodes name the server's code, so after a rename they would stall nothing. */
 class StallEpisodesTest {
     @ParameterizedTest
-    @ValueSource(strings = {StallEpisodes.JUDGING, StallEpisodes.WRITING, StallEpisodes.APPLYING})
+    @ValueSource(
+            strings = {
+                StallEpisodes.JUDGING,
+                StallEpisodes.WRITING,
+                StallEpisodes.APPLYING,
+                FrontEpisodes.INDEXING,
+                FrontEpisodes.BUNDLING,
+                FrontEpisodes.ADOPTING,
+                FrontEpisodes.PROPOSING,
+                FrontEpisodes.ANSWERING,
+                FrontEpisodes.HEARING,
+                WrongIndex.METHOD
+            })
     void theMethodExists(String name) throws ClassNotFoundException {
         int dot = name.lastIndexOf('.');
         Class<?> type = Class.forName(

@@ -48,6 +48,15 @@ enum Bug {
     /** Each run's entry for a tag goes into its summary twice. */
     SUMMARY_IS_APPLIED_TWICE(Fault.POLITE_STOP, Promise.ONE_ORDER, new Repeated("index.tags.SummaryBlock", "search")),
     DIRECTORY_MISSES_TAGS(Fault.POLITE_STOP, Promise.ONE_ORDER, new Gutted("index.tags.PartitionFilter", "mayHold")),
+    /** It takes findings of any head for ones of its tip. */
+    LEADER_SKIPS_THE_CHECK_OF_A_FRONTS_HEAD(
+            Fault.FRONT_LAGS,
+            Promise.CONDITIONAL,
+            new Delegated("node.commit.Epoch", "headAt", "headAtTheTip"),
+            // Without this the first sample would fence the front. So only findings that are taken on trust show it.
+            new Gutted("node.commit.SpotChecks$Trust", "fence")),
+    /** It forgets what this node's index has, as if no findings could be older than that. */
+    WINDOW_FORGETS_TOO_SOON(Fault.FRONT_LAGS, Promise.CONDITIONAL, new Gutted("sequencer.Window", "meets", 1)),
     /** The leader is asked, but nobody waits to reach the head that it names. */
     STALE_FRESH_READS(Fault.FOLLOWER_LAGS, Promise.FRESH_IS_FRESH, new Gutted("node.read.FreshHead", "position")),
     FRESH_READS_ASK_NOBODY(
@@ -84,6 +93,9 @@ enum Bug {
 
     /** It returns what a static method of {@link BugPlanter} does. */
     record Replaced(String type, String method, String by) implements Change {}
+
+    /** The same, but that method is given its object. */
+    record Delegated(String type, String method, String to) implements Change {}
 
     /** It does nothing but return this number, or null. */
     record Gutted(String type, String method, long result) implements Change {

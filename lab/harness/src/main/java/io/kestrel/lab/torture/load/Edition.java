@@ -14,9 +14,11 @@ public enum Edition {
     /** With threads that stall alone. */
     V4,
     /** With disks and reads that hang, and a leader that cannot be called. */
-    V5;
+    V5,
+    /** With fronts that lag, stall, die or hold a wrong index. */
+    V6;
 
-    public static final Edition LATEST = V5;
+    public static final Edition LATEST = V6;
 
     /** The last that leaves enough slack for busy cores. */
     public static final Edition DEFAULT = V4;

@@ -9,8 +9,10 @@ import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -69,6 +71,48 @@ public final class Probes {
         List<Event> seats = dice.several(SEATS, SEATS, () -> words.event(dice, "Viewed", tags));
         calls.sendThrough(doors.anyClient(dice), new Exchange(words.append(dice, seats)), dice);
         return new Clause(new Query(List.of(new Query.Item(List.of(), tags))), Position.START, SEATS);
+    }
+
+    /**
+     * Sells new seats through one node. Then it offers another node, all at once, a rival for each seat and each sale again. It
+     * returns when every attempt has ended, and settles them in the background.
+     */
+    public void sellTwice(String prefix, int count, String seller, Runnable between, String rival, Dice dice) {
+        List<String> seats = dice.several(count, count, () -> words.unique(prefix));
+        List<Exchange> orders = new ArrayList<>();
+        seats.forEach(seat -> orders.add(saleOf(seat, dice)));
+        attemptAtOnce(orders, doors.to(seller, dice));
+        between.run();
+
+        seats.forEach(seat -> orders.add(saleOf(seat, dice)));
+        attemptAtOnce(dice.shuffled(orders), doors.to(rival, dice));
+        for (Exchange order : orders) {
+            Dice own = dice.split();
+            errands.execute(() -> {
+                calls.settle(order, own);
+                calls.record(order);
+            });
+        }
+    }
+
+    private Exchange saleOf(String seat, Dice dice) {
+        List<Event> sale = List.of(words.event(dice, "Sold", List.of(seat)));
+        return new Exchange(words.append(dice, sale, Clause.noneEver(Query.tagged(seat))));
+    }
+
+    private void attemptAtOnce(List<Exchange> orders, Door door) {
+        orders.stream()
+                .map(order -> CompletableFuture.runAsync(() -> calls.attempt(order, door, Calls.TIMEOUT), errands))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    /** Its batch is too large for the leader to compress on the spot. It is sent and settled in the background. */
+    public void sendALargeOrder(String node, Dice dice) {
+        Door door = doors.to(node, dice);
+        Dice own = dice.split();
+        List<Event> events = own.several(200, 300, () -> words.event(own, "Viewed", List.of()));
+        errands.execute(() -> calls.sendThrough(door, new Exchange(words.append(own, events)), own));
     }
 
     /** Offers these nodes one sale after another, without waiting for answers. Returns whether one was acknowledged in time. */

@@ -30,7 +30,9 @@ public record Controls(Set<Ailment> ailments, int syncMillis, long clockOffsetMi
         /** The next sync fails. Later ones succeed, as they do on Linux, which tempts a node to try again. */
         FAILING_SYNC,
         SLOW,
-        WRONG_CLOCK;
+        WRONG_CLOCK,
+        /** See {@link WrongIndex}. */
+        WRONG_INDEX;
 
         /** The node's process makes this file when it runs into the ailment. */
         Path markerIn(Path folder) {

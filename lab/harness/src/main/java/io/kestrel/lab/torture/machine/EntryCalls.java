@@ -20,12 +20,17 @@ import org.jspecify.annotations.Nullable;
 /** Makes each method of some loaded classes begin by giving its name to the static {@code onEntry} of {@code listener}. */
 record EntryCalls(Class<?> listener) implements ClassFileTransformer {
     void addTo(Collection<Class<?>> types, Instrumentation jvm) throws UnmodifiableClassException {
+        retransform(types, this, jvm);
+    }
+
+    static void retransform(Collection<Class<?>> types, ClassFileTransformer change, Instrumentation jvm)
+            throws UnmodifiableClassException {
         if (types.isEmpty()) return;
         // A transformer sees every class that is changed while it is registered.
         synchronized (EntryCalls.class) {
-            jvm.addTransformer(this, true);
+            jvm.addTransformer(change, true);
             jvm.retransformClasses(types.toArray(Class<?>[]::new));
-            jvm.removeTransformer(this);
+            jvm.removeTransformer(change);
         }
     }
 

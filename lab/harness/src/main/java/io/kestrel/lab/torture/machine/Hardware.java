@@ -39,6 +39,7 @@ public final class Hardware implements DiskHealth, InstantSource {
     private final AtomicBoolean syncHasFailed = new AtomicBoolean();
     private volatile Controls controls;
     private boolean meetsIndexReads;
+    private boolean meetsSummaries;
 
     private Hardware(Path folder) throws IOException {
         this.folder = folder;
@@ -124,6 +125,10 @@ public final class Hardware implements DiskHealth, InstantSource {
         if (next.ailments().contains(Ailment.HUNG_READS) && !meetsIndexReads) {
             IndexReads.precedeBy(() -> sitOut(Ailment.HUNG_READS));
             meetsIndexReads = true;
+        }
+        if (next.ailments().contains(Ailment.WRONG_INDEX) && !meetsSummaries) {
+            WrongIndex.whenever(() -> meets(Ailment.WRONG_INDEX));
+            meetsSummaries = true;
         }
         controls = next;
     }
