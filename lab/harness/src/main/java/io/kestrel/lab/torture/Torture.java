@@ -135,6 +135,7 @@ public final class Torture {
             narrator.accept(workload.offered().describe());
             workload.awaitSubscribers(patience);
             if (whole) workload.probes().lookUpFirstKeys();
+            if (whole) workload.probes().countTags();
             if (whole) nemesis.damageUnread();
             narrator.accept("reading every node's log");
             workload.recordLogs(patience);

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 /** Calls that the run makes beside its load, to see whether given nodes serve. They are recorded and judged like any others. */
 public final class Probes {
     private static final int SEATS = 20;
+    private static final int TAGS = 50;
 
     private final Doors doors;
     private final Calls calls;
@@ -59,6 +60,15 @@ public final class Probes {
             for (String key : calls.firstKeys()) {
                 if (!calls.lookUp(doors.to(node, dice), key, Consistency.ANY)) break;
             }
+        }
+    }
+
+    /** Asks each node for whole counts of tags, which come from their summaries. It draws from none of the round's dice. */
+    public void countTags() {
+        var dice = new Dice(0);
+        for (String node : doors.nodes()) {
+            List<Selection> counts = dice.several(TAGS, TAGS, () -> Selection.count(Query.tagged(words.anyTag(dice))));
+            calls.read(doors.to(node, dice), new Read(counts, Consistency.ANY));
         }
     }
 
