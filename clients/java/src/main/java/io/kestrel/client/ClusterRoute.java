@@ -230,11 +230,12 @@ final class ClusterRoute extends Route implements Store {
     private boolean isCutOff(Node node, Exchange exchange) {
         Node leader = members.leader();
         if (leader == null || leader.equals(node)) return false;
-        Call<?> probe = exchange.probe;
-        if (probe != null && !probe.isDone() && probe.attempts == 1 && probe.attemptTick >= leaderSinceTick)
-            return loop.ticks() - probe.attemptTick >= Exchange.PATIENCE_TICKS + slackTicks()
+        long stalledSinceTick = loop.ticks() - exchange.stalledTicks(Call.Kind.APPEND);
+        if (exchange.probe != null && exchange.probedTick >= Math.max(leaderSinceTick, stalledSinceTick))
+            return loop.ticks() - exchange.probedTick >= Exchange.PATIENCE_TICKS + slackTicks()
                     && leader.exchange().silentTicks() < REVIEW_EVERY_TICKS;
         exchange.probe = exchange.sendProbe(Consistency.FRESH, deadline(HeadSearch.TIMEOUT));
+        exchange.probedTick = loop.ticks();
         leader.exchange().ping();
         return false;
     }

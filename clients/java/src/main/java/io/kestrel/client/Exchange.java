@@ -48,9 +48,11 @@ final class Exchange implements Stream.Listener {
     private final int[] underWay = new int[Call.Kind.values().length];
     private final long[] stalledSinceTick = new long[Call.Kind.values().length];
 
-    /** An empty fresh read that was sent because no append is answered here. */
+    /** An empty fresh read that was sent because no append is answered here. Null once this node itself has served it. */
     @Nullable
     Call<?> probe;
+
+    long probedTick;
 
     /** Attempts with later ids have not left. */
     private long sentId;
@@ -228,6 +230,7 @@ final class Exchange implements Stream.Listener {
         Attempt attempt = id <= sentId ? attempts.get(id) : null;
         if (attempt == null) return;
         forget(attempt);
+        if (attempt.call().equals(probe) && answer instanceof Answer.ToRead) probe = null;
         if (attempt.isCurrent()) newestAnsweredTick = Math.max(newestAnsweredTick, attempt.call().attemptTick);
         stalledSinceTick[attempt.call().kind.ordinal()] = route.loop.ticks();
         if (answer instanceof Answer.ToAnyCall any

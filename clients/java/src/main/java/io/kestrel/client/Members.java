@@ -157,14 +157,18 @@ final class Members {
             }
             if (promise > 0 && promise == best && ThreadLocalRandom.current().nextInt(++equals) == 0) chosen = node;
         }
+        // One that has failed may be back. A ping finds that out, where a call could wait for a lost machine.
+        if (chosen != null && chosen.isShunned())
+            snapshot.stream().filter(Node::hasFailed).forEach(Members::ping);
         return chosen;
     }
 
     private int promise(Node node, boolean followersFirst) {
         if (node.isDown()) return 0;
         return 1
-                + (node.isResponsive() ? 16 : 0)
-                + (node.isShunned() ? 0 : 8)
+                + (node.isResponsive() ? 32 : 0)
+                + (node.isShunned() ? 0 : 16)
+                + (node.hasFailed() ? 0 : 8)
                 + (node.member ? 4 : 0)
                 + (node.voter ? 2 : 0)
                 + (followersFirst && node.equals(leader) ? 0 : 1);

@@ -57,6 +57,10 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
 
     volatile boolean voter = true;
     volatile int readMillis;
+    /** The address that the cluster gives for it. */
+    volatile String advertised;
+    /** As one does that knows itself to be cut off. */
+    volatile boolean refusesReads;
 
     /** It was left behind by a restore, and still has this history. */
     volatile @Nullable UUID oldHistory;
@@ -95,6 +99,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
             throw new UncheckedIOException(e);
         }
         address = "127.0.0.1:" + server.getPort();
+        advertised = address;
     }
 
     void kill() {
@@ -135,9 +140,9 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                 if (!message.getHistory().isEmpty()) pin = message.getHistory();
                 var replies = Wire.Replies.newBuilder().setHistory(history());
                 FakeNode named = heir;
-                if (named != null) replies.getLeaderBuilder().setGrpcAddress(named.address);
+                if (named != null) replies.getLeaderBuilder().setGrpcAddress(named.advertised);
                 else if (leaderKnown != number && !cutOff && !standing)
-                    replies.getLeaderBuilder().setGrpcAddress(cluster.nodes.get(leaderKnown).address);
+                    replies.getLeaderBuilder().setGrpcAddress(cluster.nodes.get(leaderKnown).advertised);
                 if (message.getRequestsCount() == 0) {
                     pings.incrementAndGet();
                     replies.getPongBuilder()
@@ -149,6 +154,8 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                     cluster.requests.add(request);
                     var reply = Wire.Reply.newBuilder().setId(request.getId());
                     if (!ready) reply.getRefusedBuilder().setReason("not ready");
+                    else if (refusesReads && request.hasRead())
+                        reply.getRefusedBuilder().setReason("no leader");
                     else if (!pin.isEmpty() && !pin.equals(replies.getHistory()))
                         reply.getInvalidBuilder().setKind(Wire.Invalid.Kind.OTHER_HISTORY);
                     else answer(request, reply);
@@ -294,7 +301,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
         public void status(AdminWire.StatusRequest request, StreamObserver<AdminWire.NodeStatus> out) {
             if (frozen) return;
             List<Member> members = cluster.nodes.stream()
-                    .map(node -> new Member("n" + node.number, "", node.address, "", node.voter))
+                    .map(node -> new Member("n" + node.number, "", node.advertised, "", node.voter))
                     .toList();
             out.onNext(StatusWire.toWire(new NodeStatus(
                     "n" + number,

@@ -96,7 +96,7 @@ class ForkTest {
 
     @Test
     void anAppendInDoubtIsSettledAcrossAVouch() {
-        KestrelClient client = cluster.connectAndSettle();
+        KestrelClient client = cluster.connectAt(0);
         CompletableFuture<AppendResult> answer = appendWithNoReply(client);
 
         cluster.fork(4, Followers.EVERYONE);
@@ -111,7 +111,7 @@ class ForkTest {
 
     @Test
     void anAppendInDoubtStaysSoAcrossALoss() {
-        KestrelClient client = cluster.connectAndSettle();
+        KestrelClient client = cluster.connectAt(0);
         CompletableFuture<AppendResult> answer = appendWithNoReply(client);
 
         cluster.fork(4, Followers.READERS);

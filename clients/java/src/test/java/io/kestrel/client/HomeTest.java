@@ -9,9 +9,15 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -91,6 +97,64 @@ class HomeTest {
                 assertThat(client.append(Append.of(Event.of("Sold")))).isInstanceOf(Committed.class);
                 assertThat(cluster.homeOf(client)).isNotEqualTo(1);
             }
+        }
+    }
+
+    @Test
+    void appendsLeaveACutOffHomeThatRefusesReads() {
+        try (FakeCluster cluster = new FakeCluster(3)) {
+            KestrelClient client = cluster.connectAt(1);
+            cluster.nodes.get(1).cutOff();
+            cluster.nodes.get(1).refusesReads = true;
+
+            assertThat(client.append(Append.of(Event.of("Sold")))).isInstanceOf(Committed.class);
+        }
+    }
+
+    @Test
+    void appendsLeaveACutOffHomeWhileAnswersQueue() {
+        try (FakeCluster cluster = new FakeCluster(3)) {
+            KestrelClient client = cluster.connectAt(1);
+            for (int i = 0; i < 20; i++) client.read(ANYTHING);
+            cluster.nodes.forEach(node -> node.readMillis = 120);
+            for (int i = 0; i < 3; i++) client.read(ANYTHING);
+            cluster.nodes.get(1).cutOff();
+
+            var answer = client.async().withTimeout(Duration.ofSeconds(8)).append(Append.of(Event.of("Sold")));
+            while (!answer.isDone()) client.read(ANYTHING);
+
+            assertThat(answer.join()).isInstanceOf(Committed.class);
+        }
+    }
+
+    @Test
+    void aRefusalDoesNotSendAClientToAdvertisedAddressesThatHaveNeverAnswered() throws IOException {
+        List<ServerSocket> silent = new ArrayList<>();
+        try (FakeCluster cluster = new FakeCluster(5)) {
+            for (FakeNode node : cluster.nodes) {
+                silent.add(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
+                node.advertised = "127.0.0.1:" + silent.get(silent.size() - 1).getLocalPort();
+            }
+            KestrelClient client = cluster.connect(0);
+            assertThat(client.append(Append.of(Event.of("Sold")))).isInstanceOf(Committed.class);
+            Members members = client.route.members;
+            Node given = members.all().get(0);
+
+            // A silent connection is given up after a while, and its address may then be tried again.
+            List<Node> homes = new CopyOnWriteArrayList<>();
+            FakeCluster.await(() -> CompletableFuture.supplyAsync(
+                            () -> {
+                                if (members.all().stream().noneMatch(node -> node.hasFailed() && node.isResponsive()))
+                                    return false;
+                                client.route.avoid(given);
+                                return homes.add(members.home());
+                            },
+                            client.route.loop)
+                    .join());
+
+            assertThat(homes).containsExactly(given);
+        } finally {
+            for (ServerSocket socket : silent) socket.close();
         }
     }
 
