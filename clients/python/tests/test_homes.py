@@ -24,6 +24,7 @@ class Played(k.Client):
         self.leader = "n0:1"
         self.term = 1
         self.frozen: set[str] = set()
+        self.stuck: set[str] = set()
         self.refusals = 0
         self.used = ""
 
@@ -45,7 +46,7 @@ class Played(k.Client):
             step.stream.through += 1
             return pb.Delivery(through=step.stream.through).SerializeToString()
         assert isinstance(step, Call)
-        if step.address in self.frozen:
+        if step.address in self.frozen or (step.address in self.stuck and not step.method.endswith("Status")):
             Played.now += step.timeout
             raise Setback("no answer")
         if step.method.endswith("Status"):
@@ -97,6 +98,41 @@ def test_a_frozen_home_is_left_in_a_second_costs_little_afterwards_and_is_return
     assert Played.now - began <= 61.5
 
     client.frozen = set()
+    Played.now += 31
+    assert client.home() == home
+
+
+@pytest.mark.parametrize("voters", [3, 5])
+def test_a_frozen_leader_costs_a_client_at_a_follower_under_two_seconds(voters: int) -> None:
+    class Electing(Played):
+        def _perform(self, step: Step) -> object:
+            try:
+                return super()._perform(step)
+            finally:
+                if self.stuck:
+                    self.stuck = set()
+                    self.elect("n1:1")
+
+    for _ in range(200):
+        client = Electing(voters)
+        client.stuck = {client.home()}
+        client.frozen = {client.leader}
+        began = Played.now
+        client.home()
+        assert Played.now - began <= 1.25
+
+
+def test_a_home_that_says_it_is_well_but_answers_no_call_is_seldom_tried() -> None:
+    client = Played()
+    home = client.home()
+    client.stuck = {home}
+    began = Played.now
+    for _ in range(55):
+        client.home()
+        Played.now += 1
+    assert Played.now - began <= 57
+
+    client.stuck = set()
     Played.now += 31
     assert client.home() == home
 

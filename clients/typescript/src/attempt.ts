@@ -7,6 +7,13 @@ import { isOutranked, type Node } from "./homes.js";
 const FIRST_TIMEOUT_MILLIS = 2_000;
 const REVIEW_MILLIS = 200;
 
+interface Circumstances {
+  deadline: Deadline;
+  failures: number;
+  avoided?: Node;
+  firstTimeout?: number;
+}
+
 /**
  * Sends a request once. It is given up as soon as a better node is known, as when its own has frozen or is cut
  * off. Otherwise each retry may take twice as long as the last, so that a costly request gets its time in the end.
@@ -18,9 +25,9 @@ export async function attempt<I extends DescMessage, O extends DescMessage>(
   method: Method<I, O>,
   request: MessageInitShape<I>,
   reach: (reply: MessageShape<O>) => bigint,
-  { deadline, failures, avoided }: { deadline: Deadline; failures: number; avoided?: Node },
+  { deadline, failures, avoided, firstTimeout = FIRST_TIMEOUT_MILLIS }: Circumstances,
 ): Promise<MessageShape<O>> {
-  const timeout = Math.min(deadline.remaining, FIRST_TIMEOUT_MILLIS * 2 ** Math.min(failures, 4));
+  const timeout = Math.min(deadline.remaining, firstTimeout * 2 ** Math.min(failures, 4));
   const { history } = cluster.pin;
   const call = node.connection.unary(method, request, cluster.headers(), timeout);
   const stopListening = deadline.onAbort(call.cancel);

@@ -6,6 +6,8 @@ import { NodeStatus_Role, type NodeStatus } from "./generated/kestrel/v1/admin_p
 const SILENT_MILLIS = 750;
 /** How long a node is passed over once a call has failed there. */
 const FAILED_MILLIS = 5_000;
+/** The same if a read was left waiting, as by a node whose disk is full or hangs. Each further try would wait too. */
+export const STUCK_MILLIS = 30_000;
 /** With more voters than this, the others can spare the leader all calls. */
 const FEW_VOTERS = 3;
 
@@ -30,7 +32,7 @@ export class Node {
   cancelAsking?: () => void;
   /** Each client ranks the nodes once, at random. So clients spread evenly, and again when a node has returned. */
   readonly lot = Math.random();
-  #failure?: { at: number; term?: bigint };
+  #failure?: { at: number; until: number; term?: bigint };
 
   constructor(
     readonly address: string,
@@ -56,12 +58,14 @@ export class Node {
   /** Zero unless it was lately. Calls fail on every node during an election, so a new term clears it. */
   get failedAt(): number {
     const failure = this.#failure;
-    const counts = failure && failure.term === this.status?.term && performance.now() - failure.at < FAILED_MILLIS;
+    const counts = failure && failure.term === this.status?.term && performance.now() < failure.until;
     return counts ? failure.at : 0;
   }
 
-  noteFailure(): void {
-    this.#failure = { at: performance.now(), term: this.status?.term };
+  noteFailure(millis = FAILED_MILLIS): void {
+    const at = performance.now();
+    const until = Math.max(at + millis, this.failedAt && this.#failure!.until);
+    this.#failure = { at, until, term: this.status?.term };
   }
 }
 

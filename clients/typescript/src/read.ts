@@ -4,7 +4,10 @@ import type { Cluster } from "./cluster.js";
 import { explain, type Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
-import { home, type Node } from "./homes.js";
+import { home, STUCK_MILLIS, type Node } from "./homes.js";
+
+/** A follower whose disk is full or hangs has a good status, so only this timeout takes a read elsewhere. */
+const FIRST_TIMEOUT_MILLIS = 1_000;
 
 type Question = typeof wire.ReadSchema | typeof wire.LookUpSchema;
 type Answer = typeof wire.ReadResultSchema | typeof wire.KeyLookupSchema;
@@ -28,14 +31,21 @@ export async function ask<I extends Question, O extends Answer>(
     const node = await cluster.choose(deadline, home, avoided);
     if (!node) throw deadline.error();
     if (!forASubscription) cluster.pin.admitCall(madeIn, positions);
+    const began = performance.now();
     try {
-      return await attempt(cluster, node, method, request, reach, { deadline, failures, avoided });
+      return await attempt(cluster, node, method, request, reach, {
+        deadline,
+        failures,
+        avoided,
+        firstTimeout: FIRST_TIMEOUT_MILLIS,
+      });
     } catch (error) {
       const { message, invalid, refused } = explain(error);
       if (invalid?.code === "OTHER_HISTORY") cluster.suspect(node);
       else if (invalid) throw invalid;
       deadline.reason = `${node.address}: ${message}`;
       avoided = node;
+      if (performance.now() - began > FIRST_TIMEOUT_MILLIS / 2) node.noteFailure(STUCK_MILLIS);
       cluster.failed(node);
       await deadline.backOff(failures, refused?.retryAfterMillis);
     }

@@ -4,7 +4,7 @@ import { test } from "node:test";
 import type { Connection } from "../src/connection.js";
 import { NodeStatus_Role, type NodeStatus } from "../src/generated/kestrel/v1/admin_pb.js";
 import { forStream, home, isOutranked, Node } from "../src/homes.js";
-import { answer, scripted } from "./scripted-node.js";
+import { answer, HANG, scripted } from "./scripted-node.js";
 
 /** The first leads. */
 function voters(count: number): Node[] {
@@ -82,4 +82,26 @@ test("voters that say they are well but refuse every append are passed over", as
   const kestrel = new Kestrel(nodes[0]!.address, { timeout: 20_000 });
   t.after(() => kestrel.close());
   assert.equal((await kestrel.append({ type: "SeatSold" })).kind, "committed");
+});
+
+test("a home that says it is well but answers no read is left within two seconds, and for long", async (t) => {
+  // They share a script, so the first to be asked is the one that hangs.
+  const read = [{ matches: [{}] }, HANG, { matches: [{}] }] as const;
+  const script = { read: [...read] };
+  const nodes = await Promise.all([scripted(t, script), scripted(t, script)]);
+  const members = nodes.map(({ address }, n) => ({ id: `n${n}`, grpcAddress: address, voter: true }));
+  nodes.forEach(({ status }, n) =>
+    Object.assign(status, { node: `n${n}`, leader: "n0", role: Number(n === 0), members }),
+  );
+  const kestrel = new Kestrel(nodes.map(({ address }) => address).join(), { timeout: 20_000 });
+  t.after(() => kestrel.close());
+  await kestrel.count({ tags: ["seat:A1"] });
+  const stuck = nodes.find(({ requests }) => requests.length > 0)!;
+
+  await kestrel.count({ tags: ["seat:A1"] }, { timeout: 2_000 });
+
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + 20_000);
+  await kestrel.count({ tags: ["seat:A1"] });
+  assert.equal(stuck.requests.length, 2);
 });

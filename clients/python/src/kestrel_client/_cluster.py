@@ -1,5 +1,6 @@
 """Which node to call, and what the client has learnt: the cluster and its members."""
 
+import math
 import random
 import threading
 import time
@@ -10,13 +11,13 @@ from google.protobuf.message import Message
 from . import _addresses
 from ._discovery import Discovery, statuses
 from ._errors import Invalid
-from ._homes import REVIEW_SECONDS, Homes
+from ._homes import PROBE_SECONDS, REVIEW_SECONDS, Homes
 from ._pin import Pin
 from ._proto import admin_pb2
 from ._steps import Budget, Call, Metadata, Setback, Steps
 
-# How long a node gets to say that it serves, while another is known to.
-_PROBE_SECONDS = 0.25
+# An attempt that fails after this long was not refused, but left waiting.
+_STUCK_SECONDS = 0.5
 # How long a node gets to say that the client's history is still there.
 _WITNESS_SECONDS = 1.0
 
@@ -58,6 +59,8 @@ class Cluster:
             # Other calls carry on with the current node while this one reviews it.
             self._review_at = time.monotonic() + REVIEW_SECONDS
             address = self._current or self._homes.next_to_try()
+            searching = self._homes.leader and not self._current
+            patience = self._homes.next_patience(address) if searching else math.inf
         if discovery := self._discovery:
             address, status, others = yield from discovery.find(self.metadata(None), budget)
             self.pin.follow(status)
@@ -66,7 +69,7 @@ class Cluster:
                 self.avoid(other)
             yield from self._learn(address, status, budget)
         else:
-            status = yield from self._status(address, budget)
+            status = yield from self._status(address, budget, patience)
         if not status.leader:
             # It may be cut off, and would then lag for ever. So it gets only this one call.
             self.avoid(address)
@@ -102,20 +105,23 @@ class Cluster:
         if not self._homes.serves(address):
             started = time.monotonic()
             try:
-                yield from self._status(address, Budget(min(_PROBE_SECONDS, budget.left() / 4)))
+                yield from self._status(address, Budget(min(PROBE_SECONDS, budget.left() / 4)))
             except (Setback, Invalid):
-                if time.monotonic() - started > _PROBE_SECONDS / 2:
+                if time.monotonic() - started > PROBE_SECONDS / 2:
                     with self._lock:
                         self._homes.note_absence(address)
             if not self._homes.serves(address):
                 self.avoid(address)
         return self._homes.serves(address)
 
-    def call(self, address: str, method: str, request: Message, budget: Budget, history: str | None) -> Steps[bytes]:
+    def call(
+        self, address: str, method: str, request: Message, budget: Budget, history: str | None, most: float = math.inf
+    ) -> Steps[bytes]:
         started = time.monotonic()
         metadata = self.metadata(history)
+        timeout = min(most, budget.for_attempt())
         try:
-            reply: bytes = yield Call(address, f"/kestrel.v1.{method}", request, metadata, budget.for_attempt())
+            reply: bytes = yield Call(address, f"/kestrel.v1.{method}", request, metadata, timeout)
         except Setback:
             self.failed(address, budget, started)
             raise
@@ -125,7 +131,11 @@ class Cluster:
         return reply
 
     def failed(self, address: str, budget: Budget, started: float) -> None:
-        budget.note_failure(time.monotonic() - started)
+        took = time.monotonic() - started
+        budget.note_failure(took)
+        if took > _STUCK_SECONDS:
+            with self._lock:
+                self._homes.note_absence(address)
         self.avoid(address)
 
     def found_invalid(self, address: str, invalid: Invalid, budget: Budget) -> Steps[None]:
@@ -198,8 +208,8 @@ class Cluster:
             self._silent_at |= dict.fromkeys(silent, time.monotonic())
             return True
 
-    def _status(self, address: str, budget: Budget) -> Steps[admin_pb2.NodeStatus]:
-        reply = yield from self.call(address, "Admin/Status", admin_pb2.StatusRequest(), budget, None)
+    def _status(self, address: str, budget: Budget, most: float = math.inf) -> Steps[admin_pb2.NodeStatus]:
+        reply = yield from self.call(address, "Admin/Status", admin_pb2.StatusRequest(), budget, None, most)
         status = admin_pb2.NodeStatus.FromString(reply)
         yield from self._learn(address, status, budget)
         return status

@@ -10,7 +10,9 @@ from ._proto.admin_pb2 import NodeStatus
 
 # How often to ask for a status, and how long a node is passed over once a call has failed there.
 REVIEW_SECONDS = 5.0
-# Asking after a lost machine holds up a call, so it is done seldom.
+# How long a node first gets to say that it serves, while others may.
+PROBE_SECONDS = 0.25
+# Trying a lost machine, or a node whose disk is full or hangs, holds up a call. So it is done seldom.
 _ABSENT_SECONDS = 30.0
 # With more voters than this, the others can spare the leader all calls.
 _FEW_VOTERS = 3
@@ -25,6 +27,7 @@ class Homes:
         self._failed_at = dict.fromkeys(seeds, -math.inf)
         self._absent_at: dict[str, float] = {}
         self._served_at: dict[str, float] = {}
+        self._patience: dict[str, float] = {}
         self._voters: list[str] = []
         self._term = ("", 0)
         self.leader = ""
@@ -35,6 +38,12 @@ class Homes:
     def next_to_try(self) -> str:
         """The node whose last failure is the oldest, so that each gets its turn."""
         return min(self._failed_at, key=lambda address: (self._failed_at[address], self._lots[address]))
+
+    def next_patience(self, address: str) -> float:
+        """How long to wait for its status. It may be the frozen leader, but it may be far away, so the wait doubles."""
+        again = address in self._patience and _is_within(self._failed_at.get(address), _ABSENT_SECONDS)
+        self._patience[address] = 2 * self._patience[address] if again else PROBE_SECONDS
+        return self._patience[address]
 
     def for_calls(self) -> list[str]:
         return self._ranked(self._voters) if len(self._voters) <= _FEW_VOTERS else self.followers()
@@ -60,12 +69,15 @@ class Homes:
         # Only a full list from a node that has a leader says who has left.
         kept = self._seeds if status.leader and all(voters.values()) else self._failed_at
         self._failed_at = {a: self._failed_at.get(a, -math.inf) for a in [*kept, *voters.values()] if a}
+        self._patience.pop(address, None)
         history, term = self._term
         if not status.leader or (status.history == history and status.term < term):
             return
         if history and (status.history, status.term) != self._term:
             # Calls fail on every node during an election, which says nothing against any but the old leader.
             self._failed_at |= {a: -math.inf for a in voters.values() if a and a != self.leader}
+            self._absent_at = {a: at for a, at in self._absent_at.items() if a == self.leader}
+            self._served_at.clear()
         self._term = (status.history, status.term)
         self._voters = [voter for voter in voters.values() if voter]
         self.leader = voters.get(status.leader, "")
