@@ -198,6 +198,27 @@ class KeyFilterTest {
         requireThePlainScansAnswers();
     }
 
+    /** A copy of a running node may take RocksDB's files first, and the filter's two flushes later. */
+    @Test
+    void journalsThatAreAheadOfRocksDbNeverVouchForAPageThatIsBuiltFromIt() throws IOException {
+        grow(8000, this::randomKey);
+        Path copy = folder.resolveSibling("copy");
+        index.checkpointTo(copy);
+        commit(3000, () -> "fills-the-first-page-" + number++);
+        commit(20, this::timedKey);
+        crash();
+        Files.move(folder.resolve("keys"), copy.resolve("keys"));
+        EventIndex.replace(folder, copy);
+
+        index = EventIndex.openWithoutFlushing(folder, options, () -> Long.MAX_VALUE, ChainHead.EMPTY);
+        index.keyFilter().settle();
+        index.add(history.after(index.head()).getFirst());
+        flush();
+        restart();
+
+        requireThePlainScansAnswers();
+    }
+
     @Test
     void withoutRoomRandomKeysOnlyGetSlower() {
         options = options.withKeyFilterBytes(8 * PAGE_BYTES);

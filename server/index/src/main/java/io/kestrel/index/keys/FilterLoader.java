@@ -125,8 +125,16 @@ final class FilterLoader implements AutoCloseable {
         return !loaded.isEmpty() && reached.contains(checkpoint);
     }
 
-    List<Journal> journals() {
-        return replayed;
+    /**
+     * Those that lead there, oldest first. A manifest claims the start of the first journal that is kept, so none may be kept that
+     * begins beyond RocksDB: a page that is built from it lacks the keys between.
+     */
+    List<Journal> journalsTo(IndexCheckpoint checkpoint) {
+        List<Journal> back = new ArrayList<>();
+        for (Journal journal : replayed.reversed()) {
+            if (journal.to().equals(back.isEmpty() ? checkpoint : back.getLast().from())) back.add(journal);
+        }
+        return back.reversed();
     }
 
     /** The caller must free their pages. */

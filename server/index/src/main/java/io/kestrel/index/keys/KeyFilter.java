@@ -222,7 +222,7 @@ public final class KeyFilter implements DerivedStructure {
             if (!loading.isOver()) return;
             if (loading.reaches(state.through)) {
                 state.journals.clear();
-                state.journals.addAll(loading.journals());
+                state.journals.addAll(loading.journalsTo(state.through));
                 state.partitions = loading.takePartitions();
             } else beginAfresh();
             loading.close();
