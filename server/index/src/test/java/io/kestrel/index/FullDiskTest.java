@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.Event;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +30,15 @@ class FullDiskTest {
 
     @Test
     void aFullDiskDelaysFlushesAndRestartsButSpoilsNoAnswer(@TempDir Path root) throws Exception {
+        requirePasses(Scenario.class, root);
+    }
+
+    @Test
+    void tagSummariesThatDoNotFitLeaveTheLogItsRoomAndAreBuiltOnceTheyDo(@TempDir Path root) throws Exception {
+        requirePasses(Build.class, root);
+    }
+
+    private static void requirePasses(Class<?> program, Path root) throws Exception {
         Path disk = Files.createDirectory(root.resolve("disk"));
         Path output = root.resolve("output");
         assumeTrue(onASmallDisk(disk, output, "true"), "this system lets no user mount a file system");
@@ -40,7 +51,7 @@ class FullDiskTest {
                 "-Xmx512m",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Scenario.class.getName(),
+                program.getName(),
                 disk.toString());
 
         assertThat(passed).as(Files.readString(output)).isTrue();
@@ -61,6 +72,42 @@ class FullDiskTest {
             return ended && process.exitValue() == 0;
         } catch (IOException noSuchCommand) {
             return false;
+        }
+    }
+
+    static final class Build {
+        private static final IndexOptions OPTIONS = IndexOptions.TINY.withMemoryBytes(256 << 20);
+
+        private Build() {}
+
+        public static void main(String[] arguments) throws IOException {
+            var small = new Scenario(Path.of(arguments[0]));
+            Event[] sales = Stream.generate(() -> Event.of("Sold", "fan:" + small.random.nextLong()))
+                    .limit(200_000)
+                    .toArray(Event[]::new);
+            try (EventIndex index = open(small.folder)) {
+                index.add(small.history.append("sales", sales));
+            }
+            try (var runs = Files.newDirectoryStream(small.folder, "*.tags")) {
+                for (Path run : runs) Files.delete(run);
+            }
+
+            try (EventIndex index = open(small.folder)) {
+                small.fillDiskBut(3 << 20);
+                for (int steps = 0; index.summaries().step(); steps++) {
+                    assertThat(Files.getFileStore(small.disk).getUsableSpace()).isGreaterThan(1 << 20);
+                    assertThat(steps).as("it does not try again in vain").isLessThan(100);
+                }
+                assertThat(index.summaries().isWhole()).isFalse();
+
+                Files.delete(small.filler);
+                index.summaries().settle();
+                assertThat(index.summaries().isWhole()).isTrue();
+            }
+        }
+
+        private static EventIndex open(Path folder) {
+            return EventIndex.openWithoutFlushing(folder, OPTIONS, () -> Long.MAX_VALUE, ChainHead.EMPTY);
         }
     }
 

@@ -5,6 +5,7 @@ import io.kestrel.index.files.IndexFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,8 +23,8 @@ final class RunUpkeep {
     private static final Logger LOG = LoggerFactory.getLogger(RunUpkeep.class);
     private static final int ENTRIES_PER_STEP = 8192;
     private static final int LOADED_BYTES_PER_STEP = 1 << 20;
-    /** A merge of this size is tried however full the disk is. */
-    private static final long SMALL_MERGE_BYTES = 1 << 20;
+    /** A run of this size is written however full the disk is. */
+    private static final long SMALL_RUN_BYTES = 1 << 20;
 
     /** What a step has done. */
     enum Work {
@@ -60,6 +61,11 @@ final class RunUpkeep {
 
     private Queue<Residency.Load> loads = new ArrayDeque<>();
     private @Nullable Chain planned;
+    private @Nullable FileStore disk;
+
+    /** The free space that a build waits for, after one was given up. Otherwise 0. */
+    private long bytesForBuild;
+
     private boolean closed;
 
     RunUpkeep(TagDirectory directory, Residency residency, IndexFiles files) {
@@ -87,23 +93,35 @@ final class RunUpkeep {
     @SuppressWarnings("ReferenceEquality")
     private void plan() throws IOException {
         Chain chain = directory.chain();
-        if (chain == planned) return;
+        if (chain == planned && !isBuildDue(chain)) return;
         planned = chain;
         loads = residency.plan(chain.runs());
         while (jobs.peek() instanceof Job job && !job.fits(chain)) jobs.pop().close();
-        if (jobs.isEmpty() && !directory.isOrigin(chain.start())) beginBuild(chain.start());
+        if (isBuildDue(chain)) beginBuild(chain.start());
 
         List<Run> busy = jobs.peek() instanceof Job job ? job.inputs : List.of();
         List<Run> runs = chain.runs();
         List<Run> free = runs.subList(busy.isEmpty() ? 0 : runs.indexOf(busy.getLast()) + 1, runs.size());
         List<Long> sizes = free.stream().map(run -> run.bytes).toList();
-        boolean areSmall = sizes.stream().mapToLong(Long::longValue).sum() <= SMALL_MERGE_BYTES;
-        long room = areSmall ? 0 : Files.getFileStore(directory.path()).getUsableSpace() / 2;
-        int count = MergePolicy.runsToMerge(sizes, jobs.isEmpty(), Math.max(room, SMALL_MERGE_BYTES));
+        boolean areSmall = sizes.stream().mapToLong(Long::longValue).sum() <= SMALL_RUN_BYTES;
+        long room = areSmall ? 0 : freeBytes() / 2;
+        int count = MergePolicy.runsToMerge(sizes, jobs.isEmpty(), Math.max(room, SMALL_RUN_BYTES));
         if (count > 0) beginMerge(free.subList(free.size() - count, free.size()));
     }
 
+    private boolean isBuildDue(Chain chain) throws IOException {
+        return jobs.isEmpty()
+                && !directory.isOrigin(chain.start())
+                && (bytesForBuild == 0 || freeBytes() >= bytesForBuild);
+    }
+
+    private long freeBytes() throws IOException {
+        if (disk == null) disk = Files.getFileStore(directory.path());
+        return disk.getUsableSpace();
+    }
+
     private void beginBuild(Boundary through) throws IOException {
+        bytesForBuild = 0;
         var span = new Span(directory.origin(), through);
         var postings = new StoredSummaries(files, through.position());
         jobs.push(new Job(List.of(), span, new RunWriter(directory.path(), span, true, postings), postings));
@@ -127,8 +145,9 @@ final class RunUpkeep {
     private Work advance(Job job) throws IOException {
         boolean goesOn = false;
         try {
-            goesOn = job.writer.copy(ENTRIES_PER_STEP);
-            if (!goesOn) finish(job);
+            if (!job.writer.copy(ENTRIES_PER_STEP)) finish(job);
+            else if (hasRoom(job)) goesOn = true;
+            else if (job.postings != null) putOffBuild(job.writer.bytesWritten());
         } finally {
             if (!goesOn) {
                 planned = null;
@@ -136,6 +155,21 @@ final class RunUpkeep {
             }
         }
         return job.postings == null ? Work.MERGING : Work.BUILDING;
+    }
+
+    /** The log needs the disk more, so no job keeps more than it leaves free. Nobody knows a build's size in advance. */
+    private boolean hasRoom(Job job) throws IOException {
+        long written = job.writer.bytesWritten();
+        return written <= SMALL_RUN_BYTES || written <= freeBytes();
+    }
+
+    /** It had twice what it wrote, so it waits for half as much again. */
+    private void putOffBuild(long writtenBytes) {
+        bytesForBuild = 3 * writtenBytes;
+        LOG.warn(
+                "The tag summaries need over half of the free space in {}. They are built once {} MiB are free. Cold look-ups cost more until then.",
+                directory.path(),
+                Math.ceilDiv(bytesForBuild, 1 << 20));
     }
 
     private void finish(Job job) throws IOException {

@@ -147,6 +147,10 @@ public final class RunWriter implements Closeable {
         synced = written;
     }
 
+    long bytesWritten() {
+        return written;
+    }
+
     /** See {@link RunFooter}. */
     long digest() {
         return digest;
