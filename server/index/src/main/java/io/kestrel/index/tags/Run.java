@@ -128,6 +128,14 @@ final class Run {
         holders++;
     }
 
+    /** For the chain's {@link #release}. An audit may keep it for days, while its successor takes its share of the memory. */
+    void retire() {
+        for (RunPartition partition : partitions()) {
+            for (Part part : Part.values()) partition.hold(part, null);
+        }
+        release();
+    }
+
     /** A look-up that is still reading it then fails, and turns to the postings. */
     synchronized void release() {
         try {

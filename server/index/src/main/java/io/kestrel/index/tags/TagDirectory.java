@@ -112,7 +112,7 @@ final class TagDirectory {
 
     /** The youngest goes first, so that a crash leaves no end of a chain whose start is gone. */
     private static void delete(List<Run> runs) throws IOException {
-        runs.forEach(Run::release);
+        runs.forEach(Run::retire);
         for (Run run : runs.reversed()) Disk.deleteTree(run.file);
     }
 

@@ -98,6 +98,25 @@ class RunTest {
         assertThatThrownBy(new RunReader(run, true)::next).isInstanceOf(DamagedIndexException.class);
     }
 
+    @Test
+    void anAuditKeepsRunsReadableThatAreMergedAwayButNotTheirMemory() throws IOException {
+        var random = new SplittableRandom(1);
+        for (int n = 0; n < 2; n++) write(n, n + 1, new Listed(makeUp(random, 10, n * SPAN)));
+        var directory = new TagDirectory(folder, boundary(0), boundary(2));
+        List<Run> audited = directory.retain().runs();
+        opened.addAll(audited);
+        for (var load : new Residency(IndexOptions.TINY, 1 << 20).plan(audited)) load.perform();
+
+        directory.replace(audited, Run.open(write(0, 2, new MergedSummaries(audited, false)).file));
+        directory.close();
+
+        for (Run run : audited) {
+            for (Part part : Part.values())
+                assertThat(run.partitions().getFirst().held(part)).isNull();
+            assertThat(new RunReader(run, true).next()).isTrue();
+        }
+    }
+
     /** The worst case, in which no tag is used twice, for as many flushes as 30 billion events take. */
     @Test
     void mergesKeepTheRunsFewAndRewriteEachEntryABoundedNumberOfTimes() {
