@@ -22,7 +22,10 @@ import io.kestrel.index.tags.Summaries;
 import io.kestrel.index.tags.TagAudit;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -244,6 +247,22 @@ class TagDirectoryTest {
                     .isInstanceOf(DamagedIndexException.class)
                     .hasMessageContaining("show:1");
             assertThatThrownBy(() -> summarize(index.view(), "show:1")).isInstanceOf(DamagedIndexException.class);
+        }
+    }
+
+    @Test
+    void anAuditThatBeganBeforeTheFirstEventFindsNoFault() {
+        var abandoned = new AppendResult.Declined(new AppendResult.Abandoned(), Position.START, false);
+        try (var index = open(TINY)) {
+            index.add(history.commit(Map.of(), List.of(new ControlRecord.KeyClosed("order", abandoned))));
+            assertThat(index.flusher().flushOne(random)).isTrue();
+
+            try (TagAudit audit = index.summaries().audit()) {
+                flush(index, 30);
+                while (!audit.isOver()) audit.step();
+            }
+
+            requireRight(index);
         }
     }
 

@@ -40,6 +40,7 @@ final class PostingSummary {
 
     /** Fills an empty summary with the postings through a position, which the tail must reach. */
     void fill(PostingBlock tail, long through, TypeCounts summary) {
+        if (through == 0) return;
         PostingBlock block = through > tail.after() ? tail : blockAt(through);
         int postings = block.countThrough(through);
         if (postings == 0 && block.after() > 0) {
