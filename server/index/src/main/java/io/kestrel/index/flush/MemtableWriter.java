@@ -172,7 +172,10 @@ public final class MemtableWriter implements AutoCloseable {
 
     private List<String> writeSlice(Memtable memtable, PostingFiles postings, int slice, int slices)
             throws RocksDBException {
-        try (var file = database.newPostingsFile("postings-" + slice + ".sst")) {
+        String name = "postings-" + slice + ".sst";
+        // The first rule may have 64 KiB, and shares a block with the last tags. So that file is compressed at once.
+        boolean hasRules = slice == slices - 1 && postings.hasRules();
+        try (var file = hasRules ? database.newFile(name) : database.newPostingsFile(name)) {
             postings.write(slice, slices, file);
             if (slice == slices - 1 && !hasKeysApart(memtable)) writeKeys(memtable, file, file, postings.pace);
             List<String> written = new ArrayList<>();

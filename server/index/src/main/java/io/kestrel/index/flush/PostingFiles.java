@@ -44,6 +44,11 @@ final class PostingFiles {
         this.typeCodes = typeCodes;
     }
 
+    /** They lie in the last slice. */
+    boolean hasRules() {
+        return frozen.newRules() != null;
+    }
+
     /** Writes one of several slices that do not overlap. Each may be written by a thread of its own. */
     void write(int slice, int slices, SortedFile file) throws RocksDBException {
         if (slice == 0) {
