@@ -206,14 +206,20 @@ class ReadCostTest {
                 .isEqualTo(EVENTS - 4);
     }
 
+    /** The filter's seed is random, and it lets up to about one new key in a hundred through. */
     @Test
-    void aNewKeyReadsNoFileDespiteKeysFromTheFuture() {
+    void aNewKeySeldomReadsAFileDespiteKeysFromTheFuture() {
+        int letThrough = 0;
         for (long millis = NOW + 1; millis < NOW + 1000; millis++) {
             String key = RandomTraffic.timedKey(millis, 2);
-            assertThat(view.withoutFileReads().lookUp(key)).isNull();
+            try {
+                assertThat(view.withoutFileReads().lookUp(key)).isNull();
+            } catch (OutOfTimeException needsAFile) {
+                letThrough++;
+            }
             assertThat(view.lookUp(key)).isNull();
         }
-        assertThat(index.fileReads()).isZero();
+        assertThat(index.fileReads()).isEqualTo(letThrough).isLessThan(20);
 
         assertThat(view.lookUp(FAR_FUTURE_KEY)).isEqualTo(new KeyRange(1, 1));
         assertThat(view.lookUp(NEAR_FUTURE_KEY)).isEqualTo(new KeyRange(2, 2));
