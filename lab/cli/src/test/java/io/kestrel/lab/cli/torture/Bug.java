@@ -46,8 +46,17 @@ enum Bug {
             new Gutted("sequencer.Window", "balance"),
             new Gutted("sequencer.Window", "count")),
     /** Each run's entry for a tag goes into its summary twice. */
-    SUMMARY_IS_APPLIED_TWICE(Fault.POLITE_STOP, Promise.ONE_ORDER, new Repeated("index.tags.SummaryBlock", "search")),
-    DIRECTORY_MISSES_TAGS(Fault.POLITE_STOP, Promise.ONE_ORDER, new Gutted("index.tags.PartitionFilter", "mayHold")),
+    SUMMARY_IS_APPLIED_TWICE(
+            Fault.POLITE_STOP,
+            Promise.ONE_ORDER,
+            new Repeated("index.tags.SummaryBlock", "search"),
+            new Gutted("index.BatchCheck", "disagreement")),
+    DIRECTORY_MISSES_TAGS(
+            Fault.POLITE_STOP,
+            Promise.ONE_ORDER,
+            new Gutted("index.tags.SummaryBlock", "search"),
+            // Without this a node may notice as it starts, and rebuild its index.
+            new Gutted("index.BatchCheck", "disagreement")),
     /** It takes findings of any head for ones of its tip. */
     LEADER_SKIPS_THE_CHECK_OF_A_FRONTS_HEAD(
             Fault.FRONT_LAGS,

@@ -3,6 +3,7 @@ package io.kestrel.lab.cli.torture;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * the suite leaves them out, and {@code EndedEpochTest} forces them there. Run these with {@code -Dtest=PlantedRaces}.
  */
 @Tag("slow")
+@EnabledIfSystemProperty(named = "test", matches = ".*PlantedRaces.*")
 class PlantedRaces {
     static final String NAMES = "ENDED_EPOCH_.*";
 
