@@ -105,3 +105,40 @@ The model now also gets these, which a real log would not:
 
 - **Its filter of keys is newly built,** with 0.2% false positives where a real one has up to 1.1%. It has tens of pages, not 1,700, and none is being rebuilt.
 - **Fans' pages can still be cached.** The summaries' cache of pages has 51 MiB, which by arithmetic is up to a tenth of the model's fans. The warm-up's fans still share those pages.
+
+## Are the pools what holds it back?
+
+We guessed that the pools grow to 190 threads, which queue at the cap on cold reads. **They do, but with small pools no more was committed.**
+
+We compared `657a28f1` with [a change](paths/small-pools/small-pools.patch) that grows a pool only for reads under way. One otherwise idle virtual machine of 32 cores ran
+`./kestrel bench history --aged --warm-up 30 --seconds 20` once for each column, in this order, on one model, each with a seed of its own.
+Rates are from the progress log. The disk and the cores were sampled from `/proc` for 8 s, from about 5 s after the load turned cold. Each voter then gave one thread dump, within the measured time.
+
+| | Parent, 120,000 offered | Small pools, 120,000 | Parent, 100,000 |
+|---|--:|--:|--:|
+| Committed a second, in the warm-up's last 15 s | 105,100 | 84,900 | 102,000 |
+| **In the 20 cold seconds** | **68,100** | **65,300** | **79,900** |
+| Buyers' p99 in each 5 s of those, in seconds | 5.6 to 8.4 | 6.3 to 11.5 | 2.0 to 5.2 |
+| **Disk reads a second** | **50,771** | **49,193** | **51,926** |
+| Milliseconds a read, as the kernel counts them | 0.66 | 0.64 | 0.66 |
+| So reads in flight; the three voters have 48 slots | 34 | 31 | 34 |
+| Disk writes a second, at 1.0 ms each | 1,718 | 1,736 | 1,711 |
+| `resolve` threads of each voter | 193 | 16 to 18 | 193 |
+| Their cores, on all voters | 5.7 | 2.0 | 5.8 |
+| Threads that waited for a slot, on all voters | 608 | 28 | 618 |
+| Cores: busy, idle or waiting for the disk, taken by the host | 23.9, 6.3, 1.1 | 22.4, 7.0, 2.1 | 23.9, 6.3, 1.1 |
+| Cores of the busiest thread | 0.62 | 0.59 | 0.60 |
+| Seconds that the cores waited for the host | 80, with the model's build | 218 | 111 |
+| Audit | Not reached | Passed; 4 of 7 targets missed | Not reached |
+
+The parent's runs were ended for lack of time, after the cold seconds and before their audits. The second run's final figures were not captured. Small pools were not run at 100,000.
+The cores of a pool leave out threads that ended during the sample.
+
+- **The disk is the likeliest limit.** It gave about 50,000 reads a second at 0.65 ms, whatever the pools and the rate offered. The earlier run at 80,000 also made 51,000.
+  At about 0.7 reads an append, 120,000 appends need 84,000. [The prototype](cold-index.md) got 93,000 with 16 in flight, which is 0.17 ms each; here twice as many in flight got little more than half of that.
+  This is an inference. The disk was not measured alone, the cap was not varied, and a virtual disk may be slower when the host's cores are busy.
+- **The cores are the next limit.** An append cost 300 to 340 µs during the samples, which at 120,000 would be 36 cores or more. Even the warm-up did not carry that rate.
+- **Small pools save processor time:** 3.7 cores in `resolve`, and 1.5 in the machine as a whole. Their warm-up was slower, in a run that waited twice as long or more for the host. One run cannot tell the two causes apart.
+- **The earlier 44,529 did not recur.** That was another commit on another machine, with more waits for the host, and it stays unexplained.
+
+To settle it, measure the disk alone at 16, 48 and 128 reads in flight, with idle and with busy cores, and run once with a higher cap. If the disk is the limit, what helps is fewer reads of tag summaries, or a disk for each voter.
