@@ -61,6 +61,11 @@ One more start of XV ended at once, since its folder existed.
 4. One append, through n4 in the phase "mixed releases lose power", took 3.1 s with a deadline of 2 s. Six nodes and the load shared four cores, which were 100% busy.
    That fits the known issue about full cores, but its cause was not traced. About 620 reads in that run, nearly all over HTTP, were late or unanswered too, which the check does not judge.
 
+## Six later runs
+
+On `f102b2f5`, with seed 70419, F11x3, RDx3, A1x3, G3x3 and C1x3 passed, and **F1x5 broke a time limit (SLOW)**. The counts above and the list
+of what was left open are from before these runs.
+
 ## Schedules from before that can no longer pass
 
 Only F5 was run to see it. The rest is from reading.

@@ -1,0 +1,123 @@
+"""Followers whose findings the leader takes on trust, and the filter and summaries behind those findings (B)."""
+import glob
+import os
+import shutil
+from asyncio import sleep
+
+from schedules import FAULTS, SMALL, flip, schedule, strike
+
+RUSH = ["--rush", "360", "--buyers", "8"]
+
+
+def needs_the_rush(r):
+    """The run proves nothing unless findings were trusted, indexes flushed, and newest matches and compressed blocks were read."""
+    r.mark("needs", facts=["onTrust", "summaryFiles", "newestReads", "fromBlocks"])
+
+
+async def hand_over(leader, successor):
+    await leader.http.call("/v1/admin/transfer-leader?timeoutMillis=300", {"id": successor.id}, 0.5)
+
+
+@schedule(flags=SMALL, load=RUSH)
+async def B1(r):
+    """One fault at a time on a follower. Commits through the others must go on."""
+    needs_the_rush(r)
+    await sleep(4)
+    for how in r.rand.sample(FAULTS, len(FAULTS)):
+        _, _, cs = await r.roles()
+        r.phase(f"follower {how}", serves=True)
+        await strike(r, cs[0], how, 3)
+        await r.healthy(calm=2)
+
+
+@schedule(flags=SMALL, load=RUSH)
+async def B2(r):
+    """Stale findings: a front hears late, or its bundles are held back, while rules and leaders change."""
+    needs_the_rush(r)
+    await sleep(4)
+    for seconds in (0.1, 0.3, 0.8, 1.6):
+        a, _, cs = await r.roles()
+        r.phase(f"followers hear {seconds} s late", serves=True)
+        r.delay.update({(a, n): seconds for n in cs})
+        await sleep(3)
+        r.mend()
+        await r.healthy(calm=1)
+
+        a, bs, cs = await r.roles()
+        r.phase("bundles arrive after the leader has left and returned")
+        r.cut(cs, [a], both=False)
+        await sleep(0.1)
+        await hand_over(a, bs[0])
+        await sleep(seconds)
+        await hand_over(bs[0], a)
+        await sleep(0.1)
+        r.mend()
+        await r.healthy(calm=1)
+
+        a, _, cs = await r.roles()
+        r.phase("the answers to bundles are lost")
+        r.cut([a], cs, both=False)
+        await sleep(seconds)
+        r.reset(cs)
+        r.mend()
+        await r.healthy(calm=1)
+
+        a, _, _ = await r.roles()
+        r.phase("the leader wakes to old bundles")
+        await strike(r, a, "frozen", seconds)
+        await r.healthy(calm=1)
+
+
+def derived_files(folder):
+    return [path for pattern in ("*.tags", "keys/*") for path in glob.glob(f"{folder}/index/{pattern}") if os.path.isfile(path)]
+
+
+def take_derived_files(node, folder):
+    for path in derived_files(node.data):
+        os.remove(path)
+    for path in derived_files(folder):
+        shutil.copy(path, f"{node.data}/{os.path.relpath(path, folder)}")
+
+
+@schedule(flags=SMALL, load=RUSH)
+async def B3(r):
+    """Only the filter of keys and the tag summaries are damaged, lost, old or another voter's. That voter resolves appends, and then leads."""
+    needs_the_rush(r)
+    await sleep(10)
+    for how in r.rand.sample(["rot while it runs", "rot", "are partly lost", "are old", "are another voter's"], 5):
+        _, bs, cs = await r.roles()
+        victim = cs[0]
+        r.phase(f"the filter and summaries of {victim} {how}")
+        source = {"are old": victim, "are another voter's": bs[0]}.get(how)
+        if source:
+            await r.snapshot(source)
+            await sleep(3 * (source is victim))
+        if how != "rot while it runs":
+            await r.kill(victim)
+        if source:
+            take_derived_files(victim, source.data + ".copy")
+        elif how == "are partly lost":
+            for path in sorted(derived_files(victim.data))[::2]:
+                os.remove(path)
+        else:
+            flip(r, victim, "index/*.tags", 99)
+            flip(r, victim, "index/keys/*", 4)
+        if not victim.process:
+            r.start(victim)
+        await r.healthy(calm=3)
+        await r.command("member", "transfer-leader", victim.id, via=victim)
+        await r.healthy(calm=2)
+
+
+@schedule(flags=SMALL, load=RUSH, disks=True)
+async def B4(r):
+    """A follower, the leader and then all lose power while their indexes flush. Each is trusted again as soon as it is ready."""
+    needs_the_rush(r)
+    await sleep(6)
+    for who in ("followers", "the leader", "all") * 2:
+        a, _, cs = await r.roles()
+        dark = {"followers": cs, "the leader": [a, *cs[1:]], "all": r.voters}[who]
+        r.phase(f"power is lost: {who}")
+        await r.power_cut(*dark)
+        r.start(*dark)
+        await r.healthy(calm=4)
