@@ -4,9 +4,10 @@ import os
 import shutil
 from asyncio import sleep
 
-from schedules import FAULTS, SMALL, flip, schedule, strike
+from schedules import FAULTS, flip, schedule, strike
 
-RUSH = ["--rush", "360", "--buyers", "8"]
+RUSH = ["--rush", "480", "--buyers", "8"]
+FLUSHING = ["--segment-mib", "1", "--index-memory-mib", "1"]
 
 
 def needs_the_rush(r):
@@ -18,7 +19,7 @@ async def hand_over(leader, successor):
     await leader.http.call("/v1/admin/transfer-leader?timeoutMillis=300", {"id": successor.id}, 0.5)
 
 
-@schedule(flags=SMALL, load=RUSH)
+@schedule(flags=FLUSHING, load=RUSH)
 async def B1(r):
     """One fault at a time on a follower. Commits through the others must go on."""
     needs_the_rush(r)
@@ -30,7 +31,7 @@ async def B1(r):
         await r.healthy(calm=2)
 
 
-@schedule(flags=SMALL, load=RUSH)
+@schedule(flags=FLUSHING, load=RUSH)
 async def B2(r):
     """Stale findings: a front hears late, or its bundles are held back, while rules and leaders change."""
     needs_the_rush(r)
@@ -79,7 +80,7 @@ def take_derived_files(node, folder):
         shutil.copy(path, f"{node.data}/{os.path.relpath(path, folder)}")
 
 
-@schedule(flags=SMALL, load=RUSH)
+@schedule(flags=FLUSHING, load=RUSH)
 async def B3(r):
     """Only the filter of keys and the tag summaries are damaged, lost, old or another voter's. That voter resolves appends, and then leads."""
     needs_the_rush(r)
@@ -109,7 +110,7 @@ async def B3(r):
         await r.healthy(calm=2)
 
 
-@schedule(flags=SMALL, load=RUSH, disks=True)
+@schedule(flags=FLUSHING, load=RUSH, disks=True)
 async def B4(r):
     """A follower, the leader and then all lose power while their indexes flush. Each is trusted again as soon as it is ready."""
     needs_the_rush(r)
