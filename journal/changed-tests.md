@@ -50,3 +50,38 @@ Each now has its demand back, and its changed cases passed five runs of five. No
 | `UnfitLeaderTest` and `DigestComparisonTest` (`3626781b`) | As strict, by reading |
 | `norDoesOneOfWhatWasWrittenThroughTheView` (`707441ae`) | As strict as it once was on PostgreSQL, and stricter on H2, by reading |
 | `PlantedBugTest`, whose late election [now runs alone](bugs/planted-pause-is-excused.md) | As strict, by reading |
+
+## Since `f102b2f5`
+
+Each verdict is that of a review by someone who did not write the change, and comes from reading unless it gives figures.
+Nobody else has checked the mends of the first five rows.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `MutualTlsTest` | 120 s for a case replaced 20 s for a read | **Looser, mended.** Each old case has 20 s in all |
+| The log's `SickDiskTest` | One event of format 3 could cost 920 bytes, not 400 | **Looser, partly mended.** The event has its old 388 bytes. Its offsets take 520, not 12, in either format, so the old total no longer holds |
+| Torture's `Forgery` | A forged batch could have another length | **Looser, mended.** If no other data gives the same length, it keeps the data, and only time and hash differ. In `ForgeryTest` all of 500 batches keep their length, and none its data |
+| `ReadCostTest`, tags | It waits for the directory to load | **Looser, partly mended.** A new case asks before loading. A tag then costs two reads of each run, where it used to cost one in all. The other cases still wait |
+| `ReadCostTest`, new keys | After a failure, 19 of 999 could read a file, not 0 | **Looser, partly mended.** The failure was not chance: the filter had yet to grow after the burst of writes. In 30 fresh indexes, 98 to 848 keys read a file, and in 30 whose filter had caught up, none did. It now waits for that and allows two. Until then, new time-ordered keys do read files |
+| `CompressionTest`, first case | Held to format 3 | **Narrower.** It does not repair or copy a compressed segment of format 4 |
+| `PlantedRaces` | After a failure, it runs only by name again | Left out of the suite, as documented. That failure was not examined in the review |
+| `DIRECTORY_MISSES_TAGS`, `SUMMARY_IS_APPLIED_TWICE`, `FILTER_MISSES_KEYS` | New. They switch off the node's own checks. The first was sometimes missed, and moved from the filter to every search | They add checks. But the first is now a grosser bug: nothing shows that a short run always catches a wrong filter of tags |
+| The fault run's last look-ups of keys and counts of tags | New | Stricter, and they take none of the round's dice. They come before the damage that nobody reads |
+| Edition `v6` and its two bugs; `DECLINE_IS_NOT_RECORDED` | New; planted in the method's new class | Stricter; as strict. Older editions keep their faults |
+| `RejoinTest` | It awaits the final message, not the first | As strict in outcome and limits. A passing "no majority says which is right" is now allowed |
+| `BenchCommandTest` | It sums the bytes sent to all voters | As strict: the same limit |
+| `ForkTest`, `AppendTest`, `ReadTest` | The client's home is chosen | As strict. Two cases of `ForkTest` had come to meet their fault one time in three, and again always do |
+| `DecideCrowdTest`, `ConcurrencyLimitTest` | Sizes are eightfold, like the first limit | As strict relative to that limit |
+| `HomeTest` (was `SlowReadsTest`), `ClientScenarios`, `LaneTest`, `ShortcutTest`, `PackedPagesTest` | Homes replace the leader; new names | As strict. The new `leavesAHomeThatIsFrozenOrCutOff` asserts no time |
+| `IntakeTest` (was `ForwarderTest`), `LimitsAndRulesTest`, `LineTest`, the sequencer's simulations | Ported to fronts | As strict. One case moved to `FrontsTest`, and `LineTest`'s steady rate is a range |
+| `EveryNodeTest`, `FindingsTest`, `LongLogTest` | Assertions on deleted behaviour went | As strict for what remains |
+| `Wires`, `SeverableSockets`, `StarvingSockets`, `StrangerFloodTest`, `FrameCompressionTest`, `TlsTest`, `FloodTest` | Ported to `PeerSocket` | As strict |
+| The tests that now write `Noise` | Zeros would compress | As strict. They left small nodes without a compressible load, which [hid a bug](bugs/compressible-events-fill-a-replicas-heap.md) and has been added |
+| `DamageTrial`, `DamagedCluster`, `DamageMatrixTest`, `FileKind` | More kinds of file. A cut between records need leave no evidence | As strict: such a cut leaves no wrong byte |
+| The log's tests of both layouts, `ForgettingTest`, `SegmentImage` | They know blocks | As strict |
+| `CopiedIndexFilesTest` | Larger events restore its premise, which it asserts | As strict |
+| `HandOverSimulation`, `PeerFuzzTest` | Summaries are audited and lost; bundles are fuzzed | Stricter |
+| `SummaryCacheTest`, `SimulatedFiles`, `WrongIndex`, `LargeBatchTest`, `BatchesAheadTest`, `MemtableTest`, `CompressedSegmentTest`, `ArchiveSourceTest`, `LargeAppendsTest`, `UnfinishedChecksTest` | Ported | As strict |
+| `ArchiveCatchUpTest`, `RightDiskTest`, `PeerNetworkTest`, the index's `FullDiskTest`, `ScheduleTest`, `StallEpisodesTest` | New cases | Stricter |
+| `ShortOfSpaceTest`, `FailedWriteTest`, `RestartAfterCopyTest`, `LargestEntries`, `OldStore`, the bulk load of `lab/blackbox` | Other data keeps their premises in format 4 | As strict: the same assertions |
+| `FrontsTest` | It waits for the leader's index, and has new cases | As strict. The new case whose leader's index is behind now claims a used key, not a sold seat, since that Conflict was held for 60 s |

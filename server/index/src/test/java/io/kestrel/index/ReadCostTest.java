@@ -34,6 +34,8 @@ class ReadCostTest {
     private static final long NOW = RandomTraffic.START_MILLIS + EVENTS;
     private static final String FAR_FUTURE_KEY = RandomTraffic.timedKey((1L << 48) - 1, 1);
     private static final String NEAR_FUTURE_KEY = RandomTraffic.timedKey(NOW + 5, 1);
+    private static final IndexOptions OPTIONS =
+            IndexOptions.TINY.withMemoryBytes(1 << 20).withFlushAge(Duration.ofDays(1));
 
     @TempDir
     static Path folder;
@@ -60,8 +62,7 @@ class ReadCostTest {
     }
 
     private static EventIndex open() {
-        return EventIndex.open(
-                folder, IndexOptions.TINY.withMemoryBytes(1 << 20).withFlushAge(Duration.ofDays(1)), () -> ALL);
+        return EventIndex.open(folder, OPTIONS, () -> ALL);
     }
 
     @BeforeEach
@@ -85,6 +86,25 @@ class ReadCostTest {
         assertThat(view.find(Query.tagged("show:1"), 0, ALL, true, 1)).containsExactly(EVENTS);
 
         assertThat(index.fileReads()).isLessThanOrEqualTo(1);
+    }
+
+    /** Each of its runs then costs a read of the fences and one of a block. The postings cost what they always do. */
+    @Test
+    void beforeTheDirectoryIsLoadedATagCostsTwoReadsOfEachRunOnce() {
+        index.close();
+        index = EventIndex.openWithoutFlushing(folder, OPTIONS, () -> ALL, ChainHead.EMPTY);
+        view = index.view();
+
+        assertThat(view.count(Query.tagged("show:1"), 0, ALL)).isEqualTo(EVENTS);
+        long ofRuns = index.summaries().reads();
+        assertThat(ofRuns).isBetween(1L, 2L * index.summaries().runs());
+        assertThat(view.count(Query.typeAndTags("Refunded", "show:1"), 0, ALL)).isEqualTo(3);
+        assertThat(view.find(Query.tagged("show:1"), 0, ALL, true, 1)).containsExactly(EVENTS);
+        assertThat(index.fileReads()).isEqualTo(ofRuns);
+
+        assertThat(view.count(Query.typeAndTags("Sold", "show:1"), 1000, 51_000))
+                .isEqualTo(25_000);
+        assertThat(index.fileReads()).isEqualTo(ofRuns + 3);
     }
 
     @Test
@@ -206,9 +226,10 @@ class ReadCostTest {
                 .isEqualTo(EVENTS - 4);
     }
 
-    /** The filter's seed is random, and it lets up to about one new key in a hundred through. */
+    /** The show sold faster than the filter grew, so it must catch up first. Its seed is random, so a key may still get through. */
     @Test
     void aNewKeySeldomReadsAFileDespiteKeysFromTheFuture() {
+        index.keyFilter().settle();
         int letThrough = 0;
         for (long millis = NOW + 1; millis < NOW + 1000; millis++) {
             String key = RandomTraffic.timedKey(millis, 2);
@@ -219,7 +240,7 @@ class ReadCostTest {
             }
             assertThat(view.lookUp(key)).isNull();
         }
-        assertThat(index.fileReads()).isEqualTo(letThrough).isLessThan(20);
+        assertThat(index.fileReads()).isEqualTo(letThrough).isLessThan(3);
 
         assertThat(view.lookUp(FAR_FUTURE_KEY)).isEqualTo(new KeyRange(1, 1));
         assertThat(view.lookUp(NEAR_FUTURE_KEY)).isEqualTo(new KeyRange(2, 2));

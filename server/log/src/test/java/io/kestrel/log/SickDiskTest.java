@@ -135,8 +135,9 @@ class SickDiskTest {
         }
     }
 
+    /** Besides its rows of offsets, it reads one event in format 3, and one block of 12 KiB and at most an event more in format 4. */
     @ParameterizedTest
-    @CsvSource({"3, 400", "4, 17000"})
+    @CsvSource({"3, 388", "4, 12676"})
     void oneOldEventIsReadWithoutItsBatch(int format, int mostUnitBytes) {
         var noise = new SplittableRandom(0);
         List<Event> events = new ArrayList<>();

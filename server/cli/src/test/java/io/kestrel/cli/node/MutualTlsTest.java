@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Peer connections with either library at either end. It lies in this module because certificates are made here. */
-@Timeout(120)
+@Timeout(20)
 class MutualTlsTest {
     private static final String CLUSTER = "tickets";
 
@@ -109,6 +109,7 @@ class MutualTlsTest {
     /** The JDK changes its keys every 128 GiB, and asks for an answer. */
     @ParameterizedTest
     @CsvSource({"true,0", "true,16000", "false,0", "false,8000", "false,16000", "false,24000"})
+    @Timeout(120)
     void thePeerMayChangeItsKeysWhileTheSocketIsFull(boolean calleeIsBoring, int firstBytes) throws Exception {
         var tls = new MutualTls(certificate(secrets, CLUSTER, "n2"), CLUSTER, calleeIsBoring);
         NodeCertificate own = certificate(secrets, CLUSTER, "n1");

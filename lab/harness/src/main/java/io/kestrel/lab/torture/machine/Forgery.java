@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 
 /**
  * An old segment replaced by one of a history that forked where it begins. That one has good checksums and the same name,
- * size and layout, and every event in it has other data. It is written by the log's own code, and compressed if the real one is.
+ * size and layout, and its events have other data. It is written by the log's own code, and compressed if the real one is.
  *
  * @param genuine one batch of the real segment, which must come back
  */
@@ -40,6 +40,7 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
     private static final LogOptions NEVER_ROLLS =
             LogOptions.tiny().withPrepareBytes(0).withSegmentBytes(1 << 30);
     private static final LogOptions ROLLS_AT_ONCE = NEVER_ROLLS.withSegmentBytes(1);
+    private static final int MASKS = 2_048;
 
     /** Empty if the log has no sound old segment with events yet. */
     public static Optional<Forgery> plant(Path dataFolder, Dice dice) {
@@ -124,13 +125,16 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
         return replaced;
     }
 
-    /** In the same layout and, if any of the ways to alter it compresses as the real one did, of the same length. */
+    /**
+     * In the same layout and of the same length, or every later record would move and give the forgery away. If no other data
+     * compresses to that length, only its time and its hash differ.
+     */
     static Batch altered(Batch batch, ChainHead after) {
-        return IntStream.range(1, 1 << Byte.SIZE)
+        return IntStream.range(1, MASKS)
                 .mapToObj(mask -> altered(batch, after, mask))
                 .filter(other -> other.bytes().length == batch.bytes().length)
                 .findFirst()
-                .orElseGet(() -> altered(batch, after, 1));
+                .orElseGet(() -> altered(batch, after, 0));
     }
 
     private static Batch altered(Batch batch, ChainHead after, int mask) {
@@ -153,7 +157,7 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
     /** All data begins alike, and still does afterwards, so it compresses much as before. */
     private static Event altered(Event event, int mask) {
         byte[] data = event.data().sharedArray().clone();
-        if (data.length > 0) data[0] ^= (byte) mask;
+        for (int at = 0; at < Math.min(data.length, Integer.BYTES); at++) data[at] ^= (byte) (mask >> (at * Byte.SIZE));
         return event.withData(Data.wrap(data));
     }
 

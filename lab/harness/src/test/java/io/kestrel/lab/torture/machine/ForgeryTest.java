@@ -1,0 +1,42 @@
+package io.kestrel.lab.torture.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.lab.torture.load.Dice;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.model.Event;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ForgeryTest {
+    private final Dice dice = new Dice(1);
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 5"})
+    void everyBatchKeepsItsLengthAndHardlyAnyItsData(int format, int mostWithTheirData) {
+        int withTheirData = 0;
+        ChainHead head = ChainHead.EMPTY;
+        ChainHead forgedHead = ChainHead.EMPTY;
+        for (int n = 1; n <= 500; n++) {
+            Batch real = Batch.seal(head, 1, n, dice.several(1, 60, this::append), List.of(), format);
+            Batch forged = Forgery.altered(real, forgedHead);
+            head = real.head();
+            forgedHead = forged.head();
+
+            assertThat(forged.bytes().length).isEqualTo(real.bytes().length);
+            assertThat(forgedHead.hash()).isNotEqualTo(head.hash());
+            long last = head.position();
+            if (forged.event(last).event().equals(real.event(last).event())) withTheirData++;
+        }
+        assertThat(withTheirData).isLessThanOrEqualTo(mostWithTheirData);
+    }
+
+    private EncodedAppend append() {
+        String data = "torture/run-" + dice.below(100_000) + "/" + "kestrel".repeat(dice.below(40));
+        Event event = Event.of("Sold", "fan:" + dice.below(20_000)).withData(data);
+        return EncodedAppend.of("key-" + dice.random().nextLong(), List.of(event));
+    }
+}
