@@ -51,6 +51,8 @@ The longest pause includes times without a majority. B2x3 and B3x3 ran twice bec
 
 The first three fit the known issue about full cores, which were 100% busy under a load that is heavier than before. Their causes were not traced, nothing was fixed, and none was run again.
 
+Three more runs, beside the suite, took earlier schedules to `68391ecd`. F6x3 and RLx3 were ok, with 51,691 and 68,967 calls. B4x3 was ok, with 121,682.
+
 The trial was B1x3 on `d69fa20b`, with seed 31877, a rush of 360 and the suite running. Its 105,945 calls had no wrong answer, but it ended as **VIOLATION**, "the run proves nothing":
 it saw 65 files of summaries, and the first draft asked for 100. While it ran, that threshold became 20, the B schedules' index memory was halved, and their rush became 480.
 
@@ -59,6 +61,6 @@ it saw 65 files of summaries, and the first draft asked for 100. While it ran, t
 - With five voters on four cores, the load fell short of what it offers. In all such runs but B1x5, the leader still resolved most appends again.
 - Y1 had no rush, so Kestrel's own clients met no trusted finding.
 - No schedule makes an index wrong with right checksums. So this check does not test the leader's sample, or what a wrong follower commits before it is caught.
-- Power loss, old disks, read replicas and the upgrade ran only on `9fe452db`, before the reviews' fixes to the log, the key filter and the summaries.
+- Read replicas, the upgrade and power loss among five voters ran only on `9fe452db`, before the reviews' fixes to the log, the key filter and the summaries.
 - Not run: U2, F1, F4, F5, F9, F10, RM, R, XR, full disks, failed syncs, changes of members, and the A, C, D, O and T schedules.
 - What this check added has had no review of its own.
