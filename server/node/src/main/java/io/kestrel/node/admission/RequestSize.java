@@ -14,6 +14,9 @@ public final class RequestSize {
     /** An entry of metadata is two strings. */
     public static final int ENTRY_BYTES = 24;
 
+    /** A clause has a count of its own, and is decoded if the summaries of tags cannot answer it. */
+    private static final int QUERY_FIELD_BYTES = 48;
+
     /** One letter beyond Latin-1 doubles a whole string, and the buffer that it is encoded into may grow too. */
     private static final int WIDE_COPIES = 2;
 
@@ -25,7 +28,8 @@ public final class RequestSize {
     public static long of(FlatGroup group) {
         return Charge.ofRequest(group.length(), group.fields())
                 + (long) MEMBER_BYTES * group.members()
-                + (long) EVENT_BYTES * group.eventCount();
+                + (long) EVENT_BYTES * group.eventCount()
+                + (long) QUERY_FIELD_BYTES * group.queryFields();
     }
 
     public static boolean isWide(byte utf8) {
