@@ -130,7 +130,7 @@ final class QueryEvaluation implements AutoCloseable {
     private long count(Query.Item item) {
         if (item.tags().isEmpty()) {
             long count = 0;
-            for (String type : item.types())
+            for (String type : thoseInUse(item.types()))
                 count += history(Name.type(type)).count(TypeFilter.ANY, walk.after(), walk.through());
             return count;
         }
@@ -175,12 +175,19 @@ final class QueryEvaluation implements AutoCloseable {
             required.add(new TermCursor(history, types == null ? TypeFilter.ANY : types, walk));
         }
         if (types == null) {
-            required.add(anyOf(
-                    item.types(),
-                    item.types().size(),
-                    type -> new TermCursor(history(Name.type(type)), TypeFilter.ANY, walk)));
+            List<String> inUse = thoseInUse(item.types());
+            if (inUse.isEmpty()) return _ -> Cursor.END;
+            required.add(
+                    anyOf(inUse, inUse.size(), type -> new TermCursor(history(Name.type(type)), TypeFilter.ANY, walk)));
         }
         return Cursor.allOf(required);
+    }
+
+    /** While codes are left, a type without one has no events, and needs no look-up. */
+    private List<String> thoseInUse(List<String> types) {
+        return types.stream()
+                .filter(type -> typeCodes.codeOf(type) != TypeCodes.UNCODED || typeCodes.isFull())
+                .toList();
     }
 
     /** Null if one of the types may have events but has no code, so that the types' own lists are needed. */
