@@ -173,7 +173,8 @@ class ExpensiveQueryTest {
                 all, all.backwards().limit(2), all.after(Position.of(170_001)).limit(2), all.limit(0))) {
             var cheap = new Selection(
                     Query.ofTypes("Met"), selection.after(), selection.before(), selection.mode(), selection.limit());
-            assertThat(inStretches(snapshot, selection)).isEqualTo(snapshot.select(cheap));
+            assertThat(inStretches(snapshot, selection))
+                    .isEqualTo(node.read(cheap).first());
         }
         assertThat(snapshot.select(Selection.count(BOTH), outOfTimeAtFirst()).count())
                 .isEqualTo(MEETINGS);

@@ -31,7 +31,8 @@ enum Bug {
     FILTER_MISSES_KEYS(
             Fault.POLITE_STOP,
             Promise.KEY_LOOK_UPS_ARE_RIGHT,
-            new Gutted("index.keys.KeyAdder", "add"),
+            // In the page itself, or building the pages again would mend it.
+            new Gutted("index.keys.BloomPage", "add"),
             // Without these two the node notices, and rebuilds its index.
             new Gutted("index.keys.KeyFilter", "requireHeld"),
             new Gutted("index.BatchCheck", "disagreement")),
