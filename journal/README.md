@@ -138,6 +138,7 @@ decides nothing, and is true only of the builds that it names.
 | [check-after-the-first-fixes](check-after-the-first-fixes.md) | Every run of the independent check after the first fixes since `a69ddc4f` | Record of runs |
 | [final-check](final-check.md) | Every run of the final independent check on separate machines: an hour of faults, upgrades, views and clients | Record of runs |
 | [final-check-one-machine](final-check-one-machine.md) | Every run of the final independent check on one machine, with its failures | Record of runs |
+| [check-after-the-fronts](check-after-the-fronts.md) | Every run of the independent check after the request path and the index changed | Record of runs |
 | [baseline](baseline.md) | The figures before the speed work, and where an append's time went | Record of runs |
 | [earlier-runs](earlier-runs.md) | The figures of earlier builds, for every scenario | Record of runs |
 | [gains](gains.md) | Ten steps timed against their parents, and which of them show | Record of runs |

@@ -85,3 +85,6 @@ Nobody else has checked the mends of the first five rows.
 | `ArchiveCatchUpTest`, `RightDiskTest`, `PeerNetworkTest`, the index's `FullDiskTest`, `ScheduleTest`, `StallEpisodesTest` | New cases | Stricter |
 | `ShortOfSpaceTest`, `FailedWriteTest`, `RestartAfterCopyTest`, `LargestEntries`, `OldStore`, the bulk load of `lab/blackbox` | Other data keeps their premises in format 4 | As strict: the same assertions |
 | `FrontsTest` | It waits for the leader's index, and has new cases | As strict. The new case whose leader's index is behind now claims a used key, not a sold seat, since that Conflict was held for 60 s |
+
+Two later changes have had no second reader. `ExpensiveQueryTest` takes its expected answers from a plain read, since a stream's page may now end after 10 ms.
+`FILTER_MISSES_KEYS` is planted in `BloomPage.add`: growing the filter had mended it before the last look-ups, though that run still caught it by a key that committed twice.

@@ -270,9 +270,11 @@ class ExpensiveQueryTest {
             });
 
             List<StoredEvent> events = new ArrayList<>(first.matches().events());
-            events.addAll(snapshot.select(selection.beyond(Objects.requireNonNull(first.searchedTo())))
+            events.addAll(node.read(selection.beyond(Objects.requireNonNull(first.searchedTo())))
+                    .first()
                     .events());
-            assertThat(events).isEqualTo(List.copyOf(snapshot.select(selection).events()));
+            assertThat(events)
+                    .isEqualTo(List.copyOf(node.read(selection).first().events()));
         }
     }
 
