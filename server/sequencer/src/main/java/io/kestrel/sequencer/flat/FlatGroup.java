@@ -6,8 +6,9 @@ import io.kestrel.protocol.direct.GroupBytes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +67,7 @@ public final class FlatGroup {
         this.lone = lone;
         this.layout = layout;
         this.members = members;
-        this.decodedQueries = layout.length > MOST_DECODED_AFRESH ? new ConcurrentHashMap<>() : null;
+        this.decodedQueries = layout.length > MOST_DECODED_AFRESH ? Collections.synchronizedMap(new HashMap<>()) : null;
     }
 
     /** For a group that has passed {@code Limits}, or is {@link Group#abandoning}. */
