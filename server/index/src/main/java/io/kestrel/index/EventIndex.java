@@ -224,7 +224,8 @@ public final class EventIndex implements AutoCloseable {
     private static boolean changesRules(Batch batch) {
         var found = new AtomicBoolean();
         batch.forEachControlRecord(record -> {
-            if (!(record instanceof ControlRecord.KeyClosed)) found.set(true);
+            if (record instanceof ControlRecord.RuleAdded || record instanceof ControlRecord.RuleRemoved)
+                found.set(true);
         });
         return found.get();
     }

@@ -33,6 +33,7 @@ final class ControlChanges implements Consumer<ControlRecord> {
             }
             case ControlRecord.RuleAdded(Rule rule) -> changeRule(rule.name(), record);
             case ControlRecord.RuleRemoved(String name) -> changeRule(name, record);
+            case ControlRecord.TurnTaken _, ControlRecord.TimeAdvanced _ -> {}
         }
     }
 

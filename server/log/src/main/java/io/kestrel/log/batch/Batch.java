@@ -250,6 +250,11 @@ public final class Batch {
         body().locate(locations);
     }
 
+    /** Shows that part of each append that has it, in log order. It unpacks no events. */
+    public void forEachPart(AppendPart part, AppendPart.Visitor visitor) {
+        body().forEachPart(part, visitor);
+    }
+
     /** In the order in which they were decided. Each call decodes them. */
     public List<ControlRecord> controlRecords() {
         List<ControlRecord> records = new ArrayList<>();

@@ -24,5 +24,7 @@ sealed interface BatchBody permits BlockBody, RecordBody {
 
     long scan(Batch.Visitor visitor, long after, BooleanSupplier goOn);
 
+    void forEachPart(AppendPart part, AppendPart.Visitor visitor);
+
     void forEachControlRecord(Consumer<ControlRecord> action);
 }

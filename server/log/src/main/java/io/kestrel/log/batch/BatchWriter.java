@@ -11,6 +11,7 @@ public final class BatchWriter {
     private final FieldWriter events;
     private final PrivateSection.Writer privateSection = new PrivateSection.Writer();
     private int eventCount;
+    private boolean hasParts;
 
     public BatchWriter() {
         this(0);
@@ -25,6 +26,12 @@ public final class BatchWriter {
         check(eventCount > 0, "an append has at least one event");
         beginAppend(source, keyAt, keyLength, eventCount);
         addEvents(source, eventsAt, eventsLength, eventCount);
+    }
+
+    /** Gives the append that was added last a further part. The batch then needs format 4. */
+    public void addPart(AppendPart part, byte[] source, int at, int length) {
+        privateSection.addPart(part, source, at, length);
+        hasParts = true;
     }
 
     public void add(ControlRecord record) {
@@ -68,6 +75,8 @@ public final class BatchWriter {
      */
     public Batch seal(ChainHead previous, long term, long timestampMillis, int format) {
         check(!isEmpty(), "a batch holds something");
+        check(!hasParts || format >= EntryFormat.COMPRESSED_BATCHES, "that format would drop a part of an append");
+        hasParts = false;
         // See ChainHead.isBefore for why a batch with no events must be later.
         long timestamp = Math.max(timestampMillis, previous.timestampMillis() + (eventCount == 0 ? 1 : 0));
         int count = eventCount;

@@ -173,6 +173,11 @@ final class BlockBody implements BatchBody {
     }
 
     @Override
+    public void forEachPart(AppendPart part, AppendPart.Visitor visitor) {
+        new PrivateSection.Keys(privateSection(), Batch.firstPositionIn(bytes)).visitAll(part, visitor);
+    }
+
+    @Override
     public void forEachControlRecord(Consumer<ControlRecord> action) {
         ControlCodec.forEach(PrivateSection.controlRecords(privateSection()), action);
     }

@@ -1,8 +1,11 @@
 package io.kestrel.log.batch;
 
+import io.kestrel.log.batch.ControlRecord.FollowUpEnded;
+import io.kestrel.log.batch.ControlRecord.FollowUpPostponed;
 import io.kestrel.log.batch.ControlRecord.KeyClosed;
 import io.kestrel.log.batch.ControlRecord.RuleAdded;
 import io.kestrel.log.batch.ControlRecord.RuleRemoved;
+import io.kestrel.log.batch.ControlRecord.TimeAdvanced;
 import io.kestrel.log.field.FieldWriter;
 import io.kestrel.model.AppendResult.Abandoned;
 import io.kestrel.model.AppendResult.BrokenLimit;
@@ -25,6 +28,7 @@ import java.util.function.Consumer;
  *
  * <pre>
  * record = 1 key position:8 reason | 2 name tag isPrefix atMost:8 takenCount type* returnedCount type* | 3 name
+ *        | 4 due position outcome text | 5 due position dueAgain | 6
  * reason = 0 | 1 limit tag balance:8 atMost:8 | 2 rule tag balance:8 atMost:8
  * </pre>
  */
@@ -32,6 +36,10 @@ public final class ControlCodec {
     private static final int KEY_CLOSED = 1;
     private static final int RULE_ADDED = 2;
     private static final int RULE_REMOVED = 3;
+    private static final int FOLLOW_UP_ENDED = 4;
+    private static final int FOLLOW_UP_POSTPONED = 5;
+    private static final int TIME_ADVANCED = 6;
+    private static final List<FollowUpEnded.Outcome> OUTCOMES = List.of(FollowUpEnded.Outcome.values());
 
     private static final int ABANDONED = 0;
     private static final int BROKEN_LIMIT = 1;
@@ -127,6 +135,16 @@ public final class ControlCodec {
                 out.varint(RULE_REMOVED);
                 out.text(name);
             }
+            case FollowUpEnded ended -> {
+                write(out, FOLLOW_UP_ENDED, ended.turn());
+                out.varint(OUTCOMES.indexOf(ended.outcome()));
+                out.text(ended.reason());
+            }
+            case FollowUpPostponed postponed -> {
+                write(out, FOLLOW_UP_POSTPONED, postponed.turn());
+                out.varlong(postponed.dueAgainMillis());
+            }
+            case TimeAdvanced _ -> out.varint(TIME_ADVANCED);
         }
     }
 
@@ -152,6 +170,12 @@ public final class ControlCodec {
         out.fixedLong(atMost);
     }
 
+    private static void write(FieldWriter out, int kind, FollowUpTurn turn) {
+        out.varint(kind);
+        out.varlong(turn.dueMillis());
+        out.varlong(turn.position());
+    }
+
     private static void write(FieldWriter out, List<String> types) {
         out.varint(types.size());
         types.forEach(out::text);
@@ -172,6 +196,9 @@ public final class ControlCodec {
                 yield new RuleAdded(new Rule(name, tag, isPrefix, readTypes(in), readTypes(in), atMost));
             }
             case RULE_REMOVED -> new RuleRemoved(in.text());
+            case FOLLOW_UP_ENDED -> new FollowUpEnded(readTurn(in), readOutcome(in), in.text());
+            case FOLLOW_UP_POSTPONED -> new FollowUpPostponed(readTurn(in), in.varlong());
+            case TIME_ADVANCED -> new TimeAdvanced();
             default -> throw new MalformedBatchException("a control record is of no known kind");
         };
     }
@@ -183,6 +210,16 @@ public final class ControlCodec {
             case BROKEN_RULE -> new BrokenRule(in.text(), in.text(), in.fixedLong(), in.fixedLong());
             default -> throw new MalformedBatchException("a key was closed for no known reason");
         };
+    }
+
+    private static FollowUpTurn readTurn(FieldReader in) {
+        return new FollowUpTurn(in.varlong(), in.varlong());
+    }
+
+    private static FollowUpEnded.Outcome readOutcome(FieldReader in) {
+        int number = in.varint();
+        if (number >= OUTCOMES.size()) throw new MalformedBatchException("a follow-up ended in no known way");
+        return OUTCOMES.get(number);
     }
 
     private static List<String> readTypes(FieldReader in) {

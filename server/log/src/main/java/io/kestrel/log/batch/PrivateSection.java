@@ -1,5 +1,7 @@
 package io.kestrel.log.batch;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.log.field.FieldWriter;
 
 /**
@@ -7,10 +9,11 @@ import io.kestrel.log.field.FieldWriter;
  *
  * <pre>
  * appendsBytes append* {@link ControlRecord}*
- * append = flags [skippedEvents] eventCount keyLength key
+ * append = flags [skippedEvents] eventCount keyLength key (partLength part)*
  * </pre>
  *
- * Each flag announces an optional part. The only one so far counts the imported events before this append that are in none.
+ * The lowest flag announces a count of the imported events before this append that are in none. Each other one announces an
+ * {@link AppendPart}. The flags take one byte.
  */
 public final class PrivateSection {
     private static final int SKIPS_EVENTS = 1;
@@ -25,16 +28,24 @@ public final class PrivateSection {
         private final FieldWriter appends = new FieldWriter(0);
         private final FieldWriter records = new FieldWriter(0);
         private int eventsCovered;
+        private int lastFlagsAt;
 
         /** @param firstEvent how many events of the batch come before this append's */
         void addKey(int firstEvent, int eventCount, byte[] source, int keyAt, int keyLength) {
             int skipped = firstEvent - eventsCovered;
+            lastFlagsAt = appends.size();
             appends.varint(skipped == 0 ? 0 : SKIPS_EVENTS);
             if (skipped != 0) appends.varint(skipped);
             appends.varint(eventCount);
             appends.varint(keyLength);
             appends.raw(source, keyAt, keyLength);
             eventsCovered = firstEvent + eventCount;
+        }
+
+        void addPart(AppendPart part, byte[] source, int at, int length) {
+            check(appends.size() > 0 && appends.array()[lastFlagsAt] < part.flag(), "parts follow their key, in order");
+            appends.array()[lastFlagsAt] |= (byte) part.flag();
+            appends.sized(source, at, length);
         }
 
         void add(ControlRecord record) {
@@ -70,6 +81,7 @@ public final class PrivateSection {
         private long firstPosition;
 
         private long lastPosition;
+        private int flags;
 
         Keys(ByteRange section, long firstOfBatch) {
             this.section = section.array();
@@ -85,7 +97,26 @@ public final class PrivateSection {
                 int length = in.varint();
                 int at = in.take(length);
                 if (firstPosition == position) visitor.key(position, lastPosition, section, at, length);
+                skipParts(AppendPart.ALL_FLAGS);
             }
+        }
+
+        /** Instead of any other walk. */
+        void visitAll(AppendPart part, AppendPart.Visitor visitor) {
+            int earlier = AppendPart.ALL_FLAGS & (part.flag() - 1);
+            for (; firstPosition != Long.MAX_VALUE; advance()) {
+                in.take(in.varint());
+                skipParts(earlier);
+                if ((flags & part.flag()) != 0) {
+                    int length = in.varint();
+                    visitor.part(firstPosition, lastPosition, section, in.take(length), length);
+                }
+                skipParts(AppendPart.ALL_FLAGS - earlier - part.flag());
+            }
+        }
+
+        private void skipParts(int among) {
+            for (int left = Integer.bitCount(flags & among); left > 0; left--) in.take(in.varint());
         }
 
         private void advance() {
@@ -93,9 +124,10 @@ public final class PrivateSection {
                 firstPosition = Long.MAX_VALUE;
                 return;
             }
-            int flags = in.varint();
-            if ((flags & ~SKIPS_EVENTS) != 0) throw new MalformedBatchException("an append has an unknown part");
-            firstPosition = lastPosition + 1 + (flags == 0 ? 0 : in.varint());
+            flags = in.varint();
+            if ((flags & ~(SKIPS_EVENTS | AppendPart.ALL_FLAGS)) != 0)
+                throw new MalformedBatchException("an append has an unknown part");
+            firstPosition = lastPosition + 1 + ((flags & SKIPS_EVENTS) == 0 ? 0 : in.varint());
             lastPosition = firstPosition + in.varint() - 1;
         }
     }

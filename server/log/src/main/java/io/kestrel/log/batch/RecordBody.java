@@ -78,6 +78,11 @@ final class RecordBody implements BatchBody {
     }
 
     @Override
+    public void forEachPart(AppendPart part, AppendPart.Visitor visitor) {
+        // These formats have none.
+    }
+
+    @Override
     public void forEachControlRecord(Consumer<ControlRecord> action) {
         ControlCodec.forEach(bytes, endOfEvents, action);
     }
