@@ -123,6 +123,8 @@ public final class MemoryStore implements EventStore, Administration {
         }
     }
 
+    volatile boolean isUpgraded = true;
+
     @Override
     public CompletableFuture<List<AppendResult>> append(FlatGroup flat, Caller caller) {
         Group group = decode(flat);
@@ -221,7 +223,7 @@ public final class MemoryStore implements EventStore, Administration {
 
     @Override
     public PingResponse ping() {
-        return new PingResponse(SELF.id(), ready, leader.equals(SELF), 3);
+        return new PingResponse(SELF.id(), ready, leader.equals(SELF), 3, false, isUpgraded);
     }
 
     @Override

@@ -42,6 +42,7 @@ import io.kestrel.node.tree.ReplicaFile;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.CallCounters;
 import io.kestrel.node.watch.ClockSkewMonitor;
+import io.kestrel.node.watch.ServingWatch;
 import io.kestrel.node.watch.StatusCollector;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Workers;
@@ -198,6 +199,7 @@ final class NodeRuntime implements AutoCloseable {
                 incidents,
                 cause instanceof Restart.SegmentsCopied copied ? copied.index() : null,
                 (segments, index) -> restart.accept(new Restart.SegmentsCopied(segments, index, null))));
+        ServingWatch serving = own(new ServingWatch(state, consensus, readIndex, config.onFatal()));
         CallCounters traffic = new CallCounters();
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
         store = new NodeStore(
@@ -221,6 +223,7 @@ final class NodeRuntime implements AutoCloseable {
                         guard,
                         cuts,
                         disk,
+                        serving,
                         clock,
                         clockSkew),
                 traffic,
@@ -245,6 +248,7 @@ final class NodeRuntime implements AutoCloseable {
         if (guard != null) guard.start();
         if (archiver != null) archiver.start();
         disk.start();
+        serving.start();
     }
 
     NodeStore store() {

@@ -4,6 +4,7 @@ import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -23,6 +24,7 @@ import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.CallCounters;
 import io.kestrel.node.watch.ClockSkewMonitor;
+import io.kestrel.node.watch.ServingWatch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +49,7 @@ record StatusReport(
         @Nullable LossGuard guard,
         CutSuffixes cuts,
         DiskUpkeep disk,
+        ServingWatch serving,
         ClusterClock clock,
         ClockSkewMonitor clockSkew) {
     NodeStatus current() {
@@ -71,16 +74,25 @@ record StatusReport(
 
     PingResponse ping() {
         return new PingResponse(
-                id, state.readiness().isReady(), consensus.role() == NodeStatus.Role.LEADER, consensus.term());
+                id,
+                state.readiness().isReady(),
+                consensus.role() == NodeStatus.Role.LEADER,
+                consensus.term(),
+                serving.isCutOff(),
+                consensus.writableFormat() >= EntryFormat.CHAINED_ENTRIES);
     }
 
     private @Nullable String waitingFor(boolean ready) {
         if (verdict.provesALoss()) return verdict.waitingFor();
         if (healing.whyItKeepsItsLog() instanceof String reason) return reason;
+        if (state.readiness().diskFault() instanceof String fault && consensus.leader() != null) return fault;
         if (consensus.waitingFor() instanceof String reason)
             return guard != null && guard.whyOthersMayWait() instanceof String more ? reason + ' ' + more : reason;
         if (healing.waitingFor() instanceof String reason) return reason;
         if (!verdict.allowsServing()) return ArchiveMessages.COMPARING;
+        if (state.readiness().diskFault() instanceof String fault) return fault;
+        if (state.indexer().writeFailure() instanceof String failure) return failure;
+        if (state.indexer().isDisputed()) return "it is auditing its index, which differed from another voter's.";
         if (state.indexer().isAuditing()) return "it is auditing its index, as it does once after an upgrade.";
         if (!ready) return "it is indexing its log.";
         return state.log().hasRoom() ? null : "its disk is full; free some space, and it carries on by itself";
@@ -98,7 +110,7 @@ record StatusReport(
         List<String> warnings = new ArrayList<>(consensus.warnings());
         clock.warning().ifPresent(warnings::add);
         clockSkew.warning().ifPresent(warnings::add);
-        disk.warning().ifPresent(warnings::add);
+        warnings.addAll(disk.warnings());
         // Until then a node does not look at the archive.
         if (archive != null && state.readiness().hasSoundLog()) {
             warnings.addAll(archive.warnings());

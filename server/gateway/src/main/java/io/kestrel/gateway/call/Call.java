@@ -171,6 +171,10 @@ public final class Call {
         return admission.store().status();
     }
 
+    boolean isClusterUpgraded() {
+        return admission.store().ping().isUpgraded();
+    }
+
     public @Nullable UUID history() {
         return admission.store().history();
     }

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
-/** {@code grpc.health.v1.Health}, for load balancers: a node is serving while it is ready, whatever service is named. */
+/** {@code grpc.health.v1.Health}, for load balancers: a node is serving while it is ready and has a leader, whatever service is named. */
 final class HealthService {
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
 
@@ -29,7 +29,7 @@ final class HealthService {
 
     private HealthCheckResponse now() {
         return HealthCheckResponse.newBuilder()
-                .setStatus(store.ping().ready() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING)
+                .setStatus(store.ping().servesEveryCall() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING)
                 .build();
     }
 

@@ -18,7 +18,7 @@ final class ProbeRoutes {
                 probe(
                         READY,
                         (_, _, response) -> response.empty(
-                                store.ping().ready()
+                                store.ping().servesEveryCall()
                                         ? HttpResponseStatus.OK
                                         : HttpResponseStatus.SERVICE_UNAVAILABLE)));
     }

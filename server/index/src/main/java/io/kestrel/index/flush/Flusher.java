@@ -61,7 +61,7 @@ public final class Flusher {
             Thread.ofPlatform().name("index-flush").daemon().unstarted(this::run);
 
     private boolean ingestInDoubt;
-    private boolean failing;
+    private volatile @Nullable IOException lastFailure;
     private long nextSweepNanos = System.nanoTime();
     private volatile boolean settling;
     private volatile boolean sweepsWait;
@@ -101,6 +101,11 @@ public final class Flusher {
         sweepsWait = wait;
     }
 
+    /** Null unless its last attempt to save has failed, and it will try again. */
+    public @Nullable IOException lastFailure() {
+        return lastFailure;
+    }
+
     private void run() {
         var random = new SplittableRandom();
         while (!stopping && database.damage() == null && !failure.isDone()) {
@@ -112,7 +117,7 @@ public final class Flusher {
                 continue;
             }
             giveWayToCompaction();
-            if (!stopping && !flushOne(random)) pause(failing ? RETRY_WAIT : SHORT_WAIT);
+            if (!stopping && !flushOne(random)) pause(lastFailure != null ? RETRY_WAIT : SHORT_WAIT);
         }
     }
 
@@ -213,8 +218,8 @@ public final class Flusher {
     private boolean save(Saving saving) {
         try {
             if (failure.isDone() || !saving.run()) return false;
-            if (failing) LOG.info("The index in {} is being saved again.", database.folder());
-            failing = false;
+            if (lastFailure != null) LOG.info("The index in {} is being saved again.", database.folder());
+            lastFailure = null;
             return true;
         } catch (RocksDBException e) {
             onFailedSave(RocksErrors.asIoFailure(e));
@@ -232,9 +237,9 @@ public final class Flusher {
 
     private void onFailedSave(UncheckedIOException e) {
         if (stopIfTheDiskHasFailed(e)) return;
-        if (!failing)
+        if (lastFailure == null)
             LOG.warn("Cannot save the index in {}, and will keep trying: {}", database.folder(), e.getMessage());
-        failing = true;
+        lastFailure = e.getCause();
     }
 
     /**

@@ -7,16 +7,18 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * An empty file which says that an index began empty or has passed an audit, and that each file was checked that has been written
- * since. Its loss costs one audit.
+ * since. Its loss costs one audit. Another takes its place while the index is disputed.
  */
 public final class CheckedMark {
     private static final String NAME = "checked";
+    private static final String DISPUTED = "disputed";
     /** In the settings that RocksDB saves whenever it is opened for writing. No earlier release has it. */
     private static final String CHECKS_ITS_FILES = "detect_filter_construct_corruption=true";
 
@@ -28,11 +30,31 @@ public final class CheckedMark {
         return Files.exists(folder.resolve(NAME));
     }
 
+    public static boolean isDisputedIn(Path folder) {
+        return Files.exists(folder.resolve(DISPUTED));
+    }
+
+    /** It renames the mark, which needs no room. */
+    public static void disputeIn(Path folder) {
+        try {
+            if (isIn(folder))
+                Files.move(folder.resolve(NAME), folder.resolve(DISPUTED), StandardCopyOption.ATOMIC_MOVE);
+            else if (Files.isDirectory(folder))
+                Disk.openForWriting(folder.resolve(DISPUTED)).close();
+            else return;
+            AuditPlace.dropFrom(folder);
+            Disk.syncDirectory(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Unless there is a shortage. */
     public static void putIn(Path folder) {
         try {
             Disk.openForWriting(folder.resolve(NAME)).close();
             Disk.syncFile(folder.resolve(NAME));
+            Disk.deleteTree(folder.resolve(DISPUTED));
             AuditPlace.dropFrom(folder);
             Disk.syncDirectory(folder);
         } catch (IOException e) {

@@ -83,7 +83,7 @@ final class Uplink implements AutoCloseable {
 
         if (!appends.isEmpty()) {
             var shipment = new Shipment(consensus, network, upstream.peerAddress(), term, salt, appends);
-            shipment.send(new Bundle(network.self().id(), salt + indexed.generation(), requests));
+            shipment.send(new Bundle(network.self().id(), salt + indexed.replacements(), requests));
             deadlines.watch(shipment);
         }
         return bytes >= BUNDLE_BYTES

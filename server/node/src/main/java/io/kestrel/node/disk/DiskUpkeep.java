@@ -8,29 +8,36 @@ import io.kestrel.node.work.Loop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a node's {@link LogCompression} and {@link DiskForecast}. */
+/** Runs a node's {@link LogCompression} and {@link DiskForecast}, and looks at the room for the small files, which may be on another volume. */
 public final class DiskUpkeep implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskUpkeep.class);
     private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Far more than the small files take. */
+    private static final long FULL_BELOW_BYTES = 64 << 10;
+
     private final Path logFolder;
+    private final Path folder;
     private final DiskForecast forecast = new DiskForecast();
     private final LogCompression compression;
     private final boolean compresses;
     private final Loop sampling;
     private final Loop compressing;
+    private volatile boolean isFolderFull;
     private volatile boolean stopping;
 
     /** @param beingCopied whether another node is copying this one's segments, which must then stay as they were listed */
     public DiskUpkeep(NodeConfig config, LocalState state, Consensus consensus, BooleanSupplier beingCopied) {
         logFolder = config.folder().resolve("log");
+        folder = config.folder();
         compresses = config.size().log().compression().enabled();
         compression = new LogCompression(
                 config,
@@ -50,8 +57,12 @@ public final class DiskUpkeep implements AutoCloseable {
         if (compresses) compressing.start();
     }
 
-    public Optional<String> warning() {
-        return forecast.warning();
+    public List<String> warnings() {
+        List<String> warnings = new ArrayList<>();
+        forecast.warning().ifPresent(warnings::add);
+        if (isFolderFull)
+            warnings.add("the disk of " + folder + " is full, so it may store no vote or checkpoint; free some space");
+        return warnings;
     }
 
     public Map<String, Object> spaceDetails() {
@@ -74,6 +85,8 @@ public final class DiskUpkeep implements AutoCloseable {
             DiskSpace space = DiskSpace.of(Files.getFileStore(logFolder));
             forecast.add(System.nanoTime(), space.freeBytes(), space.totalBytes());
             if (forecast.isShortOfSpace()) compressing.wake();
+            isFolderFull = space.freeBytes() >= FULL_BELOW_BYTES
+                    && DiskSpace.of(Files.getFileStore(folder)).freeBytes() < FULL_BELOW_BYTES;
         } catch (IOException e) {
             LOG.debug("Cannot tell how much room {} has", logFolder, e);
         }

@@ -4,6 +4,7 @@ import io.kestrel.index.ContentScan;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.memtable.LogDigest;
+import io.kestrel.index.tags.TagAudit;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.LargeEntryLock;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * Audits an index that is not {@linkplain EventIndex#isChecked checked}, before anything is answered from it. The digest that it
  * stores was taken from the batches, so the log is read only if there is none. The reading of the index goes on where it was
  * after a restart. For the indexer's thread.
+ *
+ * <p>A disputed index may be wrong anywhere, so it is held against the log in any case, and its filter of keys and its tag
+ * summaries against its postings.
  */
 final class FirstAudit implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FirstAudit.class);
@@ -30,11 +34,14 @@ final class FirstAudit implements AutoCloseable {
     private final AppliedBatches batches;
     private final LogDigest digest = new LogDigest();
     private final AtomicLong bytesRead = new AtomicLong();
+    private final boolean isDisputed;
     private ChainHead digested;
+    private @Nullable TagAudit summaries;
     private long savedNanos = System.nanoTime();
 
     /** The applied log must hold the index's head. */
-    FirstAudit(EventIndex index, AppliedLog applied, ChainHead origin) {
+    FirstAudit(EventIndex index, AppliedLog applied, ChainHead origin, boolean isDisputed) {
+        this.isDisputed = isDisputed;
         this.index = index;
         batches = new AppliedBatches(applied, origin);
         digested = origin;
@@ -67,8 +74,12 @@ final class FirstAudit implements AutoCloseable {
             }
             return false;
         }
-        if (contents != null && !contents.hasStoredDigest())
+        if (summaries != null) {
+            bytesRead.addAndGet(summaries.step());
+            if (!summaries.isOver()) return false;
+        } else if (contents != null && (isDisputed || !contents.hasStoredDigest())) {
             return LargeEntryLock.holding(() -> stepThroughLog(contents));
+        }
         index.markChecked();
         return true;
     }
@@ -76,8 +87,9 @@ final class FirstAudit implements AutoCloseable {
     private boolean stepThroughLog(ContentScan scanned) {
         if (digested.equals(scanned.head())) {
             scanned.requireDigest(digest.value());
-            index.markChecked();
-            return true;
+            if (isDisputed) summaries = index.summaries().audit();
+            else index.markChecked();
+            return !isDisputed;
         }
         try {
             if (batches.next() instanceof Batch batch) {
@@ -87,6 +99,7 @@ final class FirstAudit implements AutoCloseable {
             }
             return false;
         } catch (DamagedLogException damage) {
+            if (isDisputed) throw damage;
             // Nobody may have a copy, and then no other index could be made either.
             LOG.warn("The index is used without an audit, since the log is damaged: {}", damage.getMessage());
             return true;
@@ -96,5 +109,6 @@ final class FirstAudit implements AutoCloseable {
     @Override
     public void close() {
         if (contents != null) contents.close();
+        if (summaries != null) summaries.close();
     }
 }

@@ -3,6 +3,7 @@ package io.kestrel.node.state;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
@@ -26,6 +27,7 @@ public final class IndexedLog {
             new PriorityQueue<>(Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::timestampMillis));
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final AtomicInteger generation = new AtomicInteger();
+    private final AtomicInteger replacements = new AtomicInteger();
     private int tidyAtSize;
     private volatile @Nullable IndexView view;
     private volatile ChainHead head = new ChainHead(0, ChainHash.ZERO, Long.MIN_VALUE);
@@ -109,12 +111,33 @@ public final class IndexedLog {
             waking.execute(() -> reached.forEach(waiter -> waiter.reached().complete(newest)));
     }
 
-    /** Changes whenever the index is replaced. What was counted in the old one may be why. */
+    /** Changes whenever the index is closed. What was counted in the old one may be why. */
     public int generation() {
         return generation.get();
     }
 
+    /** Like {@link #generation}, except that it stays the same when the index is closed for an audit. */
+    public int replacements() {
+        return replacements.get();
+    }
+
+    /** Those who wait would do better on another node. */
+    public void refuseWaiters(UnavailableException why) {
+        List<Waiter> refused;
+        synchronized (waiters) {
+            refused = List.copyOf(waiters);
+            waiters.clear();
+        }
+        if (!refused.isEmpty())
+            waking.execute(() -> refused.forEach(waiter -> waiter.reached().completeExceptionally(why)));
+    }
+
     void withdraw() {
+        withdrawForAudit();
+        replacements.incrementAndGet();
+    }
+
+    void withdrawForAudit() {
         view = null;
         generation.incrementAndGet();
     }

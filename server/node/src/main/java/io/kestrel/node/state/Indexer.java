@@ -4,6 +4,7 @@ import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.SyncedLog;
+import io.kestrel.index.rocks.CheckedMark;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.Disk;
@@ -12,6 +13,7 @@ import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.Member;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Loop;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,7 +66,11 @@ public final class Indexer implements AutoCloseable {
     private volatile boolean held;
     private volatile boolean awaitsCopy;
     private volatile @Nullable FirstAudit audit;
-    private boolean awaitsRoom;
+    private volatile boolean awaitsRoom;
+    private volatile boolean isDisputed;
+
+    /** Set from a dispute until the disk has it. */
+    private volatile @Nullable CompletableFuture<Boolean> newDispute;
 
     /** Null until the index has been found to end on a batch of this log. */
     private @Nullable BatchPrefetcher feed;
@@ -112,6 +118,30 @@ public final class Indexer implements AutoCloseable {
     public void rebuild(String reason) {
         rebuildReason.compareAndSet(null, reason);
         loop.signal();
+    }
+
+    /**
+     * From now on the index answers nothing, even after a restart, until it has been opened again and has passed an audit. Opening it
+     * again drops what it holds in memory, which no audit covers. Completes once the disk has that.
+     */
+    public synchronized CompletableFuture<Boolean> dispute() {
+        CompletableFuture<Boolean> noted = Objects.requireNonNullElseGet(newDispute, CompletableFuture::new);
+        newDispute = noted;
+        indexed.withdrawForAudit();
+        loop.wake();
+        return noted;
+    }
+
+    public boolean isDisputed() {
+        return newDispute != null || isDisputed;
+    }
+
+    /** For an operator. Null unless the index's last attempt to write has failed. */
+    public @Nullable String writeFailure() {
+        IOException cause = index instanceof EventIndex open ? open.flusher().lastFailure() : null;
+        if (awaitsRoom || (cause != null && Disk.isFull(cause)))
+            return "the disk of " + folder + " is full; free some space, and it carries on by itself.";
+        return cause == null ? null : "it cannot write in " + folder + ": " + cause.getMessage();
     }
 
     /** Stops feeding the index, or goes on. Whatever is safe with a lagging index is safe with this. */
@@ -165,6 +195,7 @@ public final class Indexer implements AutoCloseable {
 
     private long turn() {
         try {
+            if (newDispute instanceof CompletableFuture<Boolean> noted) closeForAudit(noted);
             if (rebuildReason.get() instanceof String reason) discard(reason);
             if (replacement.getAndSet(null) instanceof Replacement next) replace(next);
             return held || awaitsCopy ? Loop.UNTIL_SIGNALLED : follow(open());
@@ -188,6 +219,7 @@ public final class Indexer implements AutoCloseable {
             open = EventIndex.open(folder, options, SyncedLog.endingAt(applied::durableHead), origin);
             open.staggerBy(flushPhase);
             open.failure().thenAccept(onFatal);
+            isDisputed = !open.isChecked() && CheckedMark.isDisputedIn(folder);
             index = open;
             awaitsRoom = false;
         }
@@ -220,12 +252,37 @@ public final class Indexer implements AutoCloseable {
         var batches = new AppliedBatches(applied, open.head());
         // What is read ahead would be held out of turn.
         feed = new BatchPrefetcher(batches::next, () -> !LargeEntryLock.IS_NEEDED && batches.isFarBehind(), reader);
-        indexed.publish(open.view());
+        isDisputed = false;
+        publish(open);
+    }
+
+    private synchronized void publish(EventIndex open) {
+        if (newDispute == null) indexed.publish(open.view());
+    }
+
+    private void closeForAudit(CompletableFuture<Boolean> noted) {
+        if (!isDisputed) {
+            try {
+                CheckedMark.disputeIn(folder);
+            } finally {
+                closeIndex();
+            }
+            isDisputed = true;
+        }
+        synchronized (this) {
+            newDispute = null;
+        }
+        noted.complete(true);
     }
 
     private long beginAudit(EventIndex open) {
-        LOG.info("The index in {} has not been checked, as after an upgrade. It is audited before it answers.", folder);
-        return unlessShort(() -> audit = new FirstAudit(open, applied, origin));
+        // The audit passes over a filter that is not in memory.
+        if (isDisputed && open.keyFilter().isLoading()) return AWAIT_REPLAY_NANOS;
+        LOG.info(
+                "The index in {} {}. It is audited before it answers.",
+                folder,
+                isDisputed ? "has differed from another voter's" : "has not been checked, as after an upgrade");
+        return unlessShort(() -> audit = new FirstAudit(open, applied, origin, isDisputed));
     }
 
     private long goOnWith(FirstAudit begun, EventIndex open) {
@@ -260,12 +317,13 @@ public final class Indexer implements AutoCloseable {
         if (batch == null) return Loop.UNTIL_SIGNALLED;
         do withinBatch = !open.addSlice(batch);
         while (withinBatch && open.hasRoom());
-        if (!withinBatch) indexed.publish(open.view());
+        if (!withinBatch) publish(open);
         return Loop.AGAIN;
     }
 
     private void discard(String reason) {
         LOG.warn("Rebuilding the index from the log, because {}. This node serves nothing until that is done.", reason);
+        indexed.withdraw();
         closeIndex();
         EventIndex.setAside(folder);
         rebuilds.incrementAndGet();
@@ -276,6 +334,7 @@ public final class Indexer implements AutoCloseable {
         boolean gains = !(index instanceof EventIndex open) || open.head().isBefore(next.head);
         try {
             if (!gains) return;
+            indexed.withdraw();
             closeIndex();
             EventIndex.replace(folder, next.copy);
             LOG.info("The copied index is in use. It reaches position {}.", next.head.position());
@@ -287,7 +346,6 @@ public final class Indexer implements AutoCloseable {
 
     private void closeIndex() {
         endAudit();
-        indexed.withdraw();
         if (index instanceof EventIndex open) open.close();
         index = null;
         feed = null;

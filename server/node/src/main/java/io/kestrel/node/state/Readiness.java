@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * an entry committed since it started, and index everything before that entry.
  *
  * <p>That makes its answers right. But the log has grown while it caught up, so it also waits until it has once been near
- * the head: until then, each fresh read that a client sent it would wait for seconds.
+ * the head: until then, each fresh read that a client sent it would wait for seconds. For the same reason it is not ready while its
+ * disk holds it back.
  */
 public final class Readiness {
     private static final long NEAR_ENTRIES = 128;
@@ -30,6 +31,7 @@ public final class Readiness {
     private volatile @Nullable ChainHead mustReach;
     private volatile boolean hasBeenNear;
     private volatile boolean stopping;
+    private volatile @Nullable String diskFault;
 
     public Readiness(
             BooleanSupplier confirmed,
@@ -49,8 +51,18 @@ public final class Readiness {
         return !stopping && confirmed.getAsBoolean() && chainAgreed.getAsBoolean();
     }
 
+    /** Null unless its disk keeps this node from serving. */
+    public @Nullable String diskFault() {
+        return diskFault;
+    }
+
+    public void setDiskFault(@Nullable String fault) {
+        diskFault = fault;
+        if (fault != null) indexed.refuseWaiters(refusal());
+    }
+
     public boolean isReady() {
-        if (!hasSoundLog()) return false;
+        if (diskFault != null || !hasSoundLog()) return false;
         if (mustReach == null) mustReach = applied.head();
         if (!(indexed.current() instanceof IndexView view) || view.end().chain().isBefore(mustReach)) return false;
         if (!hasBeenNear
