@@ -1,5 +1,6 @@
 package io.kestrel.model;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 
@@ -17,12 +18,24 @@ public record Append(
         List<Limit> limits,
         String key,
         boolean wantsMissed,
-        boolean neverSent) {
+        boolean neverSent,
+        AppendExtras extras) {
     public Append {
         events = List.copyOf(events);
         Objects.requireNonNull(condition, "condition");
         limits = List.copyOf(limits);
         Objects.requireNonNull(key, "key");
+        Objects.requireNonNull(extras, "extras");
+    }
+
+    public Append(
+            List<Event> events,
+            Condition condition,
+            List<Limit> limits,
+            String key,
+            boolean wantsMissed,
+            boolean neverSent) {
+        this(events, condition, limits, key, wantsMissed, neverSent, AppendExtras.NONE);
     }
 
     public Append(List<Event> events, Condition condition, String key, boolean wantsMissed) {
@@ -51,7 +64,7 @@ public record Append(
     public Append onlyIf(Condition more) {
         Condition both =
                 condition.clauses().isEmpty() ? more : new Condition(Lists.concat(condition.clauses(), more.clauses()));
-        return new Append(events, both, limits, key, wantsMissed, neverSent);
+        return new Append(events, both, limits, key, wantsMissed, neverSent, extras);
     }
 
     /** Adds to the limits that it has already. */
@@ -60,18 +73,27 @@ public record Append(
     }
 
     public Append within(List<Limit> more) {
-        return new Append(events, condition, Lists.concat(limits, more), key, wantsMissed, neverSent);
+        return new Append(events, condition, Lists.concat(limits, more), key, wantsMissed, neverSent, extras);
+    }
+
+    /** It is Declined if its timestamp would be later. */
+    public Append notAfter(Instant deadline) {
+        return with(extras.withNotAfter(deadline));
+    }
+
+    public Append with(AppendExtras newExtras) {
+        return new Append(events, condition, limits, key, wantsMissed, neverSent, newExtras);
     }
 
     public Append withKey(String newKey) {
-        return new Append(events, condition, limits, newKey, wantsMissed, false);
+        return new Append(events, condition, limits, newKey, wantsMissed, false, extras);
     }
 
     public Append askingForMissed() {
-        return new Append(events, condition, limits, key, true, neverSent);
+        return new Append(events, condition, limits, key, true, neverSent, extras);
     }
 
     public Append withNeverSent(boolean mark) {
-        return new Append(events, condition, limits, key, wantsMissed, mark);
+        return new Append(events, condition, limits, key, wantsMissed, mark, extras);
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.model;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public sealed interface AppendResult {
 
         /** The tag whose balance stood in the way, or empty. */
         public String tag() {
+            if (reason instanceof MissingAmount missing) return missing.tag();
             return reason instanceof BrokenRule rule
                     ? rule.tag()
                     : reason instanceof BrokenLimit limit ? limit.tag() : "";
@@ -36,17 +38,26 @@ public sealed interface AppendResult {
         /** A sentence for people. */
         public String explanation() {
             if (reason instanceof BrokenRule rule)
-                return "rule '%s' keeps the balance of %s between 0 and %d, and it was %d at position %s"
-                        .formatted(rule.rule(), rule.tag(), rule.atMost(), rule.balance(), position);
+                return "rule '%s' keeps the balance of %s %s, and it was %d at position %s"
+                        .formatted(rule.rule(), rule.tag(), range(rule.atMost()), rule.balance(), position);
             if (reason instanceof BrokenLimit limit)
-                return "limit %d keeps %s between 0 and %d, and it was %d at position %s"
+                return "limit %d keeps %s %s, and it was %d at position %s"
                         .formatted(
                                 limit.limit(),
                                 limit.tag().isEmpty() ? "its balance" : "the balance of " + limit.tag(),
-                                limit.atMost(),
+                                range(limit.atMost()),
                                 limit.balance(),
                                 position);
+            if (reason instanceof MissingAmount missing)
+                return "rule '%s' sums amounts, and an event has none for %s".formatted(missing.rule(), missing.tag());
+            if (reason instanceof PastDeadline late)
+                return "its deadline was %s, and its timestamp would have been %s"
+                        .formatted(late.notAfter(), late.timestamp());
             return "the key was abandoned at position " + position;
+        }
+
+        private static String range(long atMost) {
+            return atMost == Limit.UNBOUNDED ? "at 0 or more" : "between 0 and " + atMost;
         }
     }
 
@@ -74,7 +85,10 @@ public sealed interface AppendResult {
         }
     }
 
-    /** Why an append is declined. A balance is the one that the append found, without its own events. */
+    /**
+     * Why an append is declined. A balance is the one that the append found, without its own events. A sum beyond 64 bits is
+     * shown as the nearest that fits.
+     */
     sealed interface Reason {}
 
     /**
@@ -84,6 +98,12 @@ public sealed interface AppendResult {
     record BrokenLimit(int limit, String tag, long balance, long atMost) implements Reason {}
 
     record BrokenRule(String rule, String tag, long balance, long atMost) implements Reason {}
+
+    /** The rule sums amounts, and an event that it applies to has none for the tag. */
+    record MissingAmount(String rule, String tag) implements Reason {}
+
+    /** @param timestamp the one that the append would have had */
+    record PastDeadline(Instant notAfter, Instant timestamp) implements Reason {}
 
     /** The key was closed on request, before anything had committed with it. */
     record Abandoned() implements Reason {}

@@ -1,5 +1,6 @@
 package io.kestrel.model;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -8,9 +9,18 @@ import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Something that happened. Its type and tags are what queries see; they are compared byte for byte. */
+/**
+ * Something that happened. Its type and tags are what queries see; they are compared byte for byte.
+ *
+ * @param amounts for some of its tags, a whole number that limits, rules and reads can sum
+ */
 public record Event(
-        String type, List<String> tags, Data data, @Nullable UUID id, Map<String, String> metadata) {
+        String type,
+        List<String> tags,
+        Data data,
+        @Nullable UUID id,
+        Map<String, String> metadata,
+        Map<String, Long> amounts) {
     /** The W3C's names. They describe an attempt and not what happened, so each retry may have new values. */
     private static final Set<String> TRACE_CONTEXT = Set.of("traceparent", "tracestate", "baggage");
 
@@ -20,6 +30,11 @@ public record Event(
         Objects.requireNonNull(data, "data");
         tags = Names.distinct(tags);
         metadata = Map.copyOf(metadata);
+        amounts = Map.copyOf(amounts);
+    }
+
+    public Event(String type, List<String> tags, Data data, @Nullable UUID id, Map<String, String> metadata) {
+        this(type, tags, data, id, metadata, Map.of());
     }
 
     public static Event of(String type, String... tags) {
@@ -31,7 +46,7 @@ public record Event(
     }
 
     public Event withData(Data newData) {
-        return new Event(type, tags, newData, id, metadata);
+        return new Event(type, tags, newData, id, metadata, amounts);
     }
 
     public Event withData(String text) {
@@ -39,11 +54,23 @@ public record Event(
     }
 
     public Event withId(UUID newId) {
-        return new Event(type, tags, data, newId, metadata);
+        return new Event(type, tags, data, newId, metadata, amounts);
     }
 
     public Event withMetadata(Map<String, String> newMetadata) {
-        return new Event(type, tags, data, id, newMetadata);
+        return new Event(type, tags, data, id, newMetadata, amounts);
+    }
+
+    /** Gives one of its own tags an amount, from 0 to {@link Amounts#MOST}. */
+    public Event withAmount(String tag, long amount) {
+        if (amounts.isEmpty()) return withAmounts(Map.of(tag, amount));
+        Map<String, Long> all = new HashMap<>(amounts);
+        all.put(tag, amount);
+        return withAmounts(all);
+    }
+
+    public Event withAmounts(Map<String, Long> newAmounts) {
+        return new Event(type, tags, data, id, metadata, newAmounts);
     }
 
     /**
@@ -56,6 +83,7 @@ public record Event(
                 && tags.containsAll(other.tags)
                 && data.equals(other.data)
                 && Objects.equals(id, other.id)
+                && amounts.equals(other.amounts)
                 && hasMetadataOf(other)
                 && other.hasMetadataOf(this);
     }

@@ -10,14 +10,22 @@ import java.util.Objects;
  * no conflict.
  *
  * @param returned unlike other queries, it matches nothing if it has no items
+ * @param sum whether it sums the events' amounts in place of counting them. Both queries then name one and the same tag.
  */
-public record Limit(Query taken, Query returned, long atMost) {
+public record Limit(Query taken, Query returned, long atMost, boolean sum) {
+    /** As an {@code atMost}, it allows a sum of any size. */
+    public static final long UNBOUNDED = Long.MAX_VALUE;
+
     private static final Query NOTHING = new Query(List.of());
 
     public Limit {
         Objects.requireNonNull(taken, "taken");
         Objects.requireNonNull(returned, "returned");
         if (atMost < 0) throw InvalidRequestException.malformed("atMost", "must be 0 or more, but is " + atMost);
+    }
+
+    public Limit(Query taken, Query returned, long atMost) {
+        this(taken, returned, atMost, false);
     }
 
     /** A limit on something that never comes back. */
@@ -27,7 +35,12 @@ public record Limit(Query taken, Query returned, long atMost) {
 
     /** The same limit, with each event that matches {@code more} giving one unit back, beside any that did already. */
     public Limit less(Query more) {
-        return new Limit(taken, new Query(Lists.concat(returned.items(), more.items())), atMost);
+        return new Limit(taken, new Query(Lists.concat(returned.items(), more.items())), atMost, sum);
+    }
+
+    /** The same limit, on the sum of the amounts that its events give its tag. */
+    public Limit summing() {
+        return new Limit(taken, returned, atMost, true);
     }
 
     public boolean takes(Event event) {

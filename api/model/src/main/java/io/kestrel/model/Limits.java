@@ -99,6 +99,7 @@ public final class Limits {
         validateRuleName(change.name());
         Rule rule = change.rule();
         if (rule == null) return;
+        if (rule.sum()) throw malformed("sum", "is not supported yet");
         nameBytes(rule.isPrefix() ? "tagPrefix" : "tag", rule.tag());
         if (rule.taken().isEmpty()) throw malformed("taken", "is empty; list the event types that take a unit");
         if (rule.taken().size() + rule.returned().size() > RULE_TYPES) {
@@ -134,6 +135,12 @@ public final class Limits {
         }
     }
 
+    /** The same for amounts. */
+    public static void validateAmountCount(int entries) {
+        if (entries > TAGS_PER_EVENT)
+            throw tooLarge("amounts", "has more than " + TAGS_PER_EVENT + " entries; give only the event's tags one");
+    }
+
     /** What a valid event counts towards {@link #APPEND_BYTES}. */
     public static int sizeOf(Event event) {
         int dataBytes = event.data().size();
@@ -147,10 +154,12 @@ public final class Limits {
             throw tooLarge(
                     "tags", "has %d tags; use at most %d".formatted(event.tags().size(), TAGS_PER_EVENT));
         }
+        if (!event.amounts().isEmpty()) throw malformed("amounts", "are not supported yet");
         return dataBytes
                 + nameBytes("type", event.type())
                 + namesBytes("tags", event.tags())
-                + metadataBytes(event.metadata());
+                + metadataBytes(event.metadata())
+                + (event.amounts().isEmpty() ? 0 : Amounts.sizeOf(event));
     }
 
     private void add(Append append) {
@@ -213,6 +222,7 @@ public final class Limits {
         if (!affected)
             throw malformed(
                     "taken", "matches none of this append's events, nor does returned; check the types and tags");
+        if (limit.sum()) Amounts.validate(limit, appended);
     }
 
     private void add(String field, Query query) {

@@ -37,6 +37,8 @@ public record RuleChange(String name, @Nullable Rule rule, String key) {
     public String logKey() {
         List<Object> fields = new ArrayList<>(List.of(key, name));
         if (rule != null) {
+            // No tag is empty, so no rule that counts has these fields.
+            if (rule.sum()) fields.add("");
             fields.addAll(List.of(
                     rule.tag(), rule.isPrefix(), rule.atMost(), rule.taken().size()));
             fields.addAll(rule.taken());

@@ -2,9 +2,33 @@ package io.kestrel.model;
 
 import java.time.Instant;
 import java.util.NoSuchElementException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** A committed event. Timestamps never decrease along the log. */
-public record StoredEvent(Position position, long timestampMillis, Event event) {
+/**
+ * A committed event. Timestamps never decrease along the log.
+ *
+ * @param lastOfAppend no later event of its append matches the query that found it, whatever the read's range, limit and
+ *     direction. It depends on that query, so it is no part of equality.
+ */
+public record StoredEvent(Position position, long timestampMillis, Event event, boolean lastOfAppend) {
+    public StoredEvent(Position position, long timestampMillis, Event event) {
+        this(position, timestampMillis, event, true);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof StoredEvent stored
+                && position.equals(stored.position)
+                && timestampMillis == stored.timestampMillis
+                && event.equals(stored.event);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(position, timestampMillis, event);
+    }
+
     public Instant timestamp() {
         return Instant.ofEpochMilli(timestampMillis);
     }

@@ -4,6 +4,7 @@ import static io.kestrel.model.InvalidRequestException.malformed;
 
 import com.google.protobuf.Message;
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendExtras;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
@@ -26,6 +27,7 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +59,14 @@ public final class FromWire {
                 wire.getKey().isEmpty() ? Keys.next() : wire.getKey(),
                 wire.getWantsMissed(),
                 // The answer shows a key that the node has made, so its Declined must be recorded.
-                wire.getNeverSent() && !wire.getKey().isEmpty());
+                wire.getNeverSent() && !wire.getKey().isEmpty(),
+                extras(wire));
+    }
+
+    private static AppendExtras extras(Wire.Append wire) {
+        AppendExtras extras = AppendExtras.NONE;
+        if (wire.hasNotAfterMillis()) extras = extras.withNotAfter(Instant.ofEpochMilli(wire.getNotAfterMillis()));
+        return extras;
     }
 
     /** The key. */
@@ -97,7 +106,7 @@ public final class FromWire {
                     case BACKWARDS -> Selection.Mode.BACKWARDS;
                     case COUNT -> Selection.Mode.COUNT;
                     case NEWEST -> Selection.Mode.NEWEST;
-                    case UNRECOGNIZED -> throw malformed("mode", "must be FORWARDS, BACKWARDS, COUNT or NEWEST");
+                    case SUM, UNRECOGNIZED -> throw malformed("mode", "must be FORWARDS, BACKWARDS, COUNT or NEWEST");
                 },
                 wire.hasLimit() ? unsigned("limit", wire.getLimit()) : Selection.NO_LIMIT);
     }
@@ -114,7 +123,11 @@ public final class FromWire {
     }
 
     public static StoredEvent storedEvent(Wire.StoredEvent wire) {
-        return new StoredEvent(Position.of(wire.getPosition()), wire.getTimestampMillis(), event(wire.getEvent()));
+        return new StoredEvent(
+                Position.of(wire.getPosition()),
+                wire.getTimestampMillis(),
+                event(wire.getEvent()),
+                !wire.getAppendContinues());
     }
 
     public static AppendResult appendResult(Wire.AppendResult wire) {
@@ -193,6 +206,7 @@ public final class FromWire {
     private static Event newEvent(Wire.Event wire) {
         requireKnownFields(wire);
         Limits.validateMetadataCount(wire.getMetadataCount());
+        Limits.validateAmountCount(wire.getAmountsCount());
         return event(wire);
     }
 
@@ -202,7 +216,8 @@ public final class FromWire {
                 wire.getTagsList(),
                 Data.wrap(wire.getData().toByteArray()),
                 uuid("id", wire.getId()),
-                wire.getMetadataCount() == 0 ? Map.of() : wire.getMetadataMap());
+                wire.getMetadataCount() == 0 ? Map.of() : wire.getMetadataMap(),
+                wire.getAmountsCount() == 0 ? Map.of() : wire.getAmountsMap());
     }
 
     private static Query.Item item(Wire.QueryItem wire) {
@@ -221,15 +236,23 @@ public final class FromWire {
         return new Limit(
                 query("taken", wire.getTaken()),
                 query("returned", wire.getReturned()),
-                unsigned("at_most", wire.getAtMost()));
+                unsigned("at_most", wire.getAtMost()),
+                wire.getSum());
     }
 
     private static AppendResult.Declined declined(Wire.Declined wire) {
         AppendResult.Reason reason = switch (wire.getReasonCase()) {
             case LIMIT ->
                 new AppendResult.BrokenLimit(wire.getLimit(), wire.getTag(), wire.getBalance(), wire.getAtMost());
+            case PAST_DEADLINE ->
+                new AppendResult.PastDeadline(
+                        Instant.ofEpochMilli(wire.getPastDeadline().getNotAfterMillis()),
+                        Instant.ofEpochMilli(wire.getPastDeadline().getTimestampMillis()));
             case RULE ->
-                new AppendResult.BrokenRule(wire.getRule(), wire.getTag(), wire.getBalance(), wire.getAtMost());
+                wire.getMissingAmount()
+                        ? new AppendResult.MissingAmount(wire.getRule(), wire.getTag())
+                        : new AppendResult.BrokenRule(
+                                wire.getRule(), wire.getTag(), wire.getBalance(), wire.getAtMost());
             case ABANDONED, REASON_NOT_SET -> new AppendResult.Abandoned();
         };
         return new AppendResult.Declined(reason, Position.of(wire.getPosition()), wire.getDuplicate());

@@ -4,6 +4,7 @@ import static io.kestrel.model.InvalidRequestException.malformed;
 
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Keys;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
@@ -19,7 +20,8 @@ public final class RuleWire {
                 .setName(rule.name())
                 .addAllTaken(rule.taken())
                 .addAllReturned(rule.returned())
-                .setAtMost(rule.atMost());
+                .setSum(rule.sum());
+        if (rule.hasUpperBound()) wire.setAtMost(rule.atMost());
         return (rule.isPrefix() ? wire.setTagPrefix(rule.tag()) : wire.setTag(rule.tag())).build();
     }
 
@@ -32,7 +34,8 @@ public final class RuleWire {
                 wire.hasTagPrefix(),
                 wire.getTakenList(),
                 wire.getReturnedList(),
-                FromWire.unsigned("at_most", wire.getAtMost()));
+                wire.getSum() && !wire.hasAtMost() ? Limit.UNBOUNDED : FromWire.unsigned("at_most", wire.getAtMost()),
+                wire.getSum());
     }
 
     public static AdminWire.RuleChange toWire(RuleChange change) {

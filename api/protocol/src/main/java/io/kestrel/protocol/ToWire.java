@@ -36,6 +36,7 @@ public final class ToWire {
                 .setData(UnsafeByteOperations.unsafeWrap(event.data().sharedArray()));
         if (event.id() != null) wire.setId(event.id().toString());
         if (!event.metadata().isEmpty()) wire.putAllMetadata(event.metadata());
+        if (!event.amounts().isEmpty()) wire.putAllAmounts(event.amounts());
         return wire.build();
     }
 
@@ -44,6 +45,7 @@ public final class ToWire {
                 .setPosition(stored.position().value())
                 .setTimestampMillis(stored.timestampMillis())
                 .setEvent(event(stored.event()))
+                .setAppendContinues(!stored.lastOfAppend())
                 .build();
     }
 
@@ -68,6 +70,8 @@ public final class ToWire {
         for (Event event : append.events()) wire.addEvents(event(event));
         for (Clause clause : append.condition().clauses()) wire.addCondition(clause(clause));
         for (Limit limit : append.limits()) wire.addLimits(limit(limit));
+        if (append.extras().notAfter() != null)
+            wire.setNotAfterMillis(append.extras().notAfter().toEpochMilli());
         return wire.setNeverSent(append.neverSent()).build();
     }
 
@@ -193,7 +197,10 @@ public final class ToWire {
     }
 
     private static Wire.Limit limit(Limit limit) {
-        var wire = Wire.Limit.newBuilder().setTaken(query(limit.taken())).setAtMost(limit.atMost());
+        var wire = Wire.Limit.newBuilder()
+                .setTaken(query(limit.taken()))
+                .setSum(limit.sum())
+                .setAtMost(limit.atMost());
         if (!limit.returned().items().isEmpty()) wire.setReturned(query(limit.returned()));
         return wire.build();
     }
@@ -212,6 +219,12 @@ public final class ToWire {
                     .setTag(rule.tag())
                     .setBalance(rule.balance())
                     .setAtMost(rule.atMost());
+        } else if (declined.reason() instanceof AppendResult.MissingAmount missing) {
+            wire.setRule(missing.rule()).setTag(missing.tag()).setMissingAmount(true);
+        } else if (declined.reason() instanceof AppendResult.PastDeadline late) {
+            wire.getPastDeadlineBuilder()
+                    .setNotAfterMillis(late.notAfter().toEpochMilli())
+                    .setTimestampMillis(late.timestamp().toEpochMilli());
         } else {
             wire.setAbandoned(true);
         }

@@ -9,10 +9,12 @@ import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.FailedMember;
+import io.kestrel.model.AppendResult.PastDeadline;
 import io.kestrel.model.AppendResult.Reason;
 import io.kestrel.model.Position;
 import io.kestrel.model.RuleSet;
 import io.kestrel.sequencer.flat.FlatGroup;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ public final class Sequencer {
     private final Window window;
     private final RuleActivity activity;
     private RuleSet rules;
+    private long timestampMillis;
 
     /** Continues a log that is committed as far as {@code log} reaches, with nothing in flight. */
     public Sequencer(History log, RuleSet rules, WindowSize size, RuleActivity activity) {
@@ -59,6 +62,11 @@ public final class Sequencer {
     /** The caller records the change in the log, before anything that is admitted afterwards can commit. */
     public void changeRules(RuleSet changed) {
         rules = changed;
+    }
+
+    /** Says which timestamp the next appends will have. Only those with a deadline need it. */
+    public void stampWith(long millis) {
+        timestampMillis = millis;
     }
 
     /** False while the index is too far behind. Appends then wait, because the window may forget nothing. */
@@ -144,6 +152,9 @@ public final class Sequencer {
 
     private @Nullable Reason reasonToDecline(Findings findings, int member) {
         if (findings.group().isAbandon(member)) return new Abandoned();
+        long notAfterMillis = findings.group().notAfter(member);
+        if (timestampMillis > notAfterMillis)
+            return new PastDeadline(Instant.ofEpochMilli(notAfterMillis), Instant.ofEpochMilli(timestampMillis));
         Balances balances = findings.balances(member);
         for (int i = 0; i < balances.size(); i++) {
             Balance balance = balances.get(i);

@@ -54,7 +54,9 @@ final class AppendResultReader {
         return new AppendResult.Committed(Position.of(first), Position.of(last), duplicate);
     }
 
-    private static AppendResult declined(ProtoReader in) throws IOException {
+    /** Null for the rarer reasons. */
+    private static @Nullable AppendResult declined(ProtoReader in) throws IOException {
+        boolean hasOtherFields = false;
         int limit = -1;
         String rule = null;
         String limited = "";
@@ -74,14 +76,17 @@ final class AppendResultReader {
                 case Wire.Declined.AT_MOST_FIELD_NUMBER << 3 | VARINT -> atMost = in.number();
                 case Wire.Declined.POSITION_FIELD_NUMBER << 3 | VARINT -> position = in.number();
                 case Wire.Declined.DUPLICATE_FIELD_NUMBER << 3 | VARINT -> duplicate = in.number() != 0;
-                default -> in.skip(tag);
+                default -> {
+                    in.skip(tag);
+                    hasOtherFields = true;
+                }
             }
         }
         in.leave(outer);
-        AppendResult.Reason reason;
-        if (rule != null) reason = new AppendResult.BrokenRule(rule, limited, balance, atMost);
-        else if (limit >= 0) reason = new AppendResult.BrokenLimit(limit, limited, balance, atMost);
-        else reason = new AppendResult.Abandoned();
+        if (hasOtherFields || (rule == null && limit < 0)) return null;
+        AppendResult.Reason reason = rule != null
+                ? new AppendResult.BrokenRule(rule, limited, balance, atMost)
+                : new AppendResult.BrokenLimit(limit, limited, balance, atMost);
         return new AppendResult.Declined(reason, Position.of(position), duplicate);
     }
 

@@ -27,6 +27,14 @@ final class EventCodec {
         out.bytes(Wire.Event.DATA_FIELD_NUMBER, event.data().sharedArray());
         if (event.id() != null) out.text(Wire.Event.ID_FIELD_NUMBER, event.id().toString());
         if (!event.metadata().isEmpty()) event.metadata().forEach((name, value) -> writeMetadata(out, name, value));
+        if (!event.amounts().isEmpty()) event.amounts().forEach((tag, amount) -> writeAmount(out, tag, amount));
+        out.end(mark);
+    }
+
+    private static void writeAmount(ProtoWriter out, String tag, long amount) {
+        int mark = out.begin(Wire.Event.AMOUNTS_FIELD_NUMBER);
+        out.presentText(ENTRY_KEY, tag);
+        out.presentNumber(ENTRY_VALUE, amount);
         out.end(mark);
     }
 
@@ -47,6 +55,7 @@ final class EventCodec {
         out.number(Wire.StoredEvent.POSITION_FIELD_NUMBER, stored.position().value());
         out.number(Wire.StoredEvent.TIMESTAMP_MILLIS_FIELD_NUMBER, stored.timestampMillis());
         write(out, Wire.StoredEvent.EVENT_FIELD_NUMBER, stored.event());
+        out.flag(Wire.StoredEvent.APPEND_CONTINUES_FIELD_NUMBER, !stored.lastOfAppend());
         out.end(mark);
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.protocol.direct;
 
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendExtras;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
@@ -58,7 +59,14 @@ final class RequestCodec {
         List<Limit> limits = append.limits();
         for (int i = 0; i < limits.size(); i++) write(out, Wire.Append.LIMITS_FIELD_NUMBER, limits.get(i));
         out.flag(Wire.Append.NEVER_SENT_FIELD_NUMBER, append.neverSent());
+        write(out, append.extras());
         out.end(mark);
+    }
+
+    private static void write(ProtoWriter out, AppendExtras extras) {
+        if (extras.notAfter() != null)
+            out.presentNumber(
+                    Wire.Append.NOT_AFTER_MILLIS_FIELD_NUMBER, extras.notAfter().toEpochMilli());
     }
 
     private static void write(ProtoWriter out, int field, Limit limit) {
@@ -66,6 +74,7 @@ final class RequestCodec {
         write(out, Wire.Limit.TAKEN_FIELD_NUMBER, limit.taken());
         if (!limit.returned().items().isEmpty()) write(out, Wire.Limit.RETURNED_FIELD_NUMBER, limit.returned());
         out.number(Wire.Limit.AT_MOST_FIELD_NUMBER, limit.atMost());
+        out.flag(Wire.Limit.SUM_FIELD_NUMBER, limit.sum());
         out.end(mark);
     }
 

@@ -108,7 +108,13 @@ final class GroupDraft implements Facts {
             List<Clause> own = new ArrayList<>(member.condition().clauses());
             own.removeAll(shared);
             trimmed.add(new Append(
-                    member.events(), new Condition(own), member.limits(), member.key(), member.wantsMissed(), false));
+                    member.events(),
+                    new Condition(own),
+                    member.limits(),
+                    member.key(),
+                    member.wantsMissed(),
+                    false,
+                    member.extras()));
         }
         return new Group(new Condition(List.copyOf(shared)), trimmed);
     }

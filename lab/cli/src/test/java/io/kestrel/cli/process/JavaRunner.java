@@ -192,6 +192,8 @@ final class JavaRunner implements Runner {
         return switch (declined.reason()) {
             case AppendResult.BrokenLimit _ -> "limit";
             case AppendResult.BrokenRule _ -> "rule";
+            case AppendResult.MissingAmount _ -> "missingAmount";
+            case AppendResult.PastDeadline _ -> "deadline";
             case AppendResult.Abandoned _ -> "abandoned";
         };
     }

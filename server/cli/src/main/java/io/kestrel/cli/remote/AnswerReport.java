@@ -13,9 +13,13 @@ import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.AppendResult.MissingAmount;
+import io.kestrel.model.AppendResult.PastDeadline;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
+import java.time.Instant;
 
 /** The answer to an append, as a command gives it. */
 record AnswerReport(int exitCode, String text, ObjectNode json) {
@@ -80,8 +84,14 @@ record AnswerReport(int exitCode, String text, ObjectNode json) {
         switch (declined.reason()) {
             case BrokenLimit(int limit, String tag, long balance, long atMost) ->
                 json.put("limit", limit).put("tag", tag).put("balance", balance).put("atMost", atMost);
-            case BrokenRule(String rule, String tag, long balance, long atMost) ->
-                json.put("rule", rule).put("tag", tag).put("balance", balance).put("atMost", atMost);
+            case BrokenRule(String rule, String tag, long balance, long atMost) -> {
+                json.put("rule", rule).put("tag", tag).put("balance", balance);
+                if (atMost != Limit.UNBOUNDED) json.put("atMost", atMost);
+            }
+            case MissingAmount(String rule, String tag) ->
+                json.put("rule", rule).put("tag", tag).put("missingAmount", true);
+            case PastDeadline(Instant notAfter, Instant timestamp) ->
+                json.put("notAfter", notAfter.toString()).put("timestamp", timestamp.toString());
             case Abandoned() -> json.put("abandoned", true);
         }
         return json.put("position", declined.position().value()).put("duplicate", declined.duplicate());

@@ -13,14 +13,18 @@ import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.FailedMember;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Missed;
+import io.kestrel.model.AppendResult.MissingAmount;
+import io.kestrel.model.AppendResult.PastDeadline;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -133,11 +137,14 @@ final class HttpAnswers {
                         .field("tag", tag)
                         .field("balance", balance)
                         .field("atMost", atMost);
-            case BrokenRule(String rule, String tag, long balance, long atMost) ->
-                out.field("rule", rule)
-                        .field("tag", tag)
-                        .field("balance", balance)
-                        .field("atMost", atMost);
+            case BrokenRule(String rule, String tag, long balance, long atMost) -> {
+                out.field("rule", rule).field("tag", tag).field("balance", balance);
+                if (atMost != Limit.UNBOUNDED) out.field("atMost", atMost);
+            }
+            case MissingAmount(String rule, String tag) ->
+                out.field("rule", rule).field("tag", tag).field("missingAmount", true);
+            case PastDeadline(Instant notAfter, Instant timestamp) ->
+                out.field("notAfter", notAfter.toString()).field("timestamp", timestamp.toString());
             case Abandoned() -> out.field("abandoned", true);
         }
         out.field("position", declined.position()).field("duplicate", declined.duplicate());

@@ -11,6 +11,8 @@ import io.kestrel.model.AppendResult.Abandoned;
 import io.kestrel.model.AppendResult.BrokenLimit;
 import io.kestrel.model.AppendResult.BrokenRule;
 import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.AppendResult.MissingAmount;
+import io.kestrel.model.AppendResult.PastDeadline;
 import io.kestrel.model.AppendResult.Reason;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
@@ -18,6 +20,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,9 +30,9 @@ import java.util.function.Consumer;
  * The bytes of {@link ControlRecord}s, one after another. The index stores them in the same form.
  *
  * <pre>
- * record = 1 key position:8 reason | 2 name tag isPrefix atMost:8 takenCount type* returnedCount type* | 3 name
+ * record = 1 key position:8 reason | 2 name tag flags atMost:8 takenCount type* returnedCount type* | 3 name
  *        | 4 due position outcome text | 5 due position dueAgain | 6
- * reason = 0 | 1 limit tag balance:8 atMost:8 | 2 rule tag balance:8 atMost:8
+ * reason = 0 | 1 limit tag balance:8 atMost:8 | 2 rule tag balance:8 atMost:8 | 3 rule tag | 4 notAfter:8 timestamp:8
  * </pre>
  */
 public final class ControlCodec {
@@ -44,6 +47,11 @@ public final class ControlCodec {
     private static final int ABANDONED = 0;
     private static final int BROKEN_LIMIT = 1;
     private static final int BROKEN_RULE = 2;
+    private static final int MISSING_AMOUNT = 3;
+    private static final int PAST_DEADLINE = 4;
+
+    private static final int RULE_IS_ON_PREFIX = 1;
+    private static final int RULE_SUMS = 2;
 
     private static final int TYPICAL_BYTES = 112;
 
@@ -126,7 +134,7 @@ public final class ControlCodec {
                 out.varint(RULE_ADDED);
                 out.text(rule.name());
                 out.text(rule.tag());
-                out.varint(rule.isPrefix() ? 1 : 0);
+                out.varint((rule.isPrefix() ? RULE_IS_ON_PREFIX : 0) | (rule.sum() ? RULE_SUMS : 0));
                 out.fixedLong(rule.atMost());
                 write(out, rule.taken());
                 write(out, rule.returned());
@@ -161,6 +169,16 @@ public final class ControlCodec {
                 out.text(rule.rule());
                 write(out, rule.tag(), rule.balance(), rule.atMost());
             }
+            case MissingAmount(String rule, String tag) -> {
+                out.varint(MISSING_AMOUNT);
+                out.text(rule);
+                out.text(tag);
+            }
+            case PastDeadline(Instant notAfter, Instant timestamp) -> {
+                out.varint(PAST_DEADLINE);
+                out.fixedLong(notAfter.toEpochMilli());
+                out.fixedLong(timestamp.toEpochMilli());
+            }
         }
     }
 
@@ -191,9 +209,11 @@ public final class ControlCodec {
             case RULE_ADDED -> {
                 String name = in.text();
                 String tag = in.text();
-                boolean isPrefix = in.varint() != 0;
+                int flags = in.varint();
+                boolean isPrefix = (flags & RULE_IS_ON_PREFIX) != 0;
+                boolean sums = (flags & RULE_SUMS) != 0;
                 long atMost = in.fixedLong();
-                yield new RuleAdded(new Rule(name, tag, isPrefix, readTypes(in), readTypes(in), atMost));
+                yield new RuleAdded(new Rule(name, tag, isPrefix, readTypes(in), readTypes(in), atMost, sums));
             }
             case RULE_REMOVED -> new RuleRemoved(in.text());
             case FOLLOW_UP_ENDED -> new FollowUpEnded(readTurn(in), readOutcome(in), in.text());
@@ -208,6 +228,9 @@ public final class ControlCodec {
             case ABANDONED -> new Abandoned();
             case BROKEN_LIMIT -> new BrokenLimit(in.varint(), in.text(), in.fixedLong(), in.fixedLong());
             case BROKEN_RULE -> new BrokenRule(in.text(), in.text(), in.fixedLong(), in.fixedLong());
+            case MISSING_AMOUNT -> new MissingAmount(in.text(), in.text());
+            case PAST_DEADLINE ->
+                new PastDeadline(Instant.ofEpochMilli(in.fixedLong()), Instant.ofEpochMilli(in.fixedLong()));
             default -> throw new MalformedBatchException("a key was closed for no known reason");
         };
     }

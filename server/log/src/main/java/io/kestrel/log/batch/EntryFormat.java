@@ -17,6 +17,9 @@ public final class EntryFormat {
     /** A batch holds its events in compressed blocks. */
     public static final int COMPRESSED_BATCHES = 4;
 
+    /** Events may have amounts, rules may sum them, and an append may have extras, such as a deadline. */
+    public static final int APPEND_EXTRAS = 4;
+
     public static final int OLDEST = EVENTS_ONLY;
     public static final int NEWEST = CHAINED_ENTRIES;
 

@@ -4,6 +4,7 @@ import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** Accepts appends, and joins the steps of the commit path. See the package's description for their order. */
 public final class Appends implements AutoCloseable {
@@ -34,6 +36,7 @@ public final class Appends implements AutoCloseable {
 
     private final Readiness readiness;
     private final BooleanSupplier diskHasRoom;
+    private final IntSupplier writableFormat;
     private final Workers workers;
 
     private final TurnKeeper turns;
@@ -59,6 +62,7 @@ public final class Appends implements AutoCloseable {
             BooleanSupplier isIndexDisputed) {
         this.readiness = state.readiness();
         this.diskHasRoom = state.log()::hasRoom;
+        this.writableFormat = consensus::writableFormat;
         this.workers = workers;
 
         this.turns = new TurnKeeper(tuning.mostHeldConflicts(), state, workers);
@@ -185,6 +189,8 @@ public final class Appends implements AutoCloseable {
 
     private void accept(PendingAppend pending, Consumer<PendingAppend> ifNotLeading) {
         if (!readiness.isReady()) pending.giveUp(readiness.refusal());
+        else if (pending.hasExtras() && writableFormat.getAsInt() < EntryFormat.APPEND_EXTRAS)
+            pending.giveUp(Unavailable.extrasNeedUpgrade());
         else if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);
         else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
         else if (pending.group.tagCount() > HeapLimits.MOST_TAGS) pending.giveUp(HeapLimits.tooManyTags());

@@ -61,6 +61,8 @@ final class CommitLoop implements AutoCloseable {
     /** An append is judged and sealed in one step. From this size on, a starved machine can take an election timeout for it. */
     private static final int HUGE_APPEND_BYTES = 1 << 20;
 
+    private static final long NOT_FIXED = Long.MIN_VALUE;
+
     private static final Verdict TOO_MANY_RULES = new Verdict(
             List.of(new Invalid(
                     Invalid.Kind.TOO_LARGE,
@@ -91,6 +93,7 @@ final class CommitLoop implements AutoCloseable {
     private final AtomicLong rounds = new AtomicLong();
     private final RuleActivity ruleActivity = new RuleActivity();
     private long dueNanos = System.nanoTime();
+    private long draftMillis = NOT_FIXED;
 
     private volatile long filledNanos;
     private volatile boolean pipelineFull;
@@ -206,6 +209,7 @@ final class CommitLoop implements AutoCloseable {
 
     private void sequence(Epoch epoch, Sequencer sequencer) {
         long tipBefore = sequencer.tip();
+        draftMillis = NOT_FIXED;
         List<Round.Decided> provisional = new ArrayList<>();
         List<Round.Decided> certain = new ArrayList<>();
         long bytes = 0;
@@ -249,9 +253,16 @@ final class CommitLoop implements AutoCloseable {
             sequencerRules = sequencer.rules();
             resolveAgain.accept(pending);
         } else if (pending.letGo()) {
+            if (pending.group.hasExtras()) sequencer.stampWith(draftMillis(epoch));
             return isOneRuleTooMany(sequencer, pending) ? TOO_MANY_RULES : sequencer.admit(pending.findings());
         }
         return null;
+    }
+
+    /** The timestamp of the batch that is being gathered. It is fixed when it is first needed, so that deadlines are judged by it. */
+    private long draftMillis(Epoch epoch) {
+        if (draftMillis == NOT_FIXED) draftMillis = Math.max(clock.millis(), epoch.tip.timestampMillis());
+        return draftMillis;
     }
 
     private static boolean isOneRuleTooMany(Sequencer sequencer, PendingAppend pending) {
@@ -295,7 +306,7 @@ final class CommitLoop implements AutoCloseable {
             return;
         }
         int plainBytes = draft.sizeBytes();
-        Batch batch = draft.seal(epoch.tip, epoch.term, clock.millis(), consensus.writableFormat());
+        Batch batch = draft.seal(epoch.tip, epoch.term, draftMillis(epoch), consensus.writableFormat());
         epoch.moveTo(batch.head(), sequencer);
         check(
                 epoch.tip.position() == sequencer.tip(),

@@ -273,6 +273,11 @@ final class PendingAppend implements Deadlines.Watched {
         };
     }
 
+    /** Whether it uses something that entry formats before 4 cannot hold. */
+    boolean hasExtras() {
+        return group.hasExtras() || (ruleChange != null && ruleChange.rule() instanceof Rule rule && rule.sum());
+    }
+
     /** By anything but a rule. */
     boolean mayCloseKey() {
         for (int member = 0; member < group.members(); member++) {

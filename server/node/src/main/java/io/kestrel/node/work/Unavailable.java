@@ -37,6 +37,12 @@ public final class Unavailable {
                 "limits, rules and abandon need every voter to be upgraded first", Duration.ofSeconds(1));
     }
 
+    public static UnavailableException extrasNeedUpgrade() {
+        return new UnavailableException(
+                "amounts, sums, deadlines, follow-ups and receipts need every voter to be upgraded first",
+                Duration.ofSeconds(1));
+    }
+
     public static UnavailableException timedOut() {
         return new UnavailableException("the deadline passed", SOON);
     }

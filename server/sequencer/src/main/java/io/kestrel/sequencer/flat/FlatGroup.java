@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * group  = clause* member* placeOfMember*
- * member = key eventsAt eventsLength eventCount flags firstClause firstLimit end event* clause* limit*
+ * member = key eventsAt eventsLength eventCount flags firstClause firstLimit end notAfter:2 event* clause* limit*
  * clause = end after:2 tolerate:2 query
- * limit  = end atMost:2 change:2 taken:query returned:query
+ * limit  = end atMost:2 sums change taken:query returned:query
  * query  = end item*
  * item   = typeCount tagCount type* tag*        an event is an item with one type
  * name   = offset length hash                   a key, a type or a tag
@@ -29,11 +29,16 @@ public final class FlatGroup {
     /** Stands for a member, to ask for the clauses that all share. */
     public static final int SHARED = -1;
 
+    public static final long NO_AMOUNT = -1;
+    public static final long NO_DEADLINE = Long.MAX_VALUE;
+
     static final int NAME = 3;
     static final int ITEM_HEAD = 2;
     static final int CLAUSE_HEAD = 5;
     static final int FIRST_NUMBER = 1;
     static final int SECOND_NUMBER = 3;
+    static final int LIMIT_SUMS = 3;
+    static final int LIMIT_CHANGE = 4;
 
     static final int EVENTS_AT = 3;
     static final int EVENTS_LENGTH = 4;
@@ -42,10 +47,12 @@ public final class FlatGroup {
     static final int FIRST_CLAUSE = 7;
     static final int FIRST_LIMIT = 8;
     static final int END = 9;
-    static final int MEMBER_HEAD = 10;
+    static final int NOT_AFTER = 10;
+    static final int MEMBER_HEAD = 12;
 
     static final int WANTS_MISSED = 1;
     static final int NEVER_SENT = 2;
+    static final int HAS_EXTRAS = 4;
 
     /** Up to this many names and numbers, a second copy of its queries is small beside the rest of a request. */
     private static final int MOST_DECODED_AFRESH = 256;
@@ -57,10 +64,14 @@ public final class FlatGroup {
     private final int[] layout;
     private final int members;
 
+    /** Each is one more than the amount of the tag whose place, divided by {@link #NAME}, is its index. It ends after the last. */
+    private final long[] amounts;
+
     /** Its queries in the model, by their places. A request is charged for one copy of those. Null if they are few. */
     final @Nullable Map<Integer, Query> decodedQueries;
 
-    FlatGroup(byte[] bytes, int offset, int length, boolean lone, int[] layout, int members) {
+    FlatGroup(byte[] bytes, int offset, int length, boolean lone, int[] layout, int members, long[] amounts) {
+        this.amounts = amounts;
         this.bytes = bytes;
         this.offset = offset;
         this.length = length;
@@ -175,6 +186,32 @@ public final class FlatGroup {
         return (layout[place(member) + FLAGS] & NEVER_SENT) != 0;
     }
 
+    /** In milliseconds since 1970, or {@link #NO_DEADLINE}. */
+    public long notAfter(int member) {
+        return number(place(member) + NOT_AFTER);
+    }
+
+    /** Whether some member has amounts, or one of the {@code AppendExtras}. Entry formats before 4 can hold none of those. */
+    public boolean hasExtras() {
+        for (int member = 0; member < members; member++) {
+            if ((layout[place(member) + FLAGS] & HAS_EXTRAS) != 0) return true;
+        }
+        return false;
+    }
+
+    /** Of one of an event's tags, or {@link #NO_AMOUNT}. */
+    public long amount(int tag) {
+        return tag / NAME < amounts.length ? amounts[tag / NAME] - 1 : NO_AMOUNT;
+    }
+
+    /** What the event gives the tag that is spelled like this name, or {@link #NO_AMOUNT}. */
+    public long amount(int event, int name) {
+        for (int number = 0; number < tags(event); number++) {
+            if (isSame(name, tag(event, number))) return amount(tag(event, number));
+        }
+        return NO_AMOUNT;
+    }
+
     public int firstEvent(int member) {
         return place(member) + MEMBER_HEAD;
     }
@@ -228,9 +265,13 @@ public final class FlatGroup {
         return number(limit + FIRST_NUMBER);
     }
 
-    /** What the member's own events add to the limit's balance. */
+    public boolean sums(int limit) {
+        return layout[limit + LIMIT_SUMS] != 0;
+    }
+
+    /** What the member's own events add to the balance of a limit that counts. */
     public int change(int limit) {
-        return (int) number(limit + SECOND_NUMBER);
+        return layout[limit + LIMIT_CHANGE];
     }
 
     public int firstItem(int query) {
@@ -308,7 +349,7 @@ public final class FlatGroup {
     }
 
     /** Unlike in the model, a query with no items matches nothing here, as a limit's {@code returned} does. */
-    boolean anyItemMatches(int query, int event) {
+    public boolean anyItemMatches(int query, int event) {
         for (int item = firstItem(query); item < end(query); item = next(item)) {
             boolean matches = types(item) == 0 || isAmong(type(event, 0), type(item, 0), types(item));
             for (int tag = 0; matches && tag < tags(item); tag++)

@@ -3,6 +3,7 @@ package io.kestrel.sequencer.flat;
 import static io.kestrel.sequencer.flat.FlatGroup.NAME;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.kestrel.model.AppendExtras;
 import io.kestrel.model.Limits;
 import io.kestrel.protocol.Wire;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ final class FlatReader {
     private static final int ENTRY_VALUE = 2;
     private static final String UUID_FORM = "00000000-0000-0000-0000-000000000000";
 
+    private static final long[] NO_AMOUNTS = {};
     private static final int SCRATCH_INTS = 512;
     private static final ThreadLocal<int[]> SCRATCH = ThreadLocal.withInitial(() -> new int[SCRATCH_INTS]);
 
@@ -41,6 +43,7 @@ final class FlatReader {
 
     private int[] layout = SCRATCH.get();
     private int size;
+    private long[] amounts = NO_AMOUNTS;
 
     private int queryItems;
     private int queryNames;
@@ -78,7 +81,7 @@ final class FlatReader {
                     && (long) (queryNames + queryItems) * eventNames <= Limits.LIMIT_COMPARISONS;
             require(isPlain || !onlyIfPlain);
 
-            var group = new FlatGroup(bytes, offset, end - offset, lone, layout, members);
+            var group = new FlatGroup(bytes, offset, end - offset, lone, layout, members, amounts);
             for (int member = 0; member < members; member++) finish(group, member);
             return !onlyIfPlain || (isPlain && hasDistinctKeys(group)) ? group : null;
         } catch (Unusual _) {
@@ -108,9 +111,19 @@ final class FlatReader {
         while (has(Wire.Append.LIMITS_FIELD_NUMBER)) limit();
         if (number(Wire.Append.NEVER_SENT_FIELD_NUMBER) != 0) flags |= FlatGroup.NEVER_SENT;
 
+        if (deadline(member)) flags |= FlatGroup.HAS_EXTRAS;
         layout[member + FlatGroup.FLAGS] = flags;
         layout[member + FlatGroup.END] = size;
         leave(outerEnd);
+    }
+
+    /** Returns whether there is one. */
+    private boolean deadline(int member) {
+        boolean isPresent = skips(Wire.Append.NOT_AFTER_MILLIS_FIELD_NUMBER << 3 | VARINT);
+        long millis = isPresent ? varint() : FlatGroup.NO_DEADLINE;
+        require(!isPresent || AppendExtras.isDeadline(millis));
+        put(member + FlatGroup.NOT_AFTER, millis);
+        return isPresent;
     }
 
     private void event() {
@@ -175,6 +188,7 @@ final class FlatReader {
         query(Wire.Limit.TAKEN_FIELD_NUMBER);
         query(Wire.Limit.RETURNED_FIELD_NUMBER);
         put(limit + FlatGroup.FIRST_NUMBER, number(Wire.Limit.AT_MOST_FIELD_NUMBER));
+        layout[limit + FlatGroup.LIMIT_SUMS] = 0;
         layout[limit] = size;
         leave(outerEnd);
     }
@@ -257,7 +271,7 @@ final class FlatReader {
                 isPlain &= !(takes && returns);
             }
             isPlain &= group.hasItems(group.taken(limit)) && taken + returned > 0;
-            put(limit + FlatGroup.SECOND_NUMBER, taken - returned);
+            layout[limit + FlatGroup.LIMIT_CHANGE] = taken - returned;
         }
     }
 

@@ -117,6 +117,8 @@ final class Facts {
                 new Answer.Ground(limit, null, tag, balance, atMost, position);
             case AppendResult.BrokenRule(String rule, String tag, long balance, long atMost) ->
                 new Answer.Ground(null, rule, tag, balance, atMost, position);
+            case AppendResult.MissingAmount _, AppendResult.PastDeadline _ ->
+                throw new IllegalStateException("no call can be declined so: " + declined);
             case AppendResult.Abandoned _ -> Answer.Ground.ABANDONED;
         };
     }

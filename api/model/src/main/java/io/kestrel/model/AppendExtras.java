@@ -1,0 +1,30 @@
+package io.kestrel.model;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts that few appends have. All others share {@link #NONE}.
+ *
+ * @param notAfter the append is Declined if its timestamp would be later
+ */
+public record AppendExtras(@Nullable Instant notAfter) {
+    public static final AppendExtras NONE = new AppendExtras(null);
+
+    private static final Instant LATEST_DEADLINE = Instant.parse("9999-12-31T23:59:59.999999999Z");
+
+    public AppendExtras {
+        if (notAfter != null && (notAfter.isBefore(Instant.EPOCH) || notAfter.isAfter(LATEST_DEADLINE)))
+            throw InvalidRequestException.malformed(
+                    "notAfter", "must lie in the years 1970 to 9999, but is " + notAfter);
+    }
+
+    /** Whether so many milliseconds since 1970 can be a {@code notAfter}. */
+    public static boolean isDeadline(long millis) {
+        return millis >= 0 && millis <= LATEST_DEADLINE.toEpochMilli();
+    }
+
+    public AppendExtras withNotAfter(Instant deadline) {
+        return new AppendExtras(deadline);
+    }
+}
