@@ -105,16 +105,21 @@ public final class AgedScenario implements Scenario {
         Phase aged = onTheModel(run, model, plan, length, episode);
         if (!run.report().auditPassed()) return;
         double shortLogMs = Double.NaN;
-        if (aged.committedPerSecondAfterTheFirst() >= (1 - SAME_RATE) * plan.rate()) {
+        if (carried(run, aged, plan)) {
             Phase fresh = onAnEmptyLog(run, Fans.of(model, plan), plan, length);
-            if (fresh.committedPerSecondAfterTheFirst() >= (1 - SAME_RATE) * plan.rate())
-                shortLogMs = settledP99Ms(fresh);
+            if (carried(run, fresh, plan)) shortLogMs = settledP99Ms(fresh);
         }
         double slowdown = Figures.timesAsLong(settledP99Ms(aged), shortLogMs);
         run.report()
                 .figure("shortLogP99Ms", shortLogMs)
                 .figure("slowdown", slowdown)
                 .target(Target.atMost("slowdown against an empty log", slowdown, HistoryScenario.MOST_SLOWDOWN));
+    }
+
+    /** The first machine decides for all: their figures differ a little, and all must take the same steps next. */
+    private static boolean carried(Run run, Phase phase, OnSalePlan plan) {
+        double least = (1 - SAME_RATE) * plan.rate();
+        return run.machines().on(0, () -> phase.committedPerSecondAfterTheFirst() >= least, Boolean.class);
     }
 
     private Phase onTheModel(Run run, AgedModel model, OnSalePlan plan, Duration length, Duration episode) {
