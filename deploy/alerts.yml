@@ -42,6 +42,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full in {{ $value | humanizeDuration }}, and then it refuses appends. Enlarge the volume of every node."
 
+      - alert: KestrelZoneCritical
+        expr: max by (job) (kestrel_zone_critical) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.job }} would not survive the loss of one zone. 'kestrel status' names it. Move a voter to another."
+
       - alert: KestrelDiskFilling
         expr: >
           kestrel_disk_full_in_seconds < 24 * 3600

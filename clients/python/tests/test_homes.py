@@ -18,8 +18,8 @@ HISTORY = str(uuid4())
 class Played(k.Client):
     now = 1.0
 
-    def __init__(self, voters: int = 3) -> None:
-        super().__init__("n0:1")
+    def __init__(self, voters: int = 3, zone: str | None = None) -> None:
+        super().__init__("n0:1", zone=zone)
         self.voters = [f"n{n}:1" for n in range(voters)]
         self.leader = "n0:1"
         self.term = 1
@@ -50,7 +50,8 @@ class Played(k.Client):
             Played.now += step.timeout
             raise Setback("no answer")
         if step.method.endswith("Status"):
-            members = [Member(id=voter, grpc_address=voter, voter=True) for voter in self.voters]
+            zones = zip(self.voters, "abbcc", strict=False)
+            members = [Member(id=voter, grpc_address=voter, voter=True, zone=zone) for voter, zone in zones]
             return NodeStatus(
                 node=step.address, leader=self.leader, term=self.term, ready=True, history=HISTORY, members=members
             ).SerializeToString()
@@ -148,3 +149,25 @@ def test_a_subscription_leaves_each_new_leader_without_a_gap_unless_a_follower_i
     client.frozen = {next(voter for voter in client.voters if voter != client.leader)}
     assert next(deliveries).through == 10
     assert client.used == client.leader
+
+
+@pytest.mark.parametrize(
+    ("voters", "zone", "homes"), [(3, "a", [0]), (5, "a", [1, 2, 3, 4]), (5, "b", [1, 2]), (3, "elsewhere", [0, 1, 2])]
+)
+def test_clients_keep_to_their_zone_if_it_has_a_voter_for_them(voters: int, zone: str, homes: list[int]) -> None:
+    assert {Played(voters, zone).home() for _ in range(200)} == {f"n{n}:1" for n in homes}
+
+
+def test_a_client_leaves_a_zone_whose_voters_are_lost_and_returns() -> None:
+    client = Played(5, "b")
+    home = client.home()
+    client.frozen = {"n1:1", "n2:1"}
+    assert client.home() in {"n3:1", "n4:1"}
+    client.frozen = set()
+    Played.now += 31
+    assert client.home() == home
+
+
+def test_a_zone_that_no_node_could_name_is_refused() -> None:
+    with pytest.raises(ValueError, match="a zone's name"):
+        Played(zone="eu-west-1a\n")

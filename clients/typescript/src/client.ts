@@ -40,6 +40,13 @@ export interface KestrelOptions {
    * covers the option; journal/histories.md says why a history changes.
    */
   history?: string;
+  /**
+   * Where this application runs, as the nodes' `--zone` names it. Voters and read replicas there come first.
+   *
+   * This saves each call one round trip between zones. Off because a client cannot tell where it runs. Give it if the
+   * application's servers are spread over the zones about as the voters are. See journal/zones.md.
+   */
+  zone?: string;
 }
 
 const CALL = ["timeout", "signal"] as const;
@@ -61,14 +68,16 @@ export class Kestrel {
    * names its cluster, as `ID@host:port,host:port`, never leads to another.
    */
   constructor(addresses: string | readonly string[], options: KestrelOptions = {}) {
-    encode.checkFields("options", options, ["timeout", "tls", "token", "history"]);
-    const { timeout = 10_000, tls = false, token, history } = options;
+    encode.checkFields("options", options, ["timeout", "tls", "token", "history", "zone"]);
+    const { timeout = 10_000, tls = false, token, history, zone } = options;
+    if (zone !== undefined && (typeof zone !== "string" || !/^[A-Za-z0-9][\w.-]{0,62}$/.test(zone)))
+      throw new TypeError(`a zone's name is up to 63 letters, digits, dots, dashes and underscores, not '${zone}'`);
     const seeds = parse(encode.listOf(addresses));
     if (token !== undefined && !tls) throw new TypeError("the token would cross the network in the clear; set tls");
     const ca = typeof tls === "object" ? Buffer.from(encode.checkFields("tls", tls, ["ca"]).ca) : null;
     const transport = tls ? credentials.createSsl(ca) : credentials.createInsecure();
     const supplier = typeof token === "string" ? () => token : token;
-    this.#cluster = new Cluster(seeds, transport, supplier, history?.toLowerCase());
+    this.#cluster = new Cluster(seeds, transport, supplier, history?.toLowerCase(), zone);
     this.#timeout = timeout;
     setMaxListeners(0, this.#closing.signal);
   }

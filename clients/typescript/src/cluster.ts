@@ -32,6 +32,7 @@ export class Cluster {
     private readonly credentials: ChannelCredentials,
     private readonly token: (() => string) | undefined,
     history: string | undefined,
+    private readonly zone: string | undefined,
   ) {
     this.pin = new Pin(history);
     // A history names its cluster too, and goes with every call.
@@ -231,7 +232,7 @@ export class Cluster {
 
   #add(address: string): void {
     if (!this.#nodes.has(address))
-      this.#nodes.set(address, new Node(address, new Connection(address, this.credentials)));
+      this.#nodes.set(address, new Node(address, new Connection(address, this.credentials), this.zone));
   }
 
   #remove(node: Node): void {

@@ -37,6 +37,7 @@ export class Node {
   constructor(
     readonly address: string,
     readonly connection: Connection,
+    private readonly clientZone?: string,
   ) {}
 
   get silent(): boolean {
@@ -49,6 +50,12 @@ export class Node {
 
   get serves(): boolean {
     return this.usable && !this.silent;
+  }
+
+  /** Whether it is in the client's zone. A read replica may be missing from its own list of members. */
+  get near(): boolean {
+    const tree = this.status?.details?.tree as { zone?: string } | undefined;
+    return this.clientZone !== undefined && tree?.zone === this.clientZone;
   }
 
   get leads(): boolean {
@@ -73,15 +80,15 @@ export class Node {
 export function home(nodes: Node[], avoided?: Node): Node | undefined {
   const spared = (node: Node) => Number(node.leads && node.status!.members.filter((m) => m.voter).length > FEW_VOTERS);
   return best(nodes, FRONT, avoided).sort(
-    (a, b) => a.failedAt - b.failedAt || spared(a) - spared(b) || a.lot - b.lot,
+    (a, b) => a.failedAt - b.failedAt || spared(a) - spared(b) || Number(b.near) - Number(a.near) || a.lot - b.lot,
   )[0];
 }
 
-/** A node for a subscription or a scan. They are drawn at random, and may go to read replicas. */
+/** A node for a subscription or a scan. Any in the client's zone, or else any at all, read replicas included. */
 export function forStream(nodes: Node[], avoided?: Node): Node | undefined {
   const equals = best(nodes, READY, avoided);
   const others = equals.filter((node) => !node.failedAt && !isSparedStreams(nodes, node));
-  const choice = others.length > 0 ? others : equals;
+  const choice = [others.filter((node) => node.near), others].find((some) => some.length > 0) ?? equals;
   return choice[Math.floor(Math.random() * choice.length)];
 }
 

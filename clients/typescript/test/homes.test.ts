@@ -105,3 +105,29 @@ test("a home that says it is well but answers no read is left within two seconds
   await kestrel.count({ tags: ["seat:A1"] });
   assert.equal(stuck.requests.length, 2);
 });
+
+test("a client keeps to its own zone, unless only the leader of five serves there", () => {
+  function seenFrom(zone: string): Node[] {
+    const zones = ["a", "b", "b", "c", "c"];
+    const nodes = zones.map((_, n) => new Node(`n${n}`, { connected: true } as Connection, zone));
+    elect(nodes, nodes[0]!, 1n);
+    nodes.forEach((node, n) => (node.status!.details = { tree: { zone: zones[n]! } }));
+    return nodes;
+  }
+  for (const pick of [home, forStream]) {
+    assert.deepEqual(
+      drawn(() => pick(seenFrom("b"))),
+      ["n1", "n2"],
+    );
+    assert.deepEqual(
+      drawn(() => pick(seenFrom("a"))),
+      ["n1", "n2", "n3", "n4"],
+    );
+    const nodes = seenFrom("b");
+    nodes[1]!.noteFailure();
+    assert.equal(pick(nodes), nodes[2]);
+    nodes[2]!.noteFailure();
+    assert.ok(nodes.indexOf(pick(nodes)!) > 2);
+  }
+  assert.throws(() => new Kestrel("localhost:1", { zone: "eu west" }), /a zone's name/);
+});

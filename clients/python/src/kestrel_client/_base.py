@@ -1,6 +1,7 @@
 """What the blocking client and the asyncio client have in common."""
 
 import os
+import re
 import threading
 from collections import Counter
 from collections.abc import Callable
@@ -52,6 +53,9 @@ class BaseClient(Generic[ChannelT]):
         # because nodes have no TLS by default. With tokens it took, with Java's client, 13% more processor time: see
         # "The cost of TLS" in journal/earlier-runs.md. The design is in journal/security.md.
         tls: str | os.PathLike[str] | grpc.ChannelCredentials | None = None,
+        # This saves each call one round trip between zones. Off because a client cannot tell where it runs. Give it if
+        # the application's servers are spread over the zones about as the voters are. See journal/zones.md.
+        zone: str | None = None,
     ) -> None:
         """Connects when it is first used.
 
@@ -62,12 +66,15 @@ class BaseClient(Generic[ChannelT]):
             history: The history to which stored positions belong. Otherwise the first heard is pinned.
             token: A token, or a quick function that gives the current one. It needs `tls`.
             tls: The PEM file of the only certificate authority to trust, or any credentials of gRPC.
+            zone: Where this application runs, as the nodes' `--zone` names it. Voters there come first.
         """
         if not all(isinstance(address, str) for address in addresses):
             raise TypeError("give each address as an argument of its own: Client(*addresses)")
         if token is not None and tls is None:
             raise ValueError("the token would cross the network in the clear; give tls too")
-        self._cluster = Cluster(addresses, None if history is None else str(UUID(str(history))), token)
+        if zone is not None and not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}", zone):
+            raise ValueError(f"a zone's name is up to 63 letters, digits, dots, dashes and underscores, not {zone!r}")
+        self._cluster = Cluster(addresses, None if history is None else str(UUID(str(history))), token, zone)
         self._timeout = timeout
         if isinstance(tls, str | os.PathLike):
             tls = grpc.ssl_channel_credentials(Path(tls).read_bytes())

@@ -25,13 +25,15 @@ _WITNESS_SECONDS = 1.0
 class Cluster:
     """Sends every call to one node, its home, which is a voter when one can be reached."""
 
-    def __init__(self, addresses: Iterable[str], history: str | None, token: str | Callable[[], str] | None) -> None:
+    def __init__(
+        self, addresses: Iterable[str], history: str | None, token: str | Callable[[], str] | None, zone: str | None
+    ) -> None:
         name, self._seeds = _addresses.parse(addresses)
         # A history names its cluster too, and goes with every call.
         self._discovery = None if history and not name else Discovery(name, self._seeds, history)
         self._token = token
         self._lock = threading.Lock()
-        self._homes = Homes(self._seeds)
+        self._homes = Homes(self._seeds, zone)
         self._silent_at: dict[str, float] = {}
         self._waited_for: dict[str, float] = {}
         self._current: str | None = None
@@ -98,7 +100,7 @@ class Cluster:
         for follower in followers if len(followers) > 1 else []:
             if (yield from self._serves(follower, budget)):
                 serving.append(follower)
-        return random.choice(serving) if len(serving) > 1 else address
+        return random.choice(self._homes.nearest(serving)) if len(serving) > 1 else address
 
     def _serves(self, address: str, budget: Budget) -> Steps[bool]:
         """For a node that the caller can do without, so it gets little time."""

@@ -19,10 +19,15 @@ _FEW_VOTERS = 3
 
 
 class Homes:
-    """Each client ranks the nodes once, at random. So clients spread evenly, and again when a node has returned."""
+    """Each client ranks the nodes once, at random. So clients spread evenly, and again when a node has returned.
 
-    def __init__(self, seeds: list[str]) -> None:
+    Those in its own zone come first.
+    """
+
+    def __init__(self, seeds: list[str], zone: str | None) -> None:
         self._seeds = seeds
+        self._zone = zone
+        self._near: set[str] = set()
         self._lots: defaultdict[str, float] = defaultdict(random.random)
         self._failed_at = dict.fromkeys(seeds, -math.inf)
         self._absent_at: dict[str, float] = {}
@@ -50,6 +55,10 @@ class Homes:
 
     def followers(self) -> list[str]:
         return self._ranked(voter for voter in self._voters if voter != self.leader)
+
+    def nearest(self, addresses: list[str]) -> list[str]:
+        """Those in the client's zone, or all if none is."""
+        return [address for address in addresses if address in self._near] or addresses
 
     def serves(self, address: str) -> bool:
         """Whether it has lately been ready, with the latest leader, and has not failed since."""
@@ -80,6 +89,7 @@ class Homes:
             self._served_at.clear()
         self._term = (status.history, status.term)
         self._voters = [voter for voter in voters.values() if voter]
+        self._near = {member.grpc_address for member in status.members if member.zone == self._zone}
         self.leader = voters.get(status.leader, "")
         self._served_at[address] = time.monotonic()
         self._absent_at.pop(address, None)
@@ -87,7 +97,7 @@ class Homes:
     def _ranked(self, addresses: Iterable[str]) -> list[str]:
         sound = (a for a in addresses if not _is_within(self._failed_at.get(a), REVIEW_SECONDS))
         present = (a for a in sound if not _is_within(self._absent_at.get(a), _ABSENT_SECONDS))
-        return sorted(present, key=lambda address: self._lots[address])
+        return sorted(present, key=lambda address: (address not in self._near, self._lots[address]))
 
 
 def _is_within(moment: float | None, seconds: float) -> bool:

@@ -26,7 +26,7 @@ from google.protobuf import struct_pb2 as google_dot_protobuf_dot_struct__pb2
 from . import store_pb2 as kestrel_dot_v1_dot_store__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16kestrel/v1/admin.proto\x12\nkestrel.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x16kestrel/v1/store.proto\"\x0f\n\rStatusRequest\"\xdc\x02\n\nNodeStatus\x12\x0c\n\x04node\x18\x01 \x01(\t\x12)\n\x04role\x18\x02 \x01(\x0e\x32\x1b.kestrel.v1.NodeStatus.Role\x12\r\n\x05ready\x18\x03 \x01(\x08\x12\x0e\n\x06leader\x18\x04 \x01(\t\x12\x0c\n\x04head\x18\x05 \x01(\x04\x12\x0c\n\x04term\x18\x06 \x01(\x04\x12\x0f\n\x07history\x18\x07 \x01(\t\x12\x13\n\x0bwaiting_for\x18\x08 \x01(\t\x12#\n\x07members\x18\t \x03(\x0b\x32\x12.kestrel.v1.Member\x12(\n\x07\x64\x65tails\x18\n \x01(\x0b\x32\x17.google.protobuf.Struct\x12\'\n\tancestors\x18\x0b \x03(\x0b\x32\x14.kestrel.v1.Ancestor\"<\n\x04Role\x12\x0c\n\x08\x46OLLOWER\x10\x00\x12\n\n\x06LEADER\x10\x01\x12\r\n\tCANDIDATE\x10\x02\x12\x0b\n\x07REPLICA\x10\x03\"\xf9\x02\n\x08\x41ncestor\x12\x0f\n\x07history\x18\x01 \x01(\t\x12)\n\x05\x63\x61use\x18\x02 \x01(\x0e\x32\x1a.kestrel.v1.Ancestor.Cause\x12,\n\x04\x66ork\x18\x03 \x01(\x0b\x32\x1e.kestrel.v1.Ancestor.ForkPoint\x12\x16\n\x0eshared_through\x18\x04 \x01(\x04\x12\x31\n\tfollowers\x18\x05 \x01(\x0e\x32\x1e.kestrel.v1.Ancestor.Followers\x12\x14\n\x0csame_cluster\x18\x06 \x01(\x08\x1a:\n\tForkPoint\x12\r\n\x05\x65ntry\x18\x01 \x01(\x04\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0c\n\x04hash\x18\x03 \x01(\t\"2\n\x05\x43\x61use\x12\x0b\n\x07RESTORE\x10\x00\x12\t\n\x05VOUCH\x10\x01\x12\x11\n\rACCEPTED_LOSS\x10\x02\"2\n\tFollowers\x12\n\n\x06NOBODY\x10\x00\x12\x0b\n\x07READERS\x10\x01\x12\x0c\n\x08\x45VERYONE\x10\x02\"e\n\x06Member\x12\n\n\x02id\x18\x01 \x01(\t\x12\x14\n\x0cpeer_address\x18\x02 \x01(\t\x12\x14\n\x0cgrpc_address\x18\x03 \x01(\t\x12\x14\n\x0chttp_address\x18\x04 \x01(\t\x12\r\n\x05voter\x18\x05 \x01(\x08\"\r\n\x0bInitRequest\"\x1a\n\x07\x46ounded\x12\x0f\n\x07history\x18\x01 \x01(\t\"3\n\x0f\x41\x64\x64VoterRequest\x12\n\n\x02id\x18\x01 \x01(\t\x12\x14\n\x0cpeer_address\x18\x02 \x01(\t\"I\n\x13ReplaceVoterRequest\x12\x10\n\x08replaced\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\x14\n\x0cpeer_address\x18\x03 \x01(\t\" \n\x12RemoveVoterRequest\x12\n\n\x02id\x18\x01 \x01(\t\"#\n\x15TransferLeaderRequest\x12\n\n\x02id\x18\x01 \x01(\t\"E\n\x0cVouchRequest\x12\x13\n\x0b\x61\x63\x63\x65pt_loss\x18\x01 \x01(\x08\x12\x0b\n\x03\x61ll\x18\x02 \x01(\x08\x12\x13\n\x0bparent_dead\x18\x03 \x01(\x08\"\x0f\n\rVerifyRequest\"\x80\x01\n\x0cVerification\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0c\n\x04head\x18\x02 \x01(\x04\x12\x0c\n\x04hash\x18\x03 \x01(\t\x12\x0e\n\x06\x61greed\x18\x04 \x01(\x08\x12\x12\n\nbytes_read\x18\x05 \x01(\x04\x12\x10\n\x08repaired\x18\x06 \x03(\t\x12\x10\n\x08problems\x18\x07 \x03(\t\"E\n\x0e\x42\x61tchesRequest\x12\x0f\n\x07history\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x03 \x01(\x0c\x12\r\n\x05\x66resh\x18\x04 \x01(\x08J\x04\x08\x02\x10\x03\"@\n\tBatchPage\x12\x0f\n\x07\x62\x61tches\x18\x01 \x03(\x0c\x12\x11\n\thead_hash\x18\x02 \x01(\t\x12\x0f\n\x07lineage\x18\x03 \x01(\x0c\"V\n\nRuleChange\x12\x1f\n\x03set\x18\x01 \x01(\x0b\x32\x10.kestrel.v1.RuleH\x00\x12\x10\n\x06remove\x18\x02 \x01(\tH\x00\x12\x0b\n\x03key\x18\x03 \x01(\tB\x08\n\x06\x63hange\"\x1f\n\x0bRuleChanged\x12\x10\n\x08position\x18\x01 \x01(\x04\"A\n\x10\x43heckRuleRequest\x12\x1e\n\x04rule\x18\x01 \x01(\x0b\x32\x10.kestrel.v1.Rule\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\t\"\xaa\x01\n\x0eRuleViolations\x12\x0c\n\x04head\x18\x01 \x01(\x04\x12\x38\n\nviolations\x18\x02 \x03(\x0b\x32$.kestrel.v1.RuleViolations.Violation\x12\x0f\n\x07\x63hecked\x18\x03 \x01(\x04\x12\x14\n\x0cresume_after\x18\x04 \x01(\t\x1a)\n\tViolation\x12\x0b\n\x03tag\x18\x01 \x01(\t\x12\x0f\n\x07\x62\x61lance\x18\x02 \x01(\x12\"\x06\n\x04\x44one2\xb8\x05\n\x05\x41\x64min\x12;\n\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x16.kestrel.v1.NodeStatus\x12\x34\n\x04Init\x12\x17.kestrel.v1.InitRequest\x1a\x13.kestrel.v1.Founded\x12\x39\n\x08\x41\x64\x64Voter\x12\x1b.kestrel.v1.AddVoterRequest\x1a\x10.kestrel.v1.Done\x12\x41\n\x0cReplaceVoter\x12\x1f.kestrel.v1.ReplaceVoterRequest\x1a\x10.kestrel.v1.Done\x12?\n\x0bRemoveVoter\x12\x1e.kestrel.v1.RemoveVoterRequest\x1a\x10.kestrel.v1.Done\x12\x45\n\x0eTransferLeader\x12!.kestrel.v1.TransferLeaderRequest\x1a\x10.kestrel.v1.Done\x12\x33\n\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x10.kestrel.v1.Done\x12=\n\x06Verify\x12\x19.kestrel.v1.VerifyRequest\x1a\x18.kestrel.v1.Verification\x12<\n\x07\x42\x61tches\x12\x1a.kestrel.v1.BatchesRequest\x1a\x15.kestrel.v1.BatchPage\x12=\n\nChangeRule\x12\x16.kestrel.v1.RuleChange\x1a\x17.kestrel.v1.RuleChanged\x12\x45\n\tCheckRule\x12\x1c.kestrel.v1.CheckRuleRequest\x1a\x1a.kestrel.v1.RuleViolationsB \n\x13io.kestrel.protocolB\tAdminWireb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16kestrel/v1/admin.proto\x12\nkestrel.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x16kestrel/v1/store.proto\"\x0f\n\rStatusRequest\"\xdc\x02\n\nNodeStatus\x12\x0c\n\x04node\x18\x01 \x01(\t\x12)\n\x04role\x18\x02 \x01(\x0e\x32\x1b.kestrel.v1.NodeStatus.Role\x12\r\n\x05ready\x18\x03 \x01(\x08\x12\x0e\n\x06leader\x18\x04 \x01(\t\x12\x0c\n\x04head\x18\x05 \x01(\x04\x12\x0c\n\x04term\x18\x06 \x01(\x04\x12\x0f\n\x07history\x18\x07 \x01(\t\x12\x13\n\x0bwaiting_for\x18\x08 \x01(\t\x12#\n\x07members\x18\t \x03(\x0b\x32\x12.kestrel.v1.Member\x12(\n\x07\x64\x65tails\x18\n \x01(\x0b\x32\x17.google.protobuf.Struct\x12\'\n\tancestors\x18\x0b \x03(\x0b\x32\x14.kestrel.v1.Ancestor\"<\n\x04Role\x12\x0c\n\x08\x46OLLOWER\x10\x00\x12\n\n\x06LEADER\x10\x01\x12\r\n\tCANDIDATE\x10\x02\x12\x0b\n\x07REPLICA\x10\x03\"\xf9\x02\n\x08\x41ncestor\x12\x0f\n\x07history\x18\x01 \x01(\t\x12)\n\x05\x63\x61use\x18\x02 \x01(\x0e\x32\x1a.kestrel.v1.Ancestor.Cause\x12,\n\x04\x66ork\x18\x03 \x01(\x0b\x32\x1e.kestrel.v1.Ancestor.ForkPoint\x12\x16\n\x0eshared_through\x18\x04 \x01(\x04\x12\x31\n\tfollowers\x18\x05 \x01(\x0e\x32\x1e.kestrel.v1.Ancestor.Followers\x12\x14\n\x0csame_cluster\x18\x06 \x01(\x08\x1a:\n\tForkPoint\x12\r\n\x05\x65ntry\x18\x01 \x01(\x04\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0c\n\x04hash\x18\x03 \x01(\t\"2\n\x05\x43\x61use\x12\x0b\n\x07RESTORE\x10\x00\x12\t\n\x05VOUCH\x10\x01\x12\x11\n\rACCEPTED_LOSS\x10\x02\"2\n\tFollowers\x12\n\n\x06NOBODY\x10\x00\x12\x0b\n\x07READERS\x10\x01\x12\x0c\n\x08\x45VERYONE\x10\x02\"s\n\x06Member\x12\n\n\x02id\x18\x01 \x01(\t\x12\x14\n\x0cpeer_address\x18\x02 \x01(\t\x12\x14\n\x0cgrpc_address\x18\x03 \x01(\t\x12\x14\n\x0chttp_address\x18\x04 \x01(\t\x12\r\n\x05voter\x18\x05 \x01(\x08\x12\x0c\n\x04zone\x18\x06 \x01(\t\"\r\n\x0bInitRequest\"\x1a\n\x07\x46ounded\x12\x0f\n\x07history\x18\x01 \x01(\t\"3\n\x0f\x41\x64\x64VoterRequest\x12\n\n\x02id\x18\x01 \x01(\t\x12\x14\n\x0cpeer_address\x18\x02 \x01(\t\"I\n\x13ReplaceVoterRequest\x12\x10\n\x08replaced\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\x14\n\x0cpeer_address\x18\x03 \x01(\t\" \n\x12RemoveVoterRequest\x12\n\n\x02id\x18\x01 \x01(\t\"#\n\x15TransferLeaderRequest\x12\n\n\x02id\x18\x01 \x01(\t\"E\n\x0cVouchRequest\x12\x13\n\x0b\x61\x63\x63\x65pt_loss\x18\x01 \x01(\x08\x12\x0b\n\x03\x61ll\x18\x02 \x01(\x08\x12\x13\n\x0bparent_dead\x18\x03 \x01(\x08\"\x0f\n\rVerifyRequest\"\x80\x01\n\x0cVerification\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0c\n\x04head\x18\x02 \x01(\x04\x12\x0c\n\x04hash\x18\x03 \x01(\t\x12\x0e\n\x06\x61greed\x18\x04 \x01(\x08\x12\x12\n\nbytes_read\x18\x05 \x01(\x04\x12\x10\n\x08repaired\x18\x06 \x03(\t\x12\x10\n\x08problems\x18\x07 \x03(\t\"E\n\x0e\x42\x61tchesRequest\x12\x0f\n\x07history\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x03 \x01(\x0c\x12\r\n\x05\x66resh\x18\x04 \x01(\x08J\x04\x08\x02\x10\x03\"@\n\tBatchPage\x12\x0f\n\x07\x62\x61tches\x18\x01 \x03(\x0c\x12\x11\n\thead_hash\x18\x02 \x01(\t\x12\x0f\n\x07lineage\x18\x03 \x01(\x0c\"V\n\nRuleChange\x12\x1f\n\x03set\x18\x01 \x01(\x0b\x32\x10.kestrel.v1.RuleH\x00\x12\x10\n\x06remove\x18\x02 \x01(\tH\x00\x12\x0b\n\x03key\x18\x03 \x01(\tB\x08\n\x06\x63hange\"\x1f\n\x0bRuleChanged\x12\x10\n\x08position\x18\x01 \x01(\x04\"A\n\x10\x43heckRuleRequest\x12\x1e\n\x04rule\x18\x01 \x01(\x0b\x32\x10.kestrel.v1.Rule\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\t\"\xaa\x01\n\x0eRuleViolations\x12\x0c\n\x04head\x18\x01 \x01(\x04\x12\x38\n\nviolations\x18\x02 \x03(\x0b\x32$.kestrel.v1.RuleViolations.Violation\x12\x0f\n\x07\x63hecked\x18\x03 \x01(\x04\x12\x14\n\x0cresume_after\x18\x04 \x01(\t\x1a)\n\tViolation\x12\x0b\n\x03tag\x18\x01 \x01(\t\x12\x0f\n\x07\x62\x61lance\x18\x02 \x01(\x12\"\x06\n\x04\x44one2\xb8\x05\n\x05\x41\x64min\x12;\n\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x16.kestrel.v1.NodeStatus\x12\x34\n\x04Init\x12\x17.kestrel.v1.InitRequest\x1a\x13.kestrel.v1.Founded\x12\x39\n\x08\x41\x64\x64Voter\x12\x1b.kestrel.v1.AddVoterRequest\x1a\x10.kestrel.v1.Done\x12\x41\n\x0cReplaceVoter\x12\x1f.kestrel.v1.ReplaceVoterRequest\x1a\x10.kestrel.v1.Done\x12?\n\x0bRemoveVoter\x12\x1e.kestrel.v1.RemoveVoterRequest\x1a\x10.kestrel.v1.Done\x12\x45\n\x0eTransferLeader\x12!.kestrel.v1.TransferLeaderRequest\x1a\x10.kestrel.v1.Done\x12\x33\n\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x10.kestrel.v1.Done\x12=\n\x06Verify\x12\x19.kestrel.v1.VerifyRequest\x1a\x18.kestrel.v1.Verification\x12<\n\x07\x42\x61tches\x12\x1a.kestrel.v1.BatchesRequest\x1a\x15.kestrel.v1.BatchPage\x12=\n\nChangeRule\x12\x16.kestrel.v1.RuleChange\x1a\x17.kestrel.v1.RuleChanged\x12\x45\n\tCheckRule\x12\x1c.kestrel.v1.CheckRuleRequest\x1a\x1a.kestrel.v1.RuleViolationsB \n\x13io.kestrel.protocolB\tAdminWireb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -49,41 +49,41 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_ANCESTOR_FOLLOWERS']._serialized_start=788
   _globals['_ANCESTOR_FOLLOWERS']._serialized_end=838
   _globals['_MEMBER']._serialized_start=840
-  _globals['_MEMBER']._serialized_end=941
-  _globals['_INITREQUEST']._serialized_start=943
-  _globals['_INITREQUEST']._serialized_end=956
-  _globals['_FOUNDED']._serialized_start=958
-  _globals['_FOUNDED']._serialized_end=984
-  _globals['_ADDVOTERREQUEST']._serialized_start=986
-  _globals['_ADDVOTERREQUEST']._serialized_end=1037
-  _globals['_REPLACEVOTERREQUEST']._serialized_start=1039
-  _globals['_REPLACEVOTERREQUEST']._serialized_end=1112
-  _globals['_REMOVEVOTERREQUEST']._serialized_start=1114
-  _globals['_REMOVEVOTERREQUEST']._serialized_end=1146
-  _globals['_TRANSFERLEADERREQUEST']._serialized_start=1148
-  _globals['_TRANSFERLEADERREQUEST']._serialized_end=1183
-  _globals['_VOUCHREQUEST']._serialized_start=1185
-  _globals['_VOUCHREQUEST']._serialized_end=1254
-  _globals['_VERIFYREQUEST']._serialized_start=1256
-  _globals['_VERIFYREQUEST']._serialized_end=1271
-  _globals['_VERIFICATION']._serialized_start=1274
-  _globals['_VERIFICATION']._serialized_end=1402
-  _globals['_BATCHESREQUEST']._serialized_start=1404
-  _globals['_BATCHESREQUEST']._serialized_end=1473
-  _globals['_BATCHPAGE']._serialized_start=1475
-  _globals['_BATCHPAGE']._serialized_end=1539
-  _globals['_RULECHANGE']._serialized_start=1541
-  _globals['_RULECHANGE']._serialized_end=1627
-  _globals['_RULECHANGED']._serialized_start=1629
-  _globals['_RULECHANGED']._serialized_end=1660
-  _globals['_CHECKRULEREQUEST']._serialized_start=1662
-  _globals['_CHECKRULEREQUEST']._serialized_end=1727
-  _globals['_RULEVIOLATIONS']._serialized_start=1730
-  _globals['_RULEVIOLATIONS']._serialized_end=1900
-  _globals['_RULEVIOLATIONS_VIOLATION']._serialized_start=1859
-  _globals['_RULEVIOLATIONS_VIOLATION']._serialized_end=1900
-  _globals['_DONE']._serialized_start=1902
-  _globals['_DONE']._serialized_end=1908
-  _globals['_ADMIN']._serialized_start=1911
-  _globals['_ADMIN']._serialized_end=2607
+  _globals['_MEMBER']._serialized_end=955
+  _globals['_INITREQUEST']._serialized_start=957
+  _globals['_INITREQUEST']._serialized_end=970
+  _globals['_FOUNDED']._serialized_start=972
+  _globals['_FOUNDED']._serialized_end=998
+  _globals['_ADDVOTERREQUEST']._serialized_start=1000
+  _globals['_ADDVOTERREQUEST']._serialized_end=1051
+  _globals['_REPLACEVOTERREQUEST']._serialized_start=1053
+  _globals['_REPLACEVOTERREQUEST']._serialized_end=1126
+  _globals['_REMOVEVOTERREQUEST']._serialized_start=1128
+  _globals['_REMOVEVOTERREQUEST']._serialized_end=1160
+  _globals['_TRANSFERLEADERREQUEST']._serialized_start=1162
+  _globals['_TRANSFERLEADERREQUEST']._serialized_end=1197
+  _globals['_VOUCHREQUEST']._serialized_start=1199
+  _globals['_VOUCHREQUEST']._serialized_end=1268
+  _globals['_VERIFYREQUEST']._serialized_start=1270
+  _globals['_VERIFYREQUEST']._serialized_end=1285
+  _globals['_VERIFICATION']._serialized_start=1288
+  _globals['_VERIFICATION']._serialized_end=1416
+  _globals['_BATCHESREQUEST']._serialized_start=1418
+  _globals['_BATCHESREQUEST']._serialized_end=1487
+  _globals['_BATCHPAGE']._serialized_start=1489
+  _globals['_BATCHPAGE']._serialized_end=1553
+  _globals['_RULECHANGE']._serialized_start=1555
+  _globals['_RULECHANGE']._serialized_end=1641
+  _globals['_RULECHANGED']._serialized_start=1643
+  _globals['_RULECHANGED']._serialized_end=1674
+  _globals['_CHECKRULEREQUEST']._serialized_start=1676
+  _globals['_CHECKRULEREQUEST']._serialized_end=1741
+  _globals['_RULEVIOLATIONS']._serialized_start=1744
+  _globals['_RULEVIOLATIONS']._serialized_end=1914
+  _globals['_RULEVIOLATIONS_VIOLATION']._serialized_start=1873
+  _globals['_RULEVIOLATIONS_VIOLATION']._serialized_end=1914
+  _globals['_DONE']._serialized_start=1916
+  _globals['_DONE']._serialized_end=1922
+  _globals['_ADMIN']._serialized_start=1925
+  _globals['_ADMIN']._serialized_end=2621
 # @@protoc_insertion_point(module_scope)

@@ -90,18 +90,20 @@ class Ancestor(_message.Message):
     def __init__(self, history: _Optional[str] = ..., cause: _Optional[_Union[Ancestor.Cause, str]] = ..., fork: _Optional[_Union[Ancestor.ForkPoint, _Mapping]] = ..., shared_through: _Optional[int] = ..., followers: _Optional[_Union[Ancestor.Followers, str]] = ..., same_cluster: bool = ...) -> None: ...
 
 class Member(_message.Message):
-    __slots__ = ("id", "peer_address", "grpc_address", "http_address", "voter")
+    __slots__ = ("id", "peer_address", "grpc_address", "http_address", "voter", "zone")
     ID_FIELD_NUMBER: _ClassVar[int]
     PEER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     GRPC_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     VOTER_FIELD_NUMBER: _ClassVar[int]
+    ZONE_FIELD_NUMBER: _ClassVar[int]
     id: str
     peer_address: str
     grpc_address: str
     http_address: str
     voter: bool
-    def __init__(self, id: _Optional[str] = ..., peer_address: _Optional[str] = ..., grpc_address: _Optional[str] = ..., http_address: _Optional[str] = ..., voter: bool = ...) -> None: ...
+    zone: str
+    def __init__(self, id: _Optional[str] = ..., peer_address: _Optional[str] = ..., grpc_address: _Optional[str] = ..., http_address: _Optional[str] = ..., voter: bool = ..., zone: _Optional[str] = ...) -> None: ...
 
 class InitRequest(_message.Message):
     __slots__ = ()

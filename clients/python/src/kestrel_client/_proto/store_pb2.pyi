@@ -37,6 +37,30 @@ class StoredEvent(_message.Message):
     event: Event
     def __init__(self, position: _Optional[int] = ..., timestamp_millis: _Optional[int] = ..., event: _Optional[_Union[Event, _Mapping]] = ...) -> None: ...
 
+class EventBlock(_message.Message):
+    __slots__ = ("first_position", "count", "skipped", "timestamp_millis", "plain_bytes", "content")
+    FIRST_POSITION_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    SKIPPED_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    PLAIN_BYTES_FIELD_NUMBER: _ClassVar[int]
+    CONTENT_FIELD_NUMBER: _ClassVar[int]
+    first_position: int
+    count: int
+    skipped: int
+    timestamp_millis: int
+    plain_bytes: int
+    content: bytes
+    def __init__(self, first_position: _Optional[int] = ..., count: _Optional[int] = ..., skipped: _Optional[int] = ..., timestamp_millis: _Optional[int] = ..., plain_bytes: _Optional[int] = ..., content: _Optional[bytes] = ...) -> None: ...
+
+class BlockContent(_message.Message):
+    __slots__ = ("events", "timestamps_millis")
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMPS_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[Event]
+    timestamps_millis: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., timestamps_millis: _Optional[_Iterable[int]] = ...) -> None: ...
+
 class Query(_message.Message):
     __slots__ = ("items",)
     ITEMS_FIELD_NUMBER: _ClassVar[int]
@@ -264,16 +288,18 @@ class ReadResult(_message.Message):
     def __init__(self, head: _Optional[int] = ..., matches: _Optional[_Iterable[_Union[Matches, _Mapping]]] = ...) -> None: ...
 
 class Matches(_message.Message):
-    __slots__ = ("events", "count", "truncated", "newest")
+    __slots__ = ("events", "count", "truncated", "newest", "blocks")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     TRUNCATED_FIELD_NUMBER: _ClassVar[int]
     NEWEST_FIELD_NUMBER: _ClassVar[int]
+    BLOCKS_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[StoredEvent]
     count: int
     truncated: bool
     newest: Newest
-    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., count: _Optional[int] = ..., truncated: bool = ..., newest: _Optional[_Union[Newest, _Mapping]] = ...) -> None: ...
+    blocks: _containers.RepeatedCompositeFieldContainer[EventBlock]
+    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., count: _Optional[int] = ..., truncated: bool = ..., newest: _Optional[_Union[Newest, _Mapping]] = ..., blocks: _Optional[_Iterable[_Union[EventBlock, _Mapping]]] = ...) -> None: ...
 
 class Newest(_message.Message):
     __slots__ = ("position", "type")
@@ -334,14 +360,16 @@ class SubscribeRequest(_message.Message):
     def __init__(self, query: _Optional[_Union[Query, _Mapping]] = ..., after: _Optional[int] = ..., history: _Optional[str] = ...) -> None: ...
 
 class Delivery(_message.Message):
-    __slots__ = ("events", "through", "history")
+    __slots__ = ("events", "through", "history", "blocks")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     THROUGH_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
+    BLOCKS_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[StoredEvent]
     through: int
     history: str
-    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., through: _Optional[int] = ..., history: _Optional[str] = ...) -> None: ...
+    blocks: _containers.RepeatedCompositeFieldContainer[EventBlock]
+    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., through: _Optional[int] = ..., history: _Optional[str] = ..., blocks: _Optional[_Iterable[_Union[EventBlock, _Mapping]]] = ...) -> None: ...
 
 class Rule(_message.Message):
     __slots__ = ("name", "tag", "tag_prefix", "taken", "returned", "at_most")

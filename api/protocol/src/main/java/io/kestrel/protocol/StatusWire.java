@@ -37,7 +37,8 @@ public final class StatusWire {
                     .setPeerAddress(member.peerAddress())
                     .setGrpcAddress(member.grpcAddress())
                     .setHttpAddress(member.httpAddress())
-                    .setVoter(member.voter());
+                    .setVoter(member.voter())
+                    .setZone(member.zone());
         }
         status.ancestors().forEach(ancestor -> wire.addAncestors(toWire(ancestor)));
         return wire.build();
@@ -92,7 +93,12 @@ public final class StatusWire {
                 wire.getWaitingFor().isEmpty() ? null : wire.getWaitingFor(),
                 wire.getMembersList().stream()
                         .map(m -> new Member(
-                                m.getId(), m.getPeerAddress(), m.getGrpcAddress(), m.getHttpAddress(), m.getVoter()))
+                                m.getId(),
+                                m.getPeerAddress(),
+                                m.getGrpcAddress(),
+                                m.getHttpAddress(),
+                                m.getVoter(),
+                                m.getZone()))
                         .toList(),
                 map(wire.getDetails()),
                 wire.getAncestorsList().stream().map(StatusWire::fromWire).toList());

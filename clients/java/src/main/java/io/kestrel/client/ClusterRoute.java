@@ -55,6 +55,7 @@ final class ClusterRoute extends Route implements Store {
     ClusterRoute(
             Loop loop,
             AddressList seeds,
+            String zone,
             Credentials credentials,
             @Nullable UUID history,
             int mostCalls,
@@ -62,7 +63,7 @@ final class ClusterRoute extends Route implements Store {
         super(loop, credentials, new Pin(history));
         this.mostCalls = mostCalls;
         this.limit = new ConcurrencyLimit(shedsExcess, System::nanoTime);
-        this.members = new Members(this, seeds.addresses());
+        this.members = new Members(this, seeds.addresses(), zone);
         this.discovery = new Discovery(this, members, seeds, history);
         this.decider = new Decider(this, loop::later);
     }

@@ -9,6 +9,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -172,6 +173,7 @@ public final class KestrelClient implements AutoCloseable {
         private Duration timeout = Duration.ofSeconds(10);
         private Credentials credentials = Credentials.none();
         private @Nullable Supplier<String> token;
+        private String zone = "";
         private int mostCalls = 100_000;
         private boolean shedsExcess = true;
         private @Nullable ClientRuntime runtime;
@@ -246,6 +248,20 @@ public final class KestrelClient implements AutoCloseable {
             return this;
         }
 
+        /**
+         * The zone in which this application runs, as the nodes' --zone names it. The client prefers voters and read
+         * replicas there, and uses others while none of those serves.
+         *
+         * <p>That saves each call one round trip between zones. Off because a client cannot tell where it runs. Give it if
+         * the application's servers are spread over the zones about as the voters are. See journal/zones.md.
+         */
+        public Builder zone(String name) {
+            if (!Member.isName(name))
+                throw new IllegalArgumentException("a zone's name is " + Member.NAME_RULE + ", not '" + name + "'");
+            zone = name;
+            return this;
+        }
+
         /** How many calls may be under way before further ones are refused. The default is 100,000. */
         public Builder mostCalls(int most) {
             mostCalls = most;
@@ -261,7 +277,8 @@ public final class KestrelClient implements AutoCloseable {
         public KestrelClient build() {
             Credentials all = token == null ? credentials : Credentials.withToken(credentials, token);
             ClientRuntime threads = runtime != null ? runtime : ClientRuntime.start(1);
-            ClusterRoute route = new ClusterRoute(threads.nextLoop(), addresses, all, history, mostCalls, shedsExcess);
+            ClusterRoute route =
+                    new ClusterRoute(threads.nextLoop(), addresses, zone, all, history, mostCalls, shedsExcess);
             route.start();
             return new KestrelClient(route, runtime == null ? threads : null, timeout);
         }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Members {
     private static final int REFRESH_TICKS = Loop.ticksIn(10_000);
+    /** A new leader's clients leave it after the backlog of the election, and not all at once. */
+    private static final int LEAVE_LEADER_TICKS = Loop.ticksIn(2_000);
+
     private static final int REPLICAS_KEPT = 2;
     /** With more, the followers can carry all clients, and the leader has more of them to feed. */
     private static final int MOST_VOTERS_WITH_A_SERVING_LEADER = 3;
@@ -35,6 +38,9 @@ final class Members {
     private final int number = CLIENTS.getAndIncrement();
     private final Route route;
     private final List<String> seeds;
+    /** Empty if the client names none. */
+    private final String zone;
+
     private final Map<String, Node> nodes = new LinkedHashMap<>();
     private List<Node> snapshot = List.of();
     private @Nullable Node leader;
@@ -56,9 +62,10 @@ final class Members {
     private long refreshAtTick;
     private int probes;
 
-    Members(Route route, List<String> seeds) {
+    Members(Route route, List<String> seeds, String zone) {
         this.route = route;
         this.seeds = seeds;
+        this.zone = zone;
         seeds.forEach(this::at);
     }
 
@@ -107,13 +114,21 @@ final class Members {
         return replicaReader;
     }
 
-    /** At random among the few that this client knows, which are a random few of the fleet. */
+    /** At random among the few that this client knows, which are a random few of the fleet. Its own zone comes first. */
     @Nullable
     Node chooseReplica() {
+        Node near = chooseReplica(true);
+        return near != null ? near : chooseReplica(false);
+    }
+
+    private @Nullable Node chooseReplica(boolean near) {
         Node chosen = null;
         int seen = 0;
         for (Node node : snapshot) {
-            if (!node.voter && servesWell(node) && ThreadLocalRandom.current().nextInt(++seen) == 0) chosen = node;
+            if (!node.voter
+                    && node.near == near
+                    && servesWell(node)
+                    && ThreadLocalRandom.current().nextInt(++seen) == 0) chosen = node;
         }
         return chosen;
     }
@@ -166,12 +181,13 @@ final class Members {
     private int promise(Node node, boolean followersFirst) {
         if (node.isDown()) return 0;
         return 1
-                + (node.isResponsive() ? 32 : 0)
-                + (node.isShunned() ? 0 : 16)
-                + (node.hasFailed() ? 0 : 8)
-                + (node.member ? 4 : 0)
-                + (node.voter ? 2 : 0)
-                + (followersFirst && node.equals(leader) ? 0 : 1);
+                + (node.isResponsive() ? 64 : 0)
+                + (node.isShunned() ? 0 : 32)
+                + (node.hasFailed() ? 0 : 16)
+                + (node.member ? 8 : 0)
+                + (node.voter ? 4 : 0)
+                + (followersFirst && node.equals(leader) ? 0 : 2)
+                + (node.near ? 1 : 0);
     }
 
     /**
@@ -229,6 +245,7 @@ final class Members {
             if (node.voter && node.member) node.shun(0);
         }
         if (!old.equals(winner)) avoid(old, Node.SHUN_TICKS);
+        if (sparesLeader && winner.equals(assigned)) refreshIn(LEAVE_LEADER_TICKS);
         if (assigned == null || assigned.isShunned()) return;
         returning = true;
         ping(assigned);
@@ -273,7 +290,9 @@ final class Members {
         for (Member member : voters) {
             if (member.grpcAddress().isEmpty()) continue;
             listed.add(member.grpcAddress());
-            at(member.grpcAddress()).voter = true;
+            Node node = at(member.grpcAddress());
+            node.voter = true;
+            node.near = member.isIn(zone);
         }
         for (Node node : nodes.values()) node.member |= listed.contains(node.address);
         if (!status.ready() || listed.isEmpty() || listed.size() < voters.size()) return;
@@ -298,9 +317,14 @@ final class Members {
         List<Member> inOrder = new ArrayList<>(voters);
         inOrder.sort(Comparator.comparing(Member::id));
         sparesLeader = voters.size() > MOST_VOTERS_WITH_A_SERVING_LEADER;
-        Member own = inOrder.remove(Math.floorMod(number, voters.size()));
+        if (voters.stream()
+                .anyMatch(voter ->
+                        voter.isIn(zone) && !(sparesLeader && voter.id().equals(leaderId))))
+            inOrder.removeIf(voter -> !voter.isIn(zone));
+        int choices = inOrder.size();
+        Member own = inOrder.remove(Math.floorMod(number, choices));
         if (sparesLeader && own.id().equals(leaderId))
-            own = inOrder.get(Math.floorMod(number / voters.size(), inOrder.size()));
+            own = inOrder.get(Math.floorMod(number / choices, inOrder.size()));
         assigned = at(own.grpcAddress());
         returning = true;
     }
@@ -323,12 +347,15 @@ final class Members {
 
     /** Swaps out those that serve badly or are not in use, so that clients spread over a fleet as it grows and heals. */
     private void renewReplicas(NodeStatus status) {
+        replicaReader = chooseReplica();
+        boolean hasNear = replicaReader != null && replicaReader.near;
+        boolean onlyNear =
+                hasNear || status.members().stream().anyMatch(member -> !member.voter() && member.isIn(zone));
         List<String> offered = status.members().stream()
-                .filter(member -> !member.voter())
+                .filter(member -> !member.voter() && (!onlyNear || member.isIn(zone)))
                 .map(Member::grpcAddress)
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(offered);
-        replicaReader = chooseReplica();
         int kept = 0;
         for (Node node : all()) {
             if (node.voter || !node.member) continue;
@@ -336,7 +363,9 @@ final class Members {
                     || offered.contains(node.address)
                     || route.feeds.stream().anyMatch(feed -> feed.isOn(node));
             offered.remove(node.address);
-            if (wanted && servesWell(node)) kept++;
+            // One in another zone is kept, and not counted, until a nearer one has served.
+            boolean tooFar = onlyNear && !node.near;
+            if (wanted && servesWell(node) && !(tooFar && hasNear)) kept += tooFar ? 0 : 1;
             else if (seeds.contains(node.address)) node.member = false;
             else forget(node, "another read replica takes its place");
         }
@@ -344,6 +373,7 @@ final class Members {
             Node node = at(address);
             hasMetReplicas = true;
             node.voter = false;
+            node.near = onlyNear;
             node.member = true;
             ping(node);
         }

@@ -30,6 +30,8 @@ final class Node {
     boolean member;
 
     boolean voter = true;
+    /** Whether it is in the client's zone. */
+    boolean near;
 
     /** A position that it is known to have reached. */
     long reached;

@@ -56,6 +56,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     final Queue<Throwable> ruleChangeFailures = new ConcurrentLinkedQueue<>();
 
     volatile boolean voter = true;
+    volatile String zone = "";
     volatile int readMillis;
     /** The address that the cluster gives for it. */
     volatile String advertised;
@@ -301,7 +302,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
         public void status(AdminWire.StatusRequest request, StreamObserver<AdminWire.NodeStatus> out) {
             if (frozen) return;
             List<Member> members = cluster.nodes.stream()
-                    .map(node -> new Member("n" + node.number, "", node.advertised, "", node.voter))
+                    .map(node -> new Member("n" + node.number, "", node.advertised, "", node.voter, node.zone))
                     .toList();
             out.onNext(StatusWire.toWire(new NodeStatus(
                     "n" + number,

@@ -37,6 +37,8 @@ public class KestrelAutoConfiguration {
         if (settings.token() != null && !settings.token().isBlank())
             client.token(settings.token().strip());
         if (settings.history() != null) client.history(settings.history());
+        if (settings.zone() != null && !settings.zone().isBlank())
+            client.zone(settings.zone().strip());
         if (settings.mostCalls() != null) client.mostCalls(settings.mostCalls());
         if (settings.shedExcess() != null) client.shedExcess(settings.shedExcess());
         return client.build();

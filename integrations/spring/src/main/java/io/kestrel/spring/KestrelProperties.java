@@ -30,6 +30,9 @@ public record KestrelProperties(
         // has no figure. Off because a new application knows no id yet. Give it whenever you store positions. No
         // journal entry covers the option; journal/histories.md says why a history changes.
         @Nullable UUID history,
+        // This saves each call one round trip between zones. Off because a client cannot tell where it runs. Give it if
+        // the application's servers are spread over the zones about as the voters are. See journal/zones.md.
+        @Nullable String zone,
         @Nullable Integer mostCalls,
         @Nullable Boolean shedExcess) {
     public KestrelProperties {

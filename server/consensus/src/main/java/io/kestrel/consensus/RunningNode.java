@@ -4,7 +4,9 @@ import io.kestrel.consensus.core.CoreHost;
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.core.VoterCore;
+import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
+import io.kestrel.model.Member;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,6 +81,18 @@ record RunningNode(
     @Override
     public boolean awaitsItsArchive() {
         return !listener.archiveGate().isOpen();
+    }
+
+    @Override
+    public boolean isInLeaderZone(String voter) {
+        PeerNetwork network = context.network();
+        String zone = network.leaderZone();
+        if (voter.equals(context.id())) return network.self().isIn(zone);
+        return !zone.isEmpty()
+                && context.addressOf(voter) instanceof String address
+                && network.memberAt(address) instanceof Member heard
+                && heard.isIn(zone)
+                && network.leaderZoneAt(address).equals(zone);
     }
 
     @Override

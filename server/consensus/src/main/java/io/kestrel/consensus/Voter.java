@@ -333,7 +333,7 @@ final class Voter implements Consensus {
         Member heard = id.equals(self.id()) ? self : context.network().memberAt(address);
         boolean known = heard != null && heard.id().equals(id);
         return heard != null && known
-                ? new Member(id, address, heard.grpcAddress(), heard.httpAddress(), true)
+                ? new Member(id, address, heard.grpcAddress(), heard.httpAddress(), true, heard.zone())
                 : new Member(id, address, "", "", true);
     }
 
@@ -395,6 +395,15 @@ final class Voter implements Consensus {
 
     @Override
     public List<String> warnings() {
+        return Stream.concat(rejoinWarnings().stream(), zones().warnings().stream())
+                .toList();
+    }
+
+    private VoterZones zones() {
+        return VoterZones.of(members(), context.network());
+    }
+
+    private List<String> rejoinWarnings() {
         Voters voters = voters();
         List<PeerStatus> others = ticker.driver().peers().values().stream()
                 .filter(peer -> voters.contains(peer.id()))
@@ -430,6 +439,7 @@ final class Voter implements Consensus {
                 voters().all().stream()
                         .filter(ticker.driver().peers()::containsKey)
                         .toList());
+        details.put("zones", zones().details());
         details.put("bootIndex", bootIndex());
         details.put("filesSetAside", folder.setAsideAtStart());
         Raft raft = ticker.raft();

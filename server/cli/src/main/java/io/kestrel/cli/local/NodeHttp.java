@@ -152,7 +152,8 @@ public final class NodeHttp {
                         member.path("peer").asText(),
                         member.path("grpc").asText(),
                         member.path("http").asText(),
-                        member.path("voter").asBoolean()))
+                        member.path("voter").asBoolean(),
+                        member.path("zone").asText()))
                 .toList();
         return new NodeStatus(
                 json.path("node").asText(),

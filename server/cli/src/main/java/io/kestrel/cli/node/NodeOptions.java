@@ -74,6 +74,25 @@ final class NodeOptions {
     Map<String, Address> voters;
 
     @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description =
+                    "The machines that may fail together with this one, such as eu-west-1a. Clients and read replicas prefer nodes in their own.")
+    @Nullable
+    String zone;
+
+    // Keeps the leader where the operator wants it; that gain has no figure. Off because each move back is one more
+    // change
+    // of leader. Turn it on if most writers are in one zone, or zones are unequally far apart. See journal/zones.md.
+    @Option(
+            names = "--leader-zone",
+            paramLabel = "NAME",
+            description =
+                    "The leader hands over to a voter of this zone once that has been well for 30 s. The same on every voter. Default: any zone.")
+    @Nullable
+    String leaderZone;
+
+    @Option(
             names = "--replica-of",
             paramLabel = "HOST:PORT",
             split = ",",
@@ -181,10 +200,12 @@ final class NodeOptions {
                 self.toString(),
                 reachable(advertisedGrpc, grpc, self),
                 reachable(advertisedHttp, http, self),
-                replicaOf == null);
+                replicaOf == null,
+                zoneName("--zone", zone));
         return NodeConfig.of(
                         PeerOptions.of(cluster, member, peer.toString())
                                 .withSockets(security.peerSockets(cluster))
+                                .withLeaderZone(zoneName("--leader-zone", leaderZone))
                                 .withVersions(
                                         Versions.CURRENT.readingUpTo(atLeast(1, "--max-entry-format", maxEntryFormat))),
                         consensus(self))
@@ -268,6 +289,11 @@ final class NodeOptions {
     private static String reachable(@Nullable Address advertised, Address listening, Address peer) {
         if (advertised != null) return advertised.toString();
         return (listening.isWildcard() ? new Address(peer.host(), listening.port()) : listening).toString();
+    }
+
+    private static String zoneName(String option, @Nullable String name) {
+        if (name != null) requireName(option, name);
+        return Objects.requireNonNullElse(name, "");
     }
 
     private static void requireName(String what, String name) {

@@ -15,6 +15,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -70,6 +73,7 @@ public final class StatusCommand implements Callable<Integer> {
                 table.add(member.id(), "?", "not heard from", "no", "-", "-", "-", "-");
         }
         return table
+                + zones(probe)
                 + probe.addressList().map(list -> "\n\nConnect with " + list).orElse("")
                 + probe.statuses().stream()
                         .filter(status -> status.waitingFor() != null)
@@ -77,6 +81,20 @@ public final class StatusCommand implements Callable<Integer> {
                                 + status.waitingFor())
                         .collect(Collectors.joining())
                 + probe.statuses().stream().flatMap(StatusCommand::warnings).collect(Collectors.joining());
+    }
+
+    private static String zones(ClusterProbe probe) {
+        Map<String, Set<String>> byZone = new TreeMap<>();
+        for (NodeStatus status : probe.statuses()) {
+            for (Member member : status.members()) {
+                if (member.voter() && !member.zone().isEmpty())
+                    byZone.computeIfAbsent(member.zone(), _ -> new TreeSet<>()).add(member.id());
+            }
+        }
+        if (byZone.isEmpty()) return "";
+        var table = new Table("ZONE", "VOTERS");
+        byZone.forEach((zone, voters) -> table.add(zone, String.join(", ", voters)));
+        return "\n\n" + table;
     }
 
     private static String diskFullIn(NodeStatus status) {

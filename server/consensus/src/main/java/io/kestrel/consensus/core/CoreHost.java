@@ -45,6 +45,11 @@ public interface CoreHost {
         return false;
     }
 
+    /** Whether that voter is in the zone where both it and this node would have the leader. */
+    default boolean isInLeaderZone(String voter) {
+        return false;
+    }
+
     /** The part of this node's status that consensus does not decide. */
     PeerStatus.Profile profile();
 

@@ -154,7 +154,15 @@ final class Followers {
                 && test.test(response);
     }
 
-    /** Of the fit voters, one that answers promptly and keeps up, and has run longest: its code and caches are warm. */
+    /** Whether its disk had nearly all commits when it last answered. */
+    boolean isLevel(String peer) {
+        return heard.get(peer) instanceof Heard last && last.entriesBehind <= LEVEL_ENTRIES;
+    }
+
+    /**
+     * Of the fit voters, one that answers promptly and keeps up, is in the leader's preferred zone, and has run longest: its
+     * code and caches are warm.
+     */
     @Nullable
     String bestSuccessor(Predicate<HeartbeatResponse> test) {
         long lately = env.now() - env.electionTimeoutNanos() / 4;
@@ -164,6 +172,7 @@ final class Followers {
                 .max(Comparator.comparing((Map.Entry<String, Heard> peer) -> peer.getValue().atNanos >= lately)
                         .thenComparing(peer -> peer.getValue().response.health() == Health.FIT)
                         .thenComparingLong(peer -> -Math.max(LEVEL_ENTRIES, peer.getValue().entriesBehind))
+                        .thenComparing(peer -> env.node().isInLeaderZone(peer.getKey()))
                         .thenComparingLong(peer -> peer.getValue().response.uptimeNanos()))
                 .map(Map.Entry::getKey)
                 .orElse(null);

@@ -119,6 +119,14 @@ final class Leader {
         LeadershipProof.seek(env, followers, voters, commitIndex, onEnd);
     }
 
+    /** If that handover fails, this node goes on leading. */
+    void heed(ZonePreference zones) {
+        if (resigned || resignAtNanos != NEVER || isHandingOver()) return;
+        if (!(zones.successor(term, followers) instanceof String successor)) return;
+        env.node().warn("%s hands leadership to %s, which is in the --leader-zone".formatted(env.id(), successor));
+        handOverTo(successor, _ -> {});
+    }
+
     private boolean isHandingOver() {
         return handOver != null && !handOver.hasEnded();
     }

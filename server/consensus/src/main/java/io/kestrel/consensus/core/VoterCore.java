@@ -21,6 +21,7 @@ public final class VoterCore {
     private final LeaderSearch search;
     private final MembershipChanges changes;
     private final CallWatch callWatch;
+    private final ZonePreference zones;
     private final StallTimer applying = new StallTimer();
 
     /** Of the last term that this node has led. */
@@ -40,6 +41,7 @@ public final class VoterCore {
         search = new LeaderSearch(env, poller, this::status);
         changes = new MembershipChanges(env);
         callWatch = new CallWatch(env);
+        zones = new ZonePreference(env);
     }
 
     /** Call it every few milliseconds. */
@@ -48,6 +50,7 @@ public final class VoterCore {
         if (leader() instanceof Leader leader) {
             timer.onHeartbeat(env.id(), leader.term);
             leader.tick();
+            leader.heed(zones);
         }
         if (leader() == null) timer.onGone(env.id());
         reviewHandOver();

@@ -17,8 +17,16 @@ import org.jspecify.annotations.Nullable;
  * Its service byte is the sender's newest protocol.
  *
  * @param formatInUse the newest entry format that the sender knows its cluster to have agreed on
+ * @param leaderZone the zone in which the sender would have the leader; empty for any
  */
-record Hello(String cluster, @Nullable UUID history, Member member, Lane lane, Versions versions, int formatInUse) {
+record Hello(
+        String cluster,
+        @Nullable UUID history,
+        Member member,
+        Lane lane,
+        Versions versions,
+        int formatInUse,
+        String leaderZone) {
     private static final int MAX_BYTES = 4096;
 
     Frame toFrame() {
@@ -28,6 +36,7 @@ record Hello(String cluster, @Nullable UUID history, Member member, Lane lane, V
                 .number(versions.oldestProtocol())
                 .number(versions.newestFormat())
                 .number(formatInUse);
+        out.text(member.zone()).text(leaderZone);
         return new Frame(Frame.Type.HELLO, versions.newestProtocol(), 0, out.toBytes());
     }
 
@@ -41,9 +50,11 @@ record Hello(String cluster, @Nullable UUID history, Member member, Lane lane, V
             Member member = in.member();
             Lane lane = in.choice(Lane.values());
             if (frame.service() <= Versions.BEFORE_RANGES.newestProtocol())
-                return new Hello(cluster, history, member, lane, Versions.BEFORE_RANGES, EntryFormat.OLDEST);
+                return new Hello(cluster, history, member, lane, Versions.BEFORE_RANGES, EntryFormat.OLDEST, "");
             var versions = new Versions(in.text(), (int) in.number(), frame.service(), (int) in.number());
-            return new Hello(cluster, history, member, lane, versions, (int) in.number());
+            int formatInUse = (int) in.number();
+            if (!in.hasMore()) return new Hello(cluster, history, member, lane, versions, formatInUse, "");
+            return new Hello(cluster, history, member.withZone(in.text()), lane, versions, formatInUse, in.text());
         } catch (MalformedException e) {
             throw new ProtocolException("the peer's introduction is malformed: " + e.getMessage());
         }

@@ -272,6 +272,16 @@ public final class PeerNetwork implements AutoCloseable {
         return hello == null ? null : hello.member();
     }
 
+    /** The zone in which this node would have the leader; empty for any. */
+    public String leaderZone() {
+        return options.leaderZone();
+    }
+
+    /** The same of the node at this address, when this one last connected to it. */
+    public String leaderZoneAt(String peerAddress) {
+        return heardAt.get(peerAddress) instanceof Hello hello ? hello.leaderZone() : "";
+    }
+
     /** The entry format that the node at this address knew this node's cluster to have agreed on, when they connected. */
     public int formatInUseAt(String peerAddress) {
         return heardAt.get(peerAddress) instanceof Hello hello
@@ -350,7 +360,8 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     private Hello hello(@Nullable UUID shown, Lane lane) {
-        return new Hello(options.cluster(), shown, options.self(), lane, options.versions(), formatInUse);
+        return new Hello(
+                options.cluster(), shown, options.self(), lane, options.versions(), formatInUse, options.leaderZone());
     }
 
     private void accept() {

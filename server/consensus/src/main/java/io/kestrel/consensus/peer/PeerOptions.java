@@ -9,6 +9,7 @@ import java.time.Duration;
  * @param maxQueuedBytes how much may wait to be sent on one connection; a single larger message is let through alone
  * @param silenceLimit how long a connection may say nothing before it is dropped. The same on every node, since each
  *     sends its pings four times as often.
+ * @param leaderZone the zone in which this voter would have the leader; empty for any
  */
 public record PeerOptions(
         String cluster,
@@ -17,25 +18,31 @@ public record PeerOptions(
         int maxQueuedBytes,
         Duration silenceLimit,
         Sockets sockets,
-        Versions versions) {
+        Versions versions,
+        String leaderZone) {
     public static PeerOptions of(String cluster, Member self, String listenAddress) {
         return new PeerOptions(
-                cluster, self, listenAddress, 128 << 20, Duration.ofSeconds(2), Sockets.PLAIN, Versions.CURRENT);
+                cluster, self, listenAddress, 128 << 20, Duration.ofSeconds(2), Sockets.PLAIN, Versions.CURRENT, "");
     }
 
     public PeerOptions withMaxQueuedBytes(int bytes) {
-        return new PeerOptions(cluster, self, listenAddress, bytes, silenceLimit, sockets, versions);
+        return new PeerOptions(cluster, self, listenAddress, bytes, silenceLimit, sockets, versions, leaderZone);
     }
 
     public PeerOptions withSilenceLimit(Duration limit) {
-        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, limit, sockets, versions);
+        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, limit, sockets, versions, leaderZone);
     }
 
     public PeerOptions withSockets(Sockets source) {
-        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, silenceLimit, source, versions);
+        return new PeerOptions(
+                cluster, self, listenAddress, maxQueuedBytes, silenceLimit, source, versions, leaderZone);
     }
 
     public PeerOptions withVersions(Versions own) {
-        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, silenceLimit, sockets, own);
+        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, silenceLimit, sockets, own, leaderZone);
+    }
+
+    public PeerOptions withLeaderZone(String zone) {
+        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, silenceLimit, sockets, versions, zone);
     }
 }

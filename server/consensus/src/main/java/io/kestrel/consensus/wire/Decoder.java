@@ -24,6 +24,11 @@ public final class Decoder {
         return buffer.hasRemaining();
     }
 
+    /** Takes the next byte only if it is a flag that is set, which no small number begins with. */
+    public boolean takeSetFlag() {
+        return hasMore() && buffer.get(buffer.position()) == 1 && flag();
+    }
+
     public long number() {
         return need(Long.BYTES).getLong();
     }

@@ -42,6 +42,7 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     Voters voters = Voters.of(List.of("n1", "n2", "n3"));
     Runnable onCommitIndexRead = () -> {};
     Health disk = Health.FIT;
+    Set<String> inLeaderZone = Set.of();
     long now;
     long term = 1;
     long appliedTerm = 1;
@@ -311,5 +312,10 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     @Override
     public void warn(String message) {
         warnings.add(message);
+    }
+
+    @Override
+    public boolean isInLeaderZone(String voter) {
+        return inLeaderZone.contains(voter);
     }
 }

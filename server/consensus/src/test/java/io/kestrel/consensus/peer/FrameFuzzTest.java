@@ -16,10 +16,11 @@ class FrameFuzzTest {
     private static final Hello HELLO = new Hello(
             "test",
             new UUID(1, 2),
-            new Member("n1", "a:1", "b:2", "c:3", true),
+            new Member("n1", "a:1", "b:2", "c:3", true, "east"),
             PeerNetwork.Lane.BULK,
             Versions.CURRENT,
-            1);
+            1,
+            "west");
 
     private static byte[] bytesOf(Frame frame) throws IOException {
         ByteArrayOutputStream out = new ByteArrayOutputStream();

@@ -96,11 +96,14 @@ final class AdminRoutes {
     }
 
     private static void member(Member member, JsonOut out) {
-        out.object(() -> out.field("id", member.id())
-                .field("peer", member.peerAddress())
-                .field("grpc", member.grpcAddress())
-                .field("http", member.httpAddress())
-                .field("voter", member.voter()));
+        out.object(() -> {
+            out.field("id", member.id())
+                    .field("peer", member.peerAddress())
+                    .field("grpc", member.grpcAddress())
+                    .field("http", member.httpAddress())
+                    .field("voter", member.voter());
+            if (!member.zone().isEmpty()) out.field("zone", member.zone());
+        });
     }
 
     private static Route step(

@@ -105,6 +105,10 @@ public final class Metrics {
                 "voters",
                 "Voters in the cluster",
                 () -> figures.status().members().stream().filter(Member::voter).count());
+        gauge(
+                "zone_critical",
+                "Whether one zone holds so many voters that nothing commits without it",
+                () -> figures.find("zones.critical") == null ? 0 : 1);
         gauge("head_position", "The last committed position that this node has", this::head);
         gauge(
                 "index_lag_events",

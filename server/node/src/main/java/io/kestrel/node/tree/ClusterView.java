@@ -34,6 +34,15 @@ record ClusterView(
         return leader != null && leader.peerAddress().equals(peerAddress);
     }
 
+    /** Whether this view shows the node to be in that zone. */
+    boolean isIn(String zone, String peerAddress) {
+        return (fleet.vacancyByZone().get(zone) instanceof Vacancy vacancy
+                        && vacancy.address().equals(peerAddress))
+                || Stream.concat(voters.stream(), fleet.sample().stream())
+                        .anyMatch(member ->
+                                member.isIn(zone) && member.peerAddress().equals(peerAddress));
+    }
+
     void writeTo(Encoder out) {
         TreeCodec.optional(out.uuid(history).number(term), leader, TreeCodec::member);
         TreeCodec.list(out, voters, TreeCodec::member);
@@ -48,5 +57,21 @@ record ClusterView(
                 TreeCodec.list(in, Decoder::member),
                 in.texts(),
                 SubtreeSummary.readFrom(in));
+    }
+
+    void writeZonesTo(Encoder out) {
+        if (leader != null) out.text(leader.zone());
+        voters.forEach(voter -> out.text(voter.zone()));
+        fleet.writeZonesTo(out);
+    }
+
+    ClusterView withZonesFrom(Decoder in) {
+        return new ClusterView(
+                history,
+                term,
+                leader == null ? null : leader.withZone(in.text()),
+                TreeCodec.withZones(voters, in),
+                path,
+                fleet.withZonesFrom(in));
     }
 }

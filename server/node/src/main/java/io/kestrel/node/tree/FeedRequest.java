@@ -16,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param last the entry that the asker's log ends with, or the one to compare
  * @param subtree the asker and all below it; sent now and then
  * @param pieces sent only with a wish for entries
+ * @param knowsZones false if the asker has protocol 3, and would misread an answer that names zones
  */
 record FeedRequest(
-        Wish wish, Member asker, Fingerprint last, @Nullable SubtreeSummary subtree, Pieces pieces) {
+        Wish wish,
+        Member asker,
+        Fingerprint last,
+        @Nullable SubtreeSummary subtree,
+        Pieces pieces,
+        boolean knowsZones) {
     /**
      * How the asker takes a large batch.
      *
@@ -27,6 +33,10 @@ record FeedRequest(
      */
     record Pieces(int mostWholeBytes, int receivedBytes) {
         static final Pieces NONE = new Pieces(0, 0);
+    }
+
+    FeedRequest(Wish wish, Member asker, Fingerprint last, @Nullable SubtreeSummary subtree, Pieces pieces) {
+        this(wish, asker, last, subtree, pieces, true);
     }
 
     /** For a wish that brings no entries. */
@@ -49,23 +59,29 @@ record FeedRequest(
     }
 
     CompletableFuture<FeedResponse> send(PeerNetwork network, String address, Duration timeout) {
+        return network.callInTurn(address, PeerServices.FEED, encode(), timeout).thenApply(FeedResponse::decode);
+    }
+
+    byte[] encode() {
         Encoder out = new Encoder().choice(wish);
         out.member(asker);
         TreeCodec.fingerprint(last, out);
         TreeCodec.optional(out, subtree, SubtreeSummary::writeTo);
         if (wish == Wish.ENTRIES) out.number(pieces.mostWholeBytes).number(pieces.receivedBytes);
-        return network.callInTurn(address, PeerServices.FEED, out.toBytes(), timeout)
-                .thenApply(FeedResponse::decode);
+        out.text(asker.zone());
+        if (subtree != null) subtree.writeZonesTo(out);
+        return out.toBytes();
     }
 
     static FeedRequest decode(byte[] bytes) {
         Decoder in = new Decoder(bytes);
         Wish wish = in.choice(Wish.values());
+        Member asker = in.member();
+        Fingerprint last = TreeCodec.readFingerprint(in);
+        SubtreeSummary subtree = in.flag() ? SubtreeSummary.readFrom(in) : null;
+        Pieces pieces = wish == Wish.ENTRIES ? new Pieces(TreeCodec.readSize(in), TreeCodec.readSize(in)) : Pieces.NONE;
+        if (!in.hasMore()) return new FeedRequest(wish, asker, last, subtree, pieces, false);
         return new FeedRequest(
-                wish,
-                in.member(),
-                TreeCodec.readFingerprint(in),
-                in.flag() ? SubtreeSummary.readFrom(in) : null,
-                wish == Wish.ENTRIES ? new Pieces(TreeCodec.readSize(in), TreeCodec.readSize(in)) : Pieces.NONE);
+                wish, asker.withZone(in.text()), last, subtree == null ? null : subtree.withZonesFrom(in), pieces);
     }
 }

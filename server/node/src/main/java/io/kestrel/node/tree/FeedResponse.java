@@ -46,15 +46,19 @@ record FeedResponse(
         UNFIT
     }
 
-    /** The buffer is sized exactly, since a small node has no room for a second copy of a large entry. */
     byte[] encode() {
-        if (entries.isEmpty()) return encode(new Encoder(256), entries);
-        int bytes = encode(new Encoder(256), List.of()).length;
-        for (LogEntry entry : entries) bytes += ENTRY_FIELDS_BYTES + entry.payload().length;
-        return encode(new Encoder(bytes), entries);
+        return encode(true);
     }
 
-    private byte[] encode(Encoder out, List<LogEntry> some) {
+    /** The buffer is sized exactly, since a small node has no room for a second copy of a large entry. */
+    byte[] encode(boolean withZones) {
+        if (entries.isEmpty()) return encode(new Encoder(256), entries, withZones);
+        int bytes = encode(new Encoder(256), List.of(), withZones).length;
+        for (LogEntry entry : entries) bytes += ENTRY_FIELDS_BYTES + entry.payload().length;
+        return encode(new Encoder(bytes), entries, withZones);
+    }
+
+    private byte[] encode(Encoder out, List<LogEntry> some, boolean withZones) {
         out.choice(verdict);
         out.member(sender);
         TreeCodec.fingerprint(tip, out);
@@ -62,6 +66,10 @@ record FeedResponse(
         TreeCodec.list(out, referrals, Vacancy::writeTo);
         TreeCodec.list(out, some, TreeCodec::entry);
         TreeCodec.fingerprint(through, out);
+        if (withZones) {
+            out.flag(true).text(sender.zone());
+            if (clusterView != null) clusterView.writeZonesTo(out);
+        }
         if (piece != null) TreeCodec.piece(piece, out);
         return out.toBytes();
     }
@@ -76,6 +84,10 @@ record FeedResponse(
         List<Vacancy> referrals = TreeCodec.list(in, Vacancy::readFrom);
         List<LogEntry> entries = TreeCodec.list(in, FeedResponse::readEntry);
         Fingerprint through = TreeCodec.readFingerprint(in);
+        if (in.takeSetFlag()) {
+            sender = sender.withZone(in.text());
+            if (clusterView != null) clusterView = clusterView.withZonesFrom(in);
+        }
         EntryPiece piece = in.hasMore() ? TreeCodec.readPiece(in) : null;
         return new FeedResponse(verdict, sender, tip, stalenessMillis, clusterView, referrals, entries, piece, through);
     }

@@ -15,6 +15,7 @@ import io.kestrel.node.work.Unavailable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -101,15 +102,17 @@ final class Feeder implements AutoCloseable {
         boolean fit = sound.getAsBoolean() && source.stalenessMillis() < FeedSource.STALE_MILLIS;
         boolean leads = role == NodeStatus.Role.LEADER;
         boolean hasRoom = fit && !leads && children.all().size() < options.mostChildren(role);
+        Vacancy vacancy = hasRoom ? new Vacancy(self.peerAddress(), source.depth()) : null;
         SubtreeSummary alone = new SubtreeSummary(
                 self.voter() ? 0 : 1,
                 !self.voter() && fit && ready.getAsBoolean() ? List.of(self) : List.of(),
-                hasRoom ? new Vacancy(self.peerAddress(), source.depth()) : null);
+                vacancy,
+                vacancy == null || self.zone().isEmpty() ? Map.of() : Map.of(self.zone(), vacancy));
         List<SubtreeSummary> parts = new ArrayList<>(children.subtrees());
         parts.add(alone);
         SubtreeSummary whole = SubtreeSummary.merge(parts, ThreadLocalRandom.current());
         // The leader's children are about to move, so nobody is sent to join them.
-        return leads && consensus.members().size() > 1 ? whole.withVacancy(null) : whole;
+        return leads && consensus.members().size() > 1 ? whole.withoutVacancies() : whole;
     }
 
     private long turn() {
@@ -201,7 +204,8 @@ final class Feeder implements AutoCloseable {
         Fingerprint through = feeds ? source.fingerprintAt(last.index() + Math.max(1, entries.size())) : last;
         ClusterView news = child.told == clusterView ? null : clusterView;
         child.told = clusterView;
-        return new FeedResponse(verdict, self, tip, stalenessMillis, news, List.of(), entries, piece, through).encode();
+        return new FeedResponse(verdict, self, tip, stalenessMillis, news, List.of(), entries, piece, through)
+                .encode(request.knowsZones());
     }
 
     /** They end before a batch that must go in pieces. */
@@ -236,7 +240,7 @@ final class Feeder implements AutoCloseable {
                         List.of(),
                         null,
                         tip)
-                .encode());
+                .encode(call.request.knowsZones()));
     }
 
     /** The log reports its own damage for repair. Meanwhile the asker finds another parent. */

@@ -30,8 +30,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a read replica a parent when it has none, a stale one or a slow one, and now and then a shallower one. It tries the
- * shallowest vacancy that it has heard of, and each refusal names more. The leader is asked last.
+ * Finds a read replica a parent when it has none, a stale one or a slow one, and now and then a better one. It tries the
+ * shallowest vacancy that it has heard of, in its own zone first, and each refusal names more. The leader is asked last.
  */
 final class ParentSearch implements AutoCloseable {
     private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
@@ -43,6 +43,7 @@ final class ParentSearch implements AutoCloseable {
     private static final long IMPROVE_MILLIS = 4_000;
 
     // Ranks behind every real depth.
+    private static final int OTHER_ZONE = 500;
     private static final int HEARSAY = 1_000;
     private static final int JUST_LEFT = 2_000;
     private static final int LEADER = 3_000;
@@ -173,9 +174,19 @@ final class ParentSearch implements AutoCloseable {
         improveAtNanos = System.nanoTime() + jittered(IMPROVE_MILLIS);
         if (clusterView.isLeader(parent.peerAddress()) && clusterView.voters().size() > 1) {
             search(everyLead(), JUST_LEFT);
-        } else if (clusterView.fleet().vacancy() instanceof Vacancy vacancy) {
-            search(List.of(vacancy), treePosition.depth() - 1);
+        } else {
+            boolean near = parent.isIn(network.self().zone());
+            search(vacancies(clusterView), treePosition.depth() - 1 + (near ? 0 : OTHER_ZONE));
         }
+    }
+
+    private List<Vacancy> vacancies(ClusterView clusterView) {
+        SubtreeSummary fleet = clusterView.fleet();
+        return Stream.concat(
+                        Stream.ofNullable(
+                                fleet.vacancyByZone().get(network.self().zone())),
+                        Stream.ofNullable(fleet.vacancy()))
+                .toList();
     }
 
     private List<Vacancy> everyLead() {
@@ -186,8 +197,8 @@ final class ParentSearch implements AutoCloseable {
         return leads;
     }
 
-    private static void addLeads(ClusterView clusterView, Collection<Vacancy> leads) {
-        if (clusterView.fleet().vacancy() != null) leads.add(clusterView.fleet().vacancy());
+    private void addLeads(ClusterView clusterView, Collection<Vacancy> leads) {
+        leads.addAll(vacancies(clusterView));
         clusterView.voters().forEach(voter -> leads.add(new Vacancy(voter.peerAddress(), 0)));
         clusterView.fleet().sample().forEach(replica -> leads.add(new Vacancy(replica.peerAddress(), HEARSAY)));
     }
@@ -215,7 +226,9 @@ final class ParentSearch implements AutoCloseable {
         if (slowParentDetector.wasTooSlow(lead.address(), System.nanoTime())) return JUST_LEFT;
         boolean justLeft = treePosition.formerParent() instanceof Member former
                 && former.peerAddress().equals(lead.address());
-        return justLeft && treePosition.parent() == null ? JUST_LEFT : lead.depth();
+        if (justLeft && treePosition.parent() == null) return JUST_LEFT;
+        boolean near = hearsay != null && hearsay.isIn(network.self().zone(), lead.address());
+        return lead.depth() + (near ? 0 : OTHER_ZONE);
     }
 
     private boolean ask(String address, List<Vacancy> leads, boolean followLeads) {

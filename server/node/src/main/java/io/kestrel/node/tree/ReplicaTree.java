@@ -74,6 +74,7 @@ public final class ReplicaTree implements AutoCloseable {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put("replicas", source.fleet(feeder.subtree()).replicas());
         details.put("depth", source.depth());
+        if (!self.zone().isEmpty()) details.put("zone", self.zone());
         details.put("peerBytesSent", network.sentBytes());
         if (source instanceof TreePosition treePosition) {
             if (treePosition.parent() instanceof Member parent) details.put("parent", parent.id());

@@ -22,6 +22,11 @@ final class TreeCodec {
         out.member(member);
     }
 
+    /** Reads one zone for each. */
+    static List<Member> withZones(List<Member> members, Decoder in) {
+        return members.stream().map(member -> member.withZone(in.text())).toList();
+    }
+
     static void fingerprint(Fingerprint fingerprint, Encoder out) {
         out.fingerprint(fingerprint);
     }

@@ -158,11 +158,14 @@ final class VoterFeedSource implements FeedSource {
     private byte[] summary(SubtreeSummary own) {
         Encoder out = new Encoder().text(network.self().id());
         own.writeTo(out);
+        own.writeZonesTo(out);
         return out.toBytes();
     }
 
     private void hear(byte[] summary) {
         Decoder in = new Decoder(summary);
-        otherRoots.put(in.text(), new Heard(SubtreeSummary.readFrom(in), System.nanoTime()));
+        String voter = in.text();
+        SubtreeSummary subtree = SubtreeSummary.readFrom(in);
+        otherRoots.put(voter, new Heard(in.hasMore() ? subtree.withZonesFrom(in) : subtree, System.nanoTime()));
     }
 }

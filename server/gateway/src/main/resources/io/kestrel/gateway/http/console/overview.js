@@ -48,7 +48,7 @@ function showFacts(self, leader, head) {
 
 function memberRow(node, head, rates) {
   return element("tr", {},
-    nameCell(node.node, node.members.find(member => member.id === node.node)),
+    nameCell(node.node, node.members.find(member => member.id === node.node), node.details.tree.zone),
     cell(element("span", { class: `pill ${ROLE_TONES[node.role]}` }, node.role)),
     numberCell(node.head),
     numberCell(head - node.head),
@@ -59,13 +59,14 @@ function memberRow(node, head, rates) {
 
 function silentRow(member) {
   return element("tr", {},
-    nameCell(member.id, member),
+    nameCell(member.id, member, member.zone),
     cell(element("span", { class: "pill bad" }, "silent")),
     ...[1, 2, 3, 4].map(() => numberCell(null)),
     element("td", { class: "bad" }, "does not answer"));
 }
 
-const nameCell = (id, member) => cell(element("b", {}, id), element("small", {}, member?.grpc ?? ""));
+const nameCell = (id, member, zone) =>
+  cell(element("b", {}, id), element("small", {}, [member?.grpc, zone].filter(Boolean).join(" · ")));
 
 function stateCell({ ready, waitingFor, details: { indexHead, healing, warnings } }, head) {
   if (!ready && indexHead < head) {
