@@ -17,22 +17,21 @@ import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.index.rocks.TableProof;
 import io.kestrel.log.batch.ChainHead;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
@@ -48,6 +47,10 @@ public final class ContentCheck {
     static final int SUMS_BYTES = 4 * Long.BYTES;
 
     private static final int KEY_BYTES_AT_ONCE = 64 << 10;
+    private static final int VALUE_BYTES_PER_KEY_BYTE = 4;
+
+    /** About what the entries of one such step take on the heap while they wait for a {@link DerivedDraft}. */
+    private static final int PIECE_BYTES = 4 * KEY_BYTES_AT_ONCE;
 
     private final IndexCheckpoint checkpoint;
     private final TypeCodes typeCodes;
@@ -57,6 +60,9 @@ public final class ContentCheck {
 
     private long closedKeys;
     private long codedTypes;
+
+    /** Null unless a {@link DerivedDraft} wants the entries. */
+    private DerivedDraft.@Nullable Gathered gathered;
 
     ContentCheck(IndexCheckpoint checkpoint, TypeCodes typeCodes) {
         this.checkpoint = checkpoint;
@@ -69,14 +75,34 @@ public final class ContentCheck {
      * @throws DamagedIndexException unless the index ends at {@code head} and has that digest
      */
     public static void require(Path folder, IndexOptions options, ChainHead head, long digest, Runnable onProgress) {
+        check(folder, options, null, head, digest, onProgress);
+    }
+
+    /**
+     * The same, and on the way it builds the filter of keys and the tag summaries, which a copy comes without.
+     *
+     * @param origin the head that the log's first batch follows
+     */
+    public static void requireAndComplete(
+            Path folder, IndexOptions options, ChainHead origin, ChainHead head, long digest, Runnable onProgress) {
+        check(folder, options, origin, head, digest, onProgress);
+    }
+
+    private static void check(
+            Path folder,
+            IndexOptions options,
+            @Nullable ChainHead origin,
+            ChainHead head,
+            long digest,
+            Runnable onProgress) {
         requireThat(Files.exists(folder.resolve("CURRENT")), "it has no manifest");
         // A scan does not read the filters, and a look-up believes them.
         List<String> damaged = IndexScrubber.damagedFilesIn(folder, onProgress);
         if (!damaged.isEmpty()) throw new DamagedIndexException(damaged.getFirst());
         onProgress.run();
         int threads = 2 * options.threads() - 1;
-        List<TableProof> proofs =
-                inParallel(tablesIn(folder, options), threads, table -> TableProof.of(folder, table, onProgress));
+        List<TableProof> proofs = InOrder.run(
+                tablesIn(folder, options), threads, 0, (table, _) -> TableProof.of(folder, table, onProgress), _ -> {});
         try (var store = new RocksStore(folder, options)) {
             var files = new IndexFiles(store, options.withMemoryBytes(1 << 16));
             IndexCheckpoint checkpoint = files.checkpoint();
@@ -88,8 +114,13 @@ public final class ContentCheck {
             // One that an earlier release has written to claims nothing, and its contents decide all the same.
             requireThat(claimed.orElse(digest) == digest, "its source computed another digest from the log");
             var whole = new ContentCheck(checkpoint, files.typeCodes(checkpoint.typeCodesAssigned()));
-            whole.scan(store, proofs, threads, onProgress);
-            whole.requireDigest(digest, _ -> false);
+            try (var derived = origin == null ? null : new DerivedDraft(folder, options, files, origin, checkpoint)) {
+                whole.scan(store, proofs, threads, options.memtableBytes() / PIECE_BYTES, derived, onProgress);
+                whole.requireDigest(digest, _ -> false);
+                if (derived != null) derived.finish();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         CheckedMark.putIn(folder);
     }
@@ -110,40 +141,46 @@ public final class ContentCheck {
         }
     }
 
-    private void scan(IndexStore store, List<TableProof> proofs, int threads, Runnable onProgress) {
+    private void scan(
+            IndexStore store,
+            List<TableProof> proofs,
+            int threads,
+            long mostPieces,
+            @Nullable DerivedDraft derived,
+            Runnable onProgress) {
         var cuts = new TreeSet<byte[]>(Arrays::compareUnsigned);
         cuts.add(new byte[0]);
         proofs.forEach(proof -> cuts.addAll(proof.cuts()));
         boolean proved = proofs.stream().allMatch(TableProof::holds);
-        inParallel(
+        InOrder.<byte[], DerivedDraft.Piece, ContentCheck>run(
                         cuts,
                         threads,
-                        from -> scanRange(store, from, cuts.higher(from), new LookUpCheck(store, proved), onProgress))
+                        mostPieces,
+                        (from, pieces) ->
+                                scanRange(store, from, cuts.higher(from), new LookUpCheck(store, proved), entries -> {
+                                    if (derived != null) pieces.accept(derived.pieceOf(entries));
+                                    onProgress.run();
+                                }),
+                        piece -> Objects.requireNonNull(derived).add(piece))
                 .forEach(this::add);
     }
 
-    private static <T, R> List<R> inParallel(Collection<T> parts, int threads, Function<T, R> work) {
-        // Closing the pool waits for every part, so none outlives the store.
-        try (ExecutorService pool = Executors.newFixedThreadPool(
-                threads, Thread.ofPlatform().name("index-check-", 1).daemon().factory())) {
-            List<CompletableFuture<R>> results = parts.stream()
-                    .map(part -> CompletableFuture.supplyAsync(() -> work.apply(part), pool))
-                    .toList();
-            return results.stream().map(CompletableFuture::join).toList();
-        } catch (CompletionException failure) {
-            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
-        }
-    }
-
     private ContentCheck scanRange(
-            IndexStore store, byte[] from, byte @Nullable [] to, LookUpCheck lookUps, Runnable onProgress) {
+            IndexStore store,
+            byte[] from,
+            byte @Nullable [] to,
+            LookUpCheck lookUps,
+            Consumer<DerivedDraft.Gathered> afterStep) {
         var part = new ContentCheck(checkpoint, typeCodes);
         for (byte[] next = from; next != null; ) {
-            onProgress.run();
+            var step = new DerivedDraft.Gathered();
+            part.gathered = step;
             next = store.scan(next, IndexStore.Cache.SPARE, entries -> part.addSome(entries, to, lookUps))
                     .orElse(null);
             lookUps.finish();
+            afterStep.accept(step);
         }
+        part.gathered = null;
         return part;
     }
 
@@ -155,8 +192,8 @@ public final class ContentCheck {
                 entries.key() instanceof byte[] key && (to == null || Arrays.compareUnsigned(key, to) < 0);
                 entries.next()) {
             if (keyBytes >= KEY_BYTES_AT_ONCE) return Optional.of(key);
-            add(key, entries, lookUps);
-            keyBytes += key.length;
+            // Tails are kept until the end of the step.
+            keyBytes += key.length + add(key, entries, lookUps) / VALUE_BYTES_PER_KEY_BYTE;
         }
         return Optional.empty();
     }
@@ -228,6 +265,7 @@ public final class ContentCheck {
 
     private void addTail(byte[] term, PostingBlock tail) {
         requireThat(tail.size() > 0, "a tail is empty");
+        if (gathered != null) gathered.tails.add(Map.entry(term, tail));
         addPostings(ContentDigest.ofBytes(term), tail);
         if (term[0] != Name.TYPE) return;
         int code = typeCodes.find(term, 0, term.length, new Name(term).hash);
@@ -244,6 +282,7 @@ public final class ContentCheck {
     }
 
     private void addKey(byte[] name, byte[] value) {
+        if (gathered != null) gathered.keys.add(name);
         if (ControlValues.isClosedKey(value)) {
             digest += ContentDigest.ofClosedKey(name, value);
             closedKeys++;

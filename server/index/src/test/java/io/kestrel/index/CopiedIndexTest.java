@@ -32,8 +32,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,41 @@ class CopiedIndexTest {
                     .isPresent()
                     .isEqualTo(witness.view().end().digest());
         }
+    }
+
+    @Test
+    void aCopyHasItsFilterOfKeysAndItsSummariesBeforeAnyUpkeepAndNoneFromItsSource() throws IOException {
+        Path copy = copy();
+        Path smuggled = Files.write(copy.resolve("0-1-1.tags"), new byte[9]);
+        check(copy);
+
+        assertThat(smuggled).doesNotExist();
+        requireComplete(copy);
+    }
+
+    private void requireComplete(Path folder) {
+        // This holds each summary and each key against RocksDB.
+        assertThat(new ClosedIndexCheck(folder).problems()).isEmpty();
+        try (var index = EventIndex.openWithoutFlushing(folder, OPTIONS, () -> ALL, ChainHead.EMPTY)) {
+            assertThat(index.summaries().isWhole()).isTrue();
+            long before = index.fileReads();
+            for (int n = 0; n < 1000; n++)
+                assertThat(index.view().lookUp("new-" + n)).isNull();
+            assertThat(index.fileReads() - before).isLessThan(30);
+        }
+    }
+
+    @Test
+    void aCheckThatIsEndedHalfWayLeavesNothingThatAStartBelieves() throws IOException {
+        Path copy = copy();
+        assertThatThrownBy(() -> ContentCheck.requireAndComplete(copy, OPTIONS, ChainHead.EMPTY, head, digest, () -> {
+                    if (Stream.of(copy.toFile().list()).anyMatch(name -> name.endsWith(".tags.new")))
+                        throw new CancellationException();
+                }))
+                .isInstanceOf(CancellationException.class);
+
+        assertThat(copy).isDirectoryNotContaining("glob:**.tags*");
+        assertThat(copy.resolve("keys/manifest")).doesNotExist();
     }
 
     @Test
@@ -210,7 +247,10 @@ class CopiedIndexTest {
             assertThat(empty.head()).isEqualTo(ChainHead.EMPTY);
         }
         Path again = asMountPoint(mounted);
-        EventIndex.replace(again, again.resolveSibling(String.valueOf(copy().getFileName())));
+        Path copy = copy();
+        check(copy);
+        EventIndex.replace(again, again.resolveSibling(String.valueOf(copy.getFileName())));
+        requireComplete(mounted);
 
         check(mounted);
         check(mounted.resolve("damaged"));
@@ -269,7 +309,7 @@ class CopiedIndexTest {
     }
 
     private void check(Path copy) {
-        ContentCheck.require(copy, OPTIONS, head, digest, () -> {});
+        ContentCheck.requireAndComplete(copy, OPTIONS, ChainHead.EMPTY, head, digest, () -> {});
     }
 
     private EventIndex open(String name) {

@@ -38,6 +38,11 @@ class FullDiskTest {
         requirePasses(Build.class, root);
     }
 
+    @Test
+    void aFilterOfKeysThatDoesNotFitLeavesTheLogItsRoomAndIsSavedOnceItDoes(@TempDir Path root) throws Exception {
+        requirePasses(Save.class, root);
+    }
+
     private static void requirePasses(Class<?> program, Path root) throws Exception {
         Path disk = Files.createDirectory(root.resolve("disk"));
         Path output = root.resolve("output");
@@ -108,6 +113,28 @@ class FullDiskTest {
 
         private static EventIndex open(Path folder) {
             return EventIndex.openWithoutFlushing(folder, OPTIONS, () -> Long.MAX_VALUE, ChainHead.EMPTY);
+        }
+    }
+
+    static final class Save {
+        /** With pages of 2 MiB. */
+        private static final IndexOptions OPTIONS =
+                IndexOptions.TINY.withMemoryBytes(128 << 20).withKeyFilterBytes(1 << 30);
+
+        private Save() {}
+
+        public static void main(String[] arguments) throws IOException {
+            var small = new Scenario(Path.of(arguments[0]));
+            try (var index =
+                    EventIndex.openWithoutFlushing(small.folder, OPTIONS, () -> Long.MAX_VALUE, ChainHead.EMPTY)) {
+                small.fillDiskBut(5 << 19);
+                index.keyFilter().settle();
+                assertThat(Files.getFileStore(small.disk).getUsableSpace()).isGreaterThan(1 << 20);
+
+                Files.delete(small.filler);
+                index.keyFilter().settle();
+                assertThat(small.folder.resolve("keys")).isDirectoryContaining("glob:**.page");
+            }
         }
     }
 

@@ -219,6 +219,43 @@ class KeyFilterTest {
         requireThePlainScansAnswers();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 1000})
+    void theCheckOfACopyBuildsAsManyPagesAsFit(int pages) throws IOException {
+        grow(30_000, this::anyKey);
+        options = options.withKeyFilterBytes((long) pages * PAGE_BYTES).withThreads(3);
+        Path copy = folder.resolveSibling("copy");
+        index.checkpointTo(copy);
+        long digest = index.view().end().digest().orElseThrow();
+        ContentCheck.requireAndComplete(copy, options, ChainHead.EMPTY, history.head(), digest, () -> {});
+        crash();
+        EventIndex.replace(folder, copy);
+        restart();
+
+        assertThat(filterFiles()).hasSizeBetween(4, Math.min(pages, 16));
+        assertThat(shareThatReads(pages > 4 ? this::anyKey : this::timedKey)).isLessThan(0.02);
+        requireThePlainScansAnswers();
+        grow(5000, this::anyKey);
+        restart();
+        requireThePlainScansAnswers();
+    }
+
+    @Test
+    void afterABurstNewTimedKeysAreHelpedFirst() {
+        for (int n = 0; n < 30; n++)
+            commit(1000, () -> RandomTraffic.timedKey(RandomTraffic.START_MILLIS - ++number, 1));
+        for (int step = 0; step < 3; step++) index.keyFilter().upkeep();
+
+        assertThat(shareThatReads(() -> RandomTraffic.timedKey(history.head().timestampMillis() + number++, 1)))
+                .isZero();
+        requireThePlainScansAnswers();
+        restart();
+        requireThePlainScansAnswers();
+        index.keyFilter().settle();
+        assertThat(8.0 * index.keyFilter().bytes() / 30_000).isBetween(10.0, 18.0);
+        requireThePlainScansAnswers();
+    }
+
     @Test
     void withoutRoomRandomKeysOnlyGetSlower() {
         options = options.withKeyFilterBytes(8 * PAGE_BYTES);

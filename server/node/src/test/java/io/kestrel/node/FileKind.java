@@ -57,8 +57,8 @@ enum FileKind {
     INDEX_IDENTITY(Worth.NONE, "index/IDENTITY"),
     INDEX_OPTIONS(Worth.NONE, "index/OPTIONS-[0-9]+"),
     INDEX_EXCUSED(Worth.NONE, "index/excused"),
-    INDEX_CHECKED(Worth.NONE, "index/checked"),
-    INDEX_AUDIT_PLACE(Worth.NONE, "index/audit-place(\\.new)?"),
+    INDEX_CHECKED(Worth.NONE, "index/(checked|disputed)"),
+    INDEX_AUDIT_PLACE(Worth.NONE, "index/(audit|tags)-place(\\.new)?"),
     INDEX_LOCK(Worth.NONE, "index/LOCK"),
     /** It stays empty, since files are ingested whole. */
     INDEX_WRITE_AHEAD_LOG(Worth.NONE, "index/[0-9]+\\.log"),

@@ -1,5 +1,6 @@
 package io.kestrel.index.keys;
 
+import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.encoding.NameTable;
 import io.kestrel.index.rocks.IndexStore;
 import java.security.SecureRandom;
@@ -20,9 +21,12 @@ final class FilterBuilder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FilterBuilder.class);
 
     /** 0.2% false positives. */
-    private static final double BUILT = BloomPage.fillAt(14);
+    static final double BUILT = BloomPage.fillAt(14);
     /** 1.1%. Each key is scanned 3.5 times in all, however long the log grows. */
     private static final double FULL = BloomPage.fillAt(10);
+
+    /** 3%. A page gets there only if keys come faster than pages are built. */
+    private static final double OVERRUN = BloomPage.fillAt(8);
 
     // Such neighbours are repacked with a full page, which would otherwise leave a page that is mostly empty.
     private static final double NEARLY_FULL = BloomPage.fillAt(11.5);
@@ -93,6 +97,7 @@ final class FilterBuilder implements AutoCloseable {
                 .max(Comparator.comparingDouble(FilterBuilder::wastedLookUps).thenComparing(due -> !isIdle(due)))
                 .orElse(null);
         if (worst == null || !makeRoomFor(worst)) return;
+        worst = gapForNewKeys(worst);
         all = state.partitions.all;
         int first = all.indexOf(worst);
         int last = first;
@@ -102,6 +107,21 @@ final class FilterBuilder implements AutoCloseable {
         reached = from;
         limit = all.get(last).to;
         page = new BloomPage(pageBytes, seeds.nextLong());
+    }
+
+    /**
+     * Time-ordered keys overrun the last page in a burst, and building it again in order would help the next such keys last. So those
+     * are cut off, as a gap that takes a moment to build. Returns what to build.
+     */
+    private Partition gapForNewKeys(Partition due) {
+        long millis = state.through.head().timestampMillis();
+        if (due.page == null || due.page.fill() < OVERRUN || millis <= 0) return due;
+        byte[] cut = KeyNames.firstAt(millis);
+        if (!due.covers(cut, 0, cut.length) || Arrays.equals(due.from, cut)) return due;
+        state.partitions = new Partitions(state.partitions.all.stream()
+                .map(partition -> partition.equals(due) ? due.before(cut) : partition)
+                .toList());
+        return state.partitions.find(cut, 0, cut.length);
     }
 
     private static boolean isDue(Partition partition) {

@@ -7,6 +7,7 @@ import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.Quarantine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,9 +46,12 @@ final class FilterFiles {
 
     record Journal(long number, IndexCheckpoint from, IndexCheckpoint to, long bytes) {}
 
+    private final Path index;
     private final Path folder;
+    private @Nullable FileStore disk;
 
     FilterFiles(Path index) {
+        this.index = index;
         this.folder = index.resolve("keys");
     }
 
@@ -155,6 +160,15 @@ final class FilterFiles {
             throws IOException {
         Disk.createDirectory(folder);
         return StreamedFile.write(file, kind, rest, content);
+    }
+
+    void deleteAll() throws IOException {
+        Disk.deleteTree(folder);
+    }
+
+    long freeBytes() throws IOException {
+        if (disk == null) disk = Files.getFileStore(index);
+        return disk.getUsableSpace();
     }
 
     void setAside(Path file) throws IOException {

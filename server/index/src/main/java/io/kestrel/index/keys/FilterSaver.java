@@ -45,7 +45,11 @@ final class FilterSaver {
 
     /** Returns false if nothing was due. */
     boolean step(Runnable rest) throws IOException {
-        Optional<Partition> due = state.locked(this::nextToSave);
+        Optional<Partition> due = state.locked(this::firstUnsaved);
+        if (due.isEmpty() || !hasRoomBeside(state.locked(this::savedBytes))) {
+            due = state.locked(this::stalestIfJournalsAreTooLong);
+            if (due.isPresent() && !hasRoomBeside(0)) due = Optional.empty();
+        }
         if (due.isPresent()) save(due.get(), rest);
         if (!manifestIsStale) return false;
         files.write(state.locked(this::manifest));
@@ -59,17 +63,33 @@ final class FilterSaver {
         manifestIsStale = true;
     }
 
-    private Optional<Partition> nextToSave() {
-        List<Partition> pages = state.partitions.all.stream()
-                .filter(partition -> partition.page != null)
-                .toList();
-        Optional<Partition> unsaved =
-                pages.stream().filter(partition -> partition.file == null).findFirst();
-        if (unsaved.isPresent() || !areJournalsTooLong()) return unsaved;
+    /**
+     * The log needs the disk more, so a page is written only if as much stays free as it takes together with those others. One that
+     * is not saved answers from memory all the same, and is built again after a start.
+     */
+    private boolean hasRoomBeside(long otherBytes) throws IOException {
+        return files.freeBytes() >= otherBytes + 2 * pageBytes;
+    }
+
+    private long savedBytes() {
+        return pageBytes
+                * state.partitions.all.stream()
+                        .filter(partition -> partition.file != null)
+                        .count();
+    }
+
+    private Optional<Partition> firstUnsaved() {
+        return state.partitions.all.stream()
+                .filter(partition -> partition.page != null && partition.file == null)
+                .findFirst();
+    }
+
+    private Optional<Partition> stalestIfJournalsAreTooLong() {
+        if (!areJournalsTooLong()) return Optional.empty();
         manifestIsStale |= dropNeedlessJournals();
         if (!areJournalsTooLong()) return Optional.empty();
-        return pages.stream()
-                .filter(partition -> partition.dirtySince != Partition.CLEAN)
+        return state.partitions.all.stream()
+                .filter(partition -> partition.file != null && partition.dirtySince != Partition.CLEAN)
                 .min(Comparator.comparingLong(partition -> partition.dirtySince));
     }
 

@@ -54,7 +54,16 @@ final class Partition {
 
     /** What is left of it once another has taken the keys before {@code cut}. */
     Partition from(byte[] cut) {
-        var rest = new Partition(cut, to, page);
+        return within(cut, to);
+    }
+
+    /** The same for the keys from {@code cut} on. */
+    Partition before(byte[] cut) {
+        return within(from, cut);
+    }
+
+    private Partition within(byte[] first, byte[] end) {
+        var rest = new Partition(first, end, page);
         rest.file = file;
         rest.dirtySince = dirtySince;
         rest.isWorn = true;

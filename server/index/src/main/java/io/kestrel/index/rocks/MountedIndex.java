@@ -42,16 +42,22 @@ record MountedIndex(Path folder) {
     void fillFrom(Path other) {
         change(() -> {
             for (Path file : partsIn(other)) {
-                if (!file.endsWith(CURRENT)) copyIn(file);
+                if (!file.endsWith(CURRENT)) copy(file, folder);
             }
             Disk.syncDirectory(folder);
-            copyIn(other.resolve(CURRENT));
+            copy(other.resolve(CURRENT), folder);
             Disk.deleteTree(other);
         });
     }
 
-    private void copyIn(Path file) throws IOException {
-        Path copy = folder.resolve(file.getFileName());
+    private static void copy(Path file, Path into) throws IOException {
+        Path copy = into.resolve(file.getFileName());
+        if (Files.isDirectory(file)) {
+            Disk.createDirectory(copy);
+            for (Path part : partsIn(file)) copy(part, copy);
+            Disk.syncDirectory(copy);
+            return;
+        }
         Disk.writeOnce(() -> Files.copy(file, copy));
         Disk.syncFile(copy);
     }

@@ -28,12 +28,30 @@ final class Fences {
         offsets.add(offset);
     }
 
+    /** Those that {@link #encode} returned. */
+    void addAll(byte[] fences) {
+        for (int piece = 0; piece < count(fences, 0); piece++) {
+            int row = TABLE_AT + piece * ROW_BYTES;
+            add(
+                    Arrays.copyOfRange(fences, intAt(fences, row), intAt(fences, row + ROW_BYTES)),
+                    offset(fences, 0, piece));
+        }
+    }
+
     boolean isEmpty() {
         return names.isEmpty();
     }
 
-    /** Returns them with room for the checksum, and starts again. */
+    /** Encodes them, and starts again. */
     byte[] take(int endOffset) {
+        byte[] encoded = encode(endOffset);
+        names.clear();
+        offsets.clear();
+        return encoded;
+    }
+
+    /** With room for the checksum. */
+    byte[] encode(int endOffset) {
         int nameAt = TABLE_AT + ROW_BYTES * (names.size() + 1);
         var out = ByteBuffer.allocate(
                 nameAt + names.stream().mapToInt(name -> name.length).sum());
@@ -44,8 +62,6 @@ final class Fences {
         }
         out.putInt(nameAt).putInt(endOffset);
         names.forEach(out::put);
-        names.clear();
-        offsets.clear();
         return out.array();
     }
 

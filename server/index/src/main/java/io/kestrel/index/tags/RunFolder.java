@@ -47,10 +47,14 @@ record RunFolder(Path path) {
                 .min(Comparator.comparingLong(run -> run.span().after().position()));
     }
 
-    void deleteAllBut(Chain chain) throws IOException {
+    /** The draft of the build that the chain waits for stays too, if it can be resumed. */
+    void deleteAllBut(Chain chain, Boundary origin) throws IOException {
         List<Path> others = list("");
         others.addAll(list(RunWriter.DRAFT_SUFFIX));
         chain.runs().forEach(run -> others.remove(run.file));
+        var unbuilt = new Span(origin, chain.start());
+        if (BuildPlace.of(unbuilt, path) == null) BuildPlace.dropFrom(path);
+        else others.remove(RunWriter.draftOf(unbuilt, path));
         for (Path file : others) Disk.deleteTree(file);
     }
 

@@ -74,7 +74,7 @@ final class RunUpkeep {
         this.files = files;
     }
 
-    /** @throws UncheckedIOException if a file cannot be read or written. That job begins again at a later step. */
+    /** @throws UncheckedIOException if a file cannot be read or written. A later step tries that job again. */
     synchronized Work step() {
         if (closed) return Work.NONE;
         try {
@@ -96,7 +96,11 @@ final class RunUpkeep {
         if (chain == planned && !isBuildDue(chain)) return;
         planned = chain;
         loads = residency.plan(chain.runs());
-        while (jobs.peek() instanceof Job job && !job.fits(chain)) jobs.pop().close();
+        while (jobs.peek() instanceof Job job && !job.fits(chain)) {
+            try (Job unfit = jobs.pop()) {
+                unfit.writer.dropPlace();
+            }
+        }
         if (isBuildDue(chain)) beginBuild(chain.start());
 
         List<Run> busy = jobs.peek() instanceof Job job ? job.inputs : List.of();
@@ -124,8 +128,12 @@ final class RunUpkeep {
         bytesForBuild = 0;
         var span = new Span(directory.origin(), through);
         var postings = new StoredSummaries(files, through.position());
-        jobs.push(new Job(List.of(), span, new RunWriter(directory.path(), span, true, postings), postings));
-        LOG.info("Building tag summaries through position {}. Cold look-ups cost more until then.", through.position());
+        var writer = RunWriter.resumable(directory.path(), span, postings);
+        jobs.push(new Job(List.of(), span, writer, postings));
+        LOG.info(
+                "Building tag summaries through position {}, with {} MiB done. Cold look-ups cost more until then.",
+                through.position(),
+                writer.bytesWritten() >> 20);
     }
 
     private void beginMerge(List<Run> inputs) throws IOException {
@@ -151,7 +159,9 @@ final class RunUpkeep {
         } finally {
             if (!goesOn) {
                 planned = null;
-                jobs.pop().close();
+                try (Job ended = jobs.pop()) {
+                    if (!hasRoom(ended)) ended.writer.dropPlace();
+                }
             }
         }
         return job.postings == null ? Work.MERGING : Work.BUILDING;

@@ -9,10 +9,12 @@ import io.kestrel.log.io.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link Run}, a few entries at a time. The file gets its name only once it is whole and synced. */
 public final class RunWriter implements Closeable {
@@ -24,6 +26,9 @@ public final class RunWriter implements Closeable {
     private static final int FILTER_BITS = 16;
     /** So that the log's syncs never queue behind much of this. */
     private static final int BYTES_BETWEEN_SYNCS = 4 << 20;
+
+    /** A build saves its place each time it has written so many times that place's size. */
+    private static final int BYTES_PER_PLACE_BYTE = 64;
 
     private final Path folder;
     private final Span span;
@@ -50,14 +55,67 @@ public final class RunWriter implements Closeable {
     private long synced;
     private long digest;
 
+    /** How much is written when the {@link BuildPlace} is next saved. */
+    private long nextPlaceAt = Long.MAX_VALUE;
+
+    private boolean hasPlace;
+
+    /** The fence of the first block after a resumption, since the name before that is not known. */
+    private byte @Nullable [] resumedAt;
+
     /** @param isOldest whether the span begins where the log does */
     public RunWriter(Path folder, Span span, boolean isOldest, Summaries source) throws IOException {
+        this(folder, span, isOldest, source, null);
+    }
+
+    private RunWriter(Path folder, Span span, boolean isOldest, Summaries source, @Nullable BuildPlace place)
+            throws IOException {
         this.folder = folder;
         this.span = span;
         this.source = source;
         this.filterBits = isOldest ? FILTER_BITS_OF_OLDEST : FILTER_BITS;
-        Disk.deleteTree(draft());
+        if (place == null) Disk.deleteTree(draft());
+        else resumeAt(place);
         this.channel = Disk.openForWriting(draft());
+    }
+
+    /** For the one run of an index that is not in use. It deletes any others. */
+    public static RunWriter inPlaceOfAll(Path folder, Span span, Summaries source) throws IOException {
+        new RunFolder(folder).deleteAllBut(new Chain(List.of(), span.after()), span.after());
+        return new RunWriter(folder, span, true, source);
+    }
+
+    /** For an oldest run that may take hours. It goes on where an earlier one for the same span had got to. */
+    static RunWriter resumable(Path folder, Span span, StoredSummaries source) throws IOException {
+        BuildPlace place = BuildPlace.of(span, folder);
+        Path draft = draftOf(span, folder);
+        if (place != null && (!Files.exists(draft) || Files.size(draft) < place.bytes())) place = null;
+        if (place == null) BuildPlace.dropFrom(folder);
+        else source.beginAt(place.nextName());
+        var writer = new RunWriter(folder, span, true, source, place);
+        writer.nextPlaceAt = writer.written + BYTES_BETWEEN_SYNCS;
+        return writer;
+    }
+
+    private void resumeAt(BuildPlace place) {
+        partitions.addAll(place.footer().partitions());
+        partitionFences.addAll(place.footer().fences());
+        digest = place.footer().digest();
+        written = place.bytes();
+        synced = written;
+        resumedAt = place.nextName();
+        hasPlace = true;
+    }
+
+    private void savePlace(byte[] nextName) throws IOException {
+        if (synced < written) sync();
+        int bytes = new BuildPlace(written, nextName, footer()).saveIn(folder);
+        hasPlace = true;
+        nextPlaceAt = written + Math.max(BYTES_BETWEEN_SYNCS, (long) BYTES_PER_PLACE_BYTE * bytes);
+    }
+
+    private RunFooter footer() {
+        return new RunFooter(span, digest, partitionFences.encode(pagesWritten()), partitions);
     }
 
     /** Returns false once the source has no more. */
@@ -80,7 +138,7 @@ public final class RunWriter implements Closeable {
                 "the names of a run of tag summaries are out of order");
         summary.writeTo(encoded.clear());
         if (block.isEmpty() || !block.add(name, length, shared, encoded)) {
-            beginBlock(Arrays.copyOf(name, shared + 1));
+            beginBlock(previousLength == 0 && resumedAt != null ? resumedAt : Arrays.copyOf(name, shared + 1));
             block.add(name, length, shared, encoded);
         }
 
@@ -98,6 +156,7 @@ public final class RunWriter implements Closeable {
     private void beginBlock(byte[] fence) throws IOException {
         endBlock();
         if (buffered >= RunPartition.USUAL_BLOCK_BYTES) endPartition();
+        if (written >= nextPlaceAt) savePlace(fence);
         if (blockFences.isEmpty()) partitionFences.add(fence, pagesWritten());
         blockFences.add(fence, buffered);
     }
@@ -160,24 +219,36 @@ public final class RunWriter implements Closeable {
     public Path finish() throws IOException {
         endBlock();
         endPartition();
-        byte[] footer = new RunFooter(span, digest, partitionFences.take(pagesWritten()), partitions).encode();
+        byte[] footer = footer().encode();
         Sections.seal(footer, 0, footer.length, written);
         Disk.write(channel, written, footer);
+        if (hasPlace) Disk.truncate(channel, written + footer.length);
         sync();
         Path file = folder.resolve(span.fileName());
         Disk.rename(draft(), file);
         Disk.syncDirectory(folder);
+        dropPlace();
         return file;
     }
 
     private Path draft() {
+        return draftOf(span, folder);
+    }
+
+    static Path draftOf(Span span, Path folder) {
         return folder.resolve(span.fileName() + DRAFT_SUFFIX);
     }
 
-    /** What is unfinished is deleted. */
+    /** So that nothing goes on from this draft. */
+    void dropPlace() throws IOException {
+        if (hasPlace) BuildPlace.dropFrom(folder);
+        hasPlace = false;
+    }
+
+    /** What is unfinished is deleted, unless it can be resumed. */
     @Override
     public void close() throws IOException {
         channel.close();
-        Disk.deleteTree(draft());
+        if (!hasPlace) Disk.deleteTree(draft());
     }
 }

@@ -5,11 +5,9 @@ import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.files.IndexFiles;
-import io.kestrel.index.rocks.IndexStore.Seeker;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The summaries of all postings through one position, worked out from the index's own files. What those say about a position
@@ -22,6 +20,7 @@ public final class StoredSummaries implements Summaries, AutoCloseable {
     private static final int SEEK_BYTES = 1024;
 
     private final IndexFiles files;
+    private final TermSummaries terms;
     private final long through;
     private final Queue<Map.Entry<byte[], byte[]>> tails = new ArrayDeque<>();
     private final TypeCounts summary = new TypeCounts();
@@ -30,12 +29,17 @@ public final class StoredSummaries implements Summaries, AutoCloseable {
 
     private byte[] name = {};
     private PostingBlock tail = PostingBlock.EMPTY;
-    private @Nullable Seeker seeker;
     private long bytesRead;
 
     public StoredSummaries(IndexFiles files, long through) {
         this.files = files;
+        this.terms = new TermSummaries(files);
         this.through = through;
+    }
+
+    /** Before the first step: leaves out the names before this one. */
+    void beginAt(byte[] first) {
+        unreadFrom = first;
     }
 
     @Override
@@ -50,11 +54,7 @@ public final class StoredSummaries implements Summaries, AutoCloseable {
 
     /** The present term's summary through this position or an earlier one. */
     public void fill(long position, TypeCounts into) {
-        into.clear();
-        if (PostingSummary.fillFromTail(tail, position, into)) return;
-        if (seeker == null) seeker = files.newSeeker(true);
-        new PostingSummary(files, seeker, new Name(name)).fill(tail, position, into);
-        bytesRead += SEEK_BYTES;
+        if (terms.fill(name, tail, position, into)) bytesRead += SEEK_BYTES;
     }
 
     private PostingBlock decode(byte[] tail) {
@@ -66,8 +66,7 @@ public final class StoredSummaries implements Summaries, AutoCloseable {
     }
 
     private void readMore() {
-        // A seeker must be newer than the tails that it serves.
-        close();
+        terms.close();
         if (unreadFrom.length == 0) return;
         long enough = bytesRead + BYTES_AT_ONCE;
         unreadFrom = files.scanTails(unreadFrom, (term, tail) -> {
@@ -98,7 +97,6 @@ public final class StoredSummaries implements Summaries, AutoCloseable {
 
     @Override
     public void close() {
-        if (seeker != null) seeker.close();
-        seeker = null;
+        terms.close();
     }
 }

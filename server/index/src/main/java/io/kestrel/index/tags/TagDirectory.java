@@ -35,7 +35,7 @@ final class TagDirectory {
                 report(found);
                 folder.setAside(found.file);
             }
-            folder.deleteAllBut(chain);
+            folder.deleteAllBut(chain, origin);
         } catch (IOException e) {
             close();
             throw e;

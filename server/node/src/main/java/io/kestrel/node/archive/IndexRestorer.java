@@ -59,7 +59,13 @@ public final class IndexRestorer {
             if (!(digests.get(checkpoint.end()) instanceof Long expected)) continue;
             try {
                 indexes.download(checkpoint, staging);
-                ContentCheck.require(staging, NodeSize.forThisProcess().index(), checkpoint.end(), expected, () -> {});
+                ContentCheck.requireAndComplete(
+                        staging,
+                        NodeSize.forThisProcess().withRoomForKeys().index(),
+                        ChainHead.EMPTY,
+                        checkpoint.end(),
+                        expected,
+                        () -> {});
                 EventIndex.replace(staging.resolveSibling("index"), staging);
                 return checkpoint.end().position();
             } catch (IOException | RuntimeException failure) {

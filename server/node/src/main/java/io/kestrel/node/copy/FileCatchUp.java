@@ -110,7 +110,7 @@ public final class FileCatchUp implements AutoCloseable {
         this.incidents = incidents;
         this.verifiedIndex = verifiedIndex;
         this.restartWith = restartWith;
-        indexCopy = new IndexCopy(config.size().index(), state, incidents, () -> stopping);
+        indexCopy = new IndexCopy(config.size(), state, incidents, () -> stopping);
         // Segments are put in place by renaming, which can cross no mount, subvolume or quota, and log/ may be any of
         // those.
         segmentStaging = config.folder().resolve("log").resolve("incoming");

@@ -5,6 +5,7 @@ import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.Disk;
+import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.state.LocalState;
 import java.io.IOException;
@@ -29,14 +30,16 @@ final class IndexCopy {
     private record Testimony(CopyPeer witness, long digest) {}
 
     private final IndexOptions options;
+    private final ChainHead origin;
     private final LocalState state;
     private final Incidents incidents;
     private final BooleanSupplier stopping;
     /** The voters whose index failed the check. A restart gives them another chance. */
     private final Set<String> rejected = new HashSet<>();
 
-    IndexCopy(IndexOptions options, LocalState state, Incidents incidents, BooleanSupplier stopping) {
-        this.options = options;
+    IndexCopy(NodeSize size, LocalState state, Incidents incidents, BooleanSupplier stopping) {
+        this.options = size.index();
+        this.origin = size.log().origin();
         this.state = state;
         this.incidents = incidents;
         this.stopping = stopping;
@@ -56,7 +59,8 @@ final class IndexCopy {
 
         attempt.say("It is checking the index that it copied from " + source.id() + ".");
         try {
-            ContentCheck.require(attempt.staging(), options, head, testimony.digest(), attempt::requireWanted);
+            ContentCheck.requireAndComplete(
+                    attempt.staging(), options, origin, head, testimony.digest(), attempt::requireWanted);
         } catch (DamagedIndexException damage) {
             // Either may be the one that is wrong, and would go on answering from its index.
             if (source instanceof CopyPeer voter) attempt.await(voter.tellOfRejectedIndex());

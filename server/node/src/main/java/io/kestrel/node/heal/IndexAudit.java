@@ -59,7 +59,7 @@ final class IndexAudit implements AutoCloseable {
             if (open != index) passedThrough = -1;
             if (open != index || isDue) begin(open);
             if (scan != null) onBytesRead.accept(step(scan));
-            else if (summaries != null) onBytesRead.accept(summaries.step());
+            else if (summaries != null) onBytesRead.accept(step(summaries, open));
             return isUnderWay();
         } catch (RuntimeException failure) {
             close();
@@ -94,12 +94,25 @@ final class IndexAudit implements AutoCloseable {
 
     private long step(ContentScan contents) {
         if (contents.isOver()) return LargeEntryLock.holding(() -> stepThroughLog(contents));
-        // The scan keeps on the disk what compaction has since replaced, so it starts afresh when the disk fills up.
-        if (hadRoom && !log.hasRoom() && index != null) {
+        if (hasDiskFilledUp() && index != null) {
             begin(index);
             return 0;
         }
         return contents.step();
+    }
+
+    private long step(TagAudit tags, EventIndex open) {
+        if (tags.isOver() || !hasDiskFilledUp()) return tags.step();
+        tags.close();
+        summaries = open.summaries().audit();
+        return 0;
+    }
+
+    /** Each part of an audit keeps on the disk what merges have since replaced, so it then starts afresh. */
+    private boolean hasDiskFilledUp() {
+        boolean before = hadRoom;
+        hadRoom = log.hasRoom();
+        return before && !hadRoom;
     }
 
     private long stepThroughLog(ContentScan contents) {
