@@ -38,6 +38,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * The data folders of a cluster that has run for a long time, written with the log and index modules and no node. That
@@ -173,16 +174,20 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
 
     private static List<Batch> write(SegmentLog log, List<List<EncodedAppend>> contents, long enoughEvents) {
         List<Batch> batches = new ArrayList<>();
-        List<LogEntry> entries = new ArrayList<>();
         ChainHead head = log.head();
         for (int i = 0; i < contents.size() && head.position() < enoughEvents; i++) {
             long index = log.lastIndex() + 1 + i;
             Batch batch = Batch.seal(head, TERM, START_MILLIS + index, contents.get(i));
             batches.add(batch);
-            entries.add(new LogEntry(index, TERM, LogEntry.Kind.BATCH, batch.bytes()));
             head = batch.head();
         }
-        log.append(entries);
+        long first = log.lastIndex() + 1;
+        // Compressing them is most of the work.
+        log.append(IntStream.range(0, batches.size())
+                .parallel()
+                .mapToObj(i -> new LogEntry(
+                        first + i, TERM, LogEntry.Kind.BATCH, batches.get(i).bytes()))
+                .toList());
         return batches;
     }
 
