@@ -195,6 +195,11 @@ class FlippedBitTest {
             file.append(passed(key), passed(value));
         }
 
+        @Override
+        public void delete(byte[] key) throws RocksDBException {
+            file.delete(passed(key));
+        }
+
         private byte[] passed(byte[] bytes) {
             long bit = bitsBeforeTheFlip;
             if (bit < 0) return bytes;

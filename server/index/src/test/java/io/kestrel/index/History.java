@@ -66,6 +66,7 @@ public final class History {
                 case ControlRecord.KeyClosed closed -> closedKeys.add(closed);
                 case ControlRecord.RuleAdded(Rule rule) -> rules.put(rule.name(), rule);
                 case ControlRecord.RuleRemoved(String name) -> rules.remove(name);
+                case ControlRecord.RowSet _, ControlRecord.RowRemoved _ -> {}
                 case ControlRecord.TurnTaken _, ControlRecord.TimeAdvanced _ -> {}
             }
         }

@@ -58,7 +58,8 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
     }
 
     private void apply(Change change) {
-        if (!change.appends) stored.put(change.key, change.value);
+        if (change.value.length == 0) stored.remove(change.key);
+        else if (!change.appends) stored.put(change.key, change.value);
         else
             stored.merge(change.key, change.value, (start, end) -> {
                 byte[] joined = Arrays.copyOf(start, start.length + end.length);
@@ -216,6 +217,11 @@ public final class SimulatedFiles implements HandOverSimulation.Medium {
         @Override
         public void append(byte[] key, byte[] value) {
             add(new Change(key.clone(), value.clone(), true));
+        }
+
+        @Override
+        public void delete(byte[] key) {
+            put(key, new byte[0]);
         }
 
         private void add(Change change) {

@@ -114,6 +114,7 @@ public final class SalvageCommand implements Callable<Integer> {
             case ControlRecord.KeyClosed _ -> closedKeys++;
             case ControlRecord.RuleAdded added -> noteRule("sets", added.rule().toString());
             case ControlRecord.RuleRemoved removed -> noteRule("removes", removed.name());
+            case ControlRecord.RowSet _, ControlRecord.RowRemoved _ -> {}
             case ControlRecord.TurnTaken _, ControlRecord.TimeAdvanced _ -> {}
         }
     }

@@ -61,6 +61,12 @@ public interface IndexView {
     @Nullable
     KeyState lookUp(byte[] utf8, int offset, int length);
 
+    /**
+     * The first rows of the table whose keys lie in {@code [from, before)}, compared as unsigned bytes. It stops at the limit, or
+     * after about a megabyte, so only an empty list shows the end. A row may be newer than this view.
+     */
+    List<Row> rows(byte[] from, byte[] before, int limit);
+
     /** The same view, for a thread that must not block: where it would read a file, it throws {@link OutOfTimeException}. */
     IndexView withoutFileReads();
 

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -223,6 +224,24 @@ public final class IndexFiles {
         });
     }
 
+    /** Shows the first entries in {@code [from, before)}, and returns the key before which it has shown all. */
+    public byte[] readRange(
+            byte[] from, byte[] before, int mostEntries, long mostBytes, BiConsumer<byte[], byte[]> visitor) {
+        if (!mayRead()) throw new OutOfTimeException();
+        return database.scan(from, Cache.FILL, found -> {
+            long bytes = 0;
+            for (int shown = 0;
+                    found.key() instanceof byte[] key && Arrays.compareUnsigned(key, before) < 0;
+                    found.next()) {
+                if (shown++ == mostEntries || bytes >= mostBytes) return key;
+                byte[] value = found.value();
+                bytes += key.length + value.length;
+                visitor.accept(key, value);
+            }
+            return before;
+        });
+    }
+
     public @Nullable TailCompactionMark sweepMark() {
         byte[] value = read(TailCompactionMark.key());
         return value.length == 0 ? null : TailCompactionMark.decode(value);
@@ -234,7 +253,7 @@ public final class IndexFiles {
     }
 
     /** Empty if the key is absent: no stored value is. */
-    private byte[] read(byte[] key) {
+    public byte[] read(byte[] key) {
         return database.get(key, value -> value == null ? ABSENT : value);
     }
 

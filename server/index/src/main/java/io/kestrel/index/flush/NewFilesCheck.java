@@ -7,6 +7,7 @@ import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.encoding.ReusedBytes;
+import io.kestrel.index.encoding.TableRows;
 import io.kestrel.index.encoding.TailCompactionMark;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.ValueReader;
@@ -79,7 +80,7 @@ final class NewFilesCheck {
                 sum += ofRules(entries);
             } else {
                 entries.valueInto(value.bytes);
-                sum += addedBy(key, value);
+                sum += TableRows.owns(key) ? addedToRows(key.toArray(), value.bytes.toArray()) : addedBy(key, value);
             }
         }
         return sum;
@@ -93,6 +94,12 @@ final class NewFilesCheck {
             case Name.TAG, Name.TYPE -> addedToTail(key, value);
             default -> ofEntry(key.toArray(), value.bytes.toArray());
         };
+    }
+
+    private long addedToRows(byte[] name, byte[] value) {
+        // A tombstone is written only for a row that the files have.
+        long replaced = database.get(name, stored -> TableRows.digestOfEntry(name, stored));
+        return TableRows.digestOfEntry(name, value) - replaced;
     }
 
     private long addedToTail(ReusedBytes term, ValueReader value) {

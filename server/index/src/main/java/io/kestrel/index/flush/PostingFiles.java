@@ -66,6 +66,7 @@ final class PostingFiles {
                 file.put(
                         ContentDigest.key(),
                         ContentDigest.encode(frozen.head(), frozen.digest().getAsLong()));
+            RowFlush.write(frozen.memtable().rows, files, file);
         }
     }
 

@@ -4,6 +4,7 @@ import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.NameGroup;
+import io.kestrel.index.encoding.TableRows;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ControlRecord;
@@ -42,7 +43,7 @@ public final class BatchNames implements Batch.Visitor {
         return new BatchNames(typeCodes, false);
     }
 
-    /** Of its postings and keys, closed ones too. */
+    /** Of its postings and keys, closed ones too, and of its changes to rows. */
     public long digestOf(Batch batch) {
         batch.scan(this);
         drain();
@@ -60,11 +61,12 @@ public final class BatchNames implements Batch.Visitor {
         return through;
     }
 
-    /** Adds the batch's closed keys to the sum of the names so far, returns that, and starts again. */
+    /** Adds the batch's closed keys and rows to the sum of the names so far, returns that, and starts again. */
     long finish(Batch batch) {
         batch.forEachControlRecord(record -> {
             if (record instanceof ControlRecord.KeyClosed closed)
                 sum += ContentDigest.ofClosedKey(Name.key(closed.key()).bytes, ControlValues.encode(closed.answer()));
+            else sum += TableRows.digestOf(record);
         });
         long total = sum;
         sum = 0;

@@ -3,6 +3,7 @@ package io.kestrel.index.memtable;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.TableRows;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
@@ -33,6 +34,8 @@ final class ControlChanges implements Consumer<ControlRecord> {
             }
             case ControlRecord.RuleAdded(Rule rule) -> changeRule(rule.name(), record);
             case ControlRecord.RuleRemoved(String name) -> changeRule(name, record);
+            case ControlRecord.RowSet(byte[] key, byte[] value) -> memtable.changeRow(key, value);
+            case ControlRecord.RowRemoved(byte[] key) -> memtable.changeRow(key, TableRows.REMOVED);
             case ControlRecord.TurnTaken _, ControlRecord.TimeAdvanced _ -> {}
         }
     }

@@ -36,6 +36,7 @@ public final class Memtable {
 
     public final NameTable terms;
     public final NameTable keys;
+    public final RowChanges rows = new RowChanges();
 
     private final PostingLists postings;
     private final RunningCounts runningCounts = new RunningCounts();
@@ -122,6 +123,10 @@ public final class Memtable {
         if (time > newestKeyTime) newestKeyTime = time;
     }
 
+    void changeRow(byte[] key, byte[] value) {
+        digest += rows.put(key, value);
+    }
+
     private void setRange(int number, long range) {
         if (number >= keyRanges.length) keyRanges = Arrays.copyOf(keyRanges, ArrayGrowth.toHold(number + 1));
         if (keyRanges[number] != 0) digest -= digestOfKey(number);
@@ -138,7 +143,7 @@ public final class Memtable {
 
     /** Equals the {@link #digest}, unless a bit has flipped in its arrays. Once it is immutable. */
     public long digestOfArrays() {
-        long sum = terms.errorOfOrder();
+        long sum = terms.errorOfOrder() + rows.digestOfArrays();
         for (int number = 0; number < terms.size(); number++) {
             long term = terms.digest(number);
             long list = postings.list(number);
@@ -245,6 +250,7 @@ public final class Memtable {
                 + postings.usedBytes(terms.size())
                 + keys.usedBytes()
                 + (long) keys.size() * Long.BYTES
+                + rows.heapBytes()
                 + closedBytes;
     }
 
@@ -253,6 +259,7 @@ public final class Memtable {
                 + postings.heapBytes()
                 + keys.heapBytes()
                 + (long) keyRanges.length * Long.BYTES
+                + rows.heapBytes()
                 + closedBytes;
     }
 }

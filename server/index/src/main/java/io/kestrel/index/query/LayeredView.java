@@ -4,6 +4,7 @@ import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.api.KeyState;
+import io.kestrel.index.api.Row;
 import io.kestrel.index.api.TagSummary;
 import io.kestrel.index.api.TagSummary.Outcome;
 import io.kestrel.index.encoding.TermProbe;
@@ -131,6 +132,12 @@ public record LayeredView(
         memory.requireUsable();
         KeyState state = KeySearch.find(utf8, offset, length, memory.layers(), keyFilter, files);
         return state instanceof KeyRange range && range.last() > head() ? null : state;
+    }
+
+    @Override
+    public List<Row> rows(byte[] from, byte[] before, int limit) {
+        memory.requireUsable();
+        return RowListing.list(from, before, limit, memory.layers(), files);
     }
 
     @Override

@@ -20,6 +20,9 @@ public interface SortedFile extends AutoCloseable {
         put(key, value.toArray(ValueLayout.JAVA_BYTE));
     }
 
+    /** Reading the new file back shows it as a value of no bytes. */
+    void delete(byte[] key) throws RocksDBException;
+
     /** Joins the bytes to the end of the key's value. */
     void append(byte[] key, byte[] value) throws RocksDBException;
 

@@ -90,6 +90,11 @@ final class SstFile implements SortedFile {
     }
 
     @Override
+    public void delete(byte[] key) throws RocksDBException {
+        opened().delete(key);
+    }
+
+    @Override
     public void append(byte[] key, byte[] value) throws RocksDBException {
         opened().merge(key, value);
     }

@@ -16,6 +16,7 @@ final class TableEntries implements IndexStore.Entries {
     /** RocksDB ends each key with what kind of entry it is, and its sequence number. */
     private static final int SUFFIX_BYTES = 8;
 
+    private static final byte DELETE = 0;
     private static final byte PUT = 1;
     private static final byte MERGE = 2;
     private static final int WHOLE_INDEX = 0;
@@ -55,7 +56,7 @@ final class TableEntries implements IndexStore.Entries {
         if (over) return;
         byte[] key = data.key.array();
         int length = data.key.length() - SUFFIX_BYTES;
-        require(key[length] == PUT || key[length] == MERGE);
+        require(key[length] == PUT || key[length] == MERGE || key[length] == DELETE);
         require(Arrays.compareUnsigned(passed.array(), 0, passed.length(), key, 0, length) < 0);
         passed.set(key, 0, length);
     }

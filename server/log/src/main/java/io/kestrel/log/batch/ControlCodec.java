@@ -31,7 +31,7 @@ import java.util.function.Consumer;
  *
  * <pre>
  * record = 1 key position:8 reason | 2 name tag flags atMost:8 takenCount type* returnedCount type* | 3 name
- *        | 4 due position outcome text | 5 due position dueAgain | 6
+ *        | 4 due position outcome text | 5 due position dueAgain | 6 | 8 rowKey value | 9 rowKey
  * reason = 0 | 1 limit tag balance:8 atMost:8 | 2 rule tag balance:8 atMost:8 | 3 rule tag | 4 notAfter:8 timestamp:8
  * </pre>
  */
@@ -42,6 +42,8 @@ public final class ControlCodec {
     private static final int FOLLOW_UP_ENDED = 4;
     private static final int FOLLOW_UP_POSTPONED = 5;
     private static final int TIME_ADVANCED = 6;
+    private static final int ROW_SET = 8;
+    private static final int ROW_REMOVED = 9;
     private static final List<FollowUpEnded.Outcome> OUTCOMES = List.of(FollowUpEnded.Outcome.values());
 
     private static final int ABANDONED = 0;
@@ -153,6 +155,11 @@ public final class ControlCodec {
                 out.varlong(postponed.dueAgainMillis());
             }
             case TimeAdvanced _ -> out.varint(TIME_ADVANCED);
+            case ControlRecord.RowSet(byte[] key, byte[] value) -> {
+                out.field(ROW_SET, key, 0, key.length);
+                out.sized(value, 0, value.length);
+            }
+            case ControlRecord.RowRemoved(byte[] key) -> out.field(ROW_REMOVED, key, 0, key.length);
         }
     }
 
@@ -219,6 +226,8 @@ public final class ControlCodec {
             case FOLLOW_UP_ENDED -> new FollowUpEnded(readTurn(in), readOutcome(in), in.text());
             case FOLLOW_UP_POSTPONED -> new FollowUpPostponed(readTurn(in), in.varlong());
             case TIME_ADVANCED -> new TimeAdvanced();
+            case ROW_SET -> new ControlRecord.RowSet(in.sized(), in.sized());
+            case ROW_REMOVED -> new ControlRecord.RowRemoved(in.sized());
             default -> throw new MalformedBatchException("a control record is of no known kind");
         };
     }

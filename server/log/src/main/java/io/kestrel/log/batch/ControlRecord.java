@@ -34,10 +34,27 @@ public sealed interface ControlRecord {
     /** Fills a batch whose timestamp is all that matters. */
     record TimeAdvanced() implements ControlRecord {}
 
+    /** Sets a row of the table that the index keeps. A key's first byte says whose row it is. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record RowSet(byte[] key, byte[] value) implements ControlRecord {
+        public RowSet {
+            if (key.length == 0 || value.length == 0)
+                throw new MalformedBatchException("a row has no key, or no value");
+        }
+    }
+
+    /** The row need not exist. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record RowRemoved(byte[] key) implements ControlRecord {
+        public RowRemoved {
+            if (key.length == 0) throw new MalformedBatchException("a row has no key");
+        }
+    }
+
     /** The rules in force after this record, given those before it. */
     default RuleSet applyTo(RuleSet rules) {
         return switch (this) {
-            case KeyClosed _, TurnTaken _, TimeAdvanced _ -> rules;
+            case KeyClosed _, TurnTaken _, TimeAdvanced _, RowSet _, RowRemoved _ -> rules;
             case RuleAdded(Rule rule) -> PackedRules.withinHeap(rules.with(rule));
             case RuleRemoved(String name) -> PackedRules.withinHeap(rules.without(name));
         };

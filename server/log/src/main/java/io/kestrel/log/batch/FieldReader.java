@@ -2,6 +2,7 @@ package io.kestrel.log.batch;
 
 import io.kestrel.log.io.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** Walks the variable-length fields of one event, and never leaves its bounds. */
 final class FieldReader {
@@ -43,6 +44,12 @@ final class FieldReader {
     String text() {
         int length = varint();
         return new String(bytes, take(length), length, StandardCharsets.UTF_8);
+    }
+
+    byte[] sized() {
+        int length = varint();
+        int from = take(length);
+        return Arrays.copyOfRange(bytes, from, from + length);
     }
 
     long fixedLong() {
