@@ -7,6 +7,7 @@ import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.PostingBlock;
+import io.kestrel.index.encoding.TableRows;
 import io.kestrel.index.encoding.TailCompactionMark;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.Varints;
@@ -240,6 +241,7 @@ public final class ContentCheck {
         if (key[0] == Name.BLOCK) addSealedBlock(key, PostingBlock.decode(value, true));
         else if (key[0] == Name.TAG || key[0] == Name.TYPE) addTail(key, PostingBlock.decode(value, false));
         else if (key[0] >= Name.TEXT_KEY && key[0] <= Name.TIMED_KEY) addKey(key, value);
+        else if (TableRows.owns(key)) digest += TableRows.digestOfEntry(key, value);
         else requireThat(isReadByName(key), "it has an entry of an unknown kind");
     }
 
