@@ -162,6 +162,7 @@ public final class SegmentCompressor {
     private boolean holdsTheSegment(Path draft, FinishedSegment ends, LongConsumer onBytesRead) throws IOException {
         SegmentScan scan = SegmentScan.ofDraft(
                 draft, ends.segment(), ends.before(), ends.last().index(), onBytesRead);
+        catalog.awaitOffsetIndex();
         return !scan.isDamaged()
                 && scan.brokenAtIndex() == 0
                 && ends.last().equals(scan.end())

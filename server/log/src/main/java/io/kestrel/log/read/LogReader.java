@@ -322,6 +322,7 @@ public final class LogReader {
     }
 
     public void repairOffsetIndex(SegmentScan scan) throws IOException {
+        catalog.awaitOffsetIndex();
         Segment segment = scan.table().segment();
         if (scan.holes().isEmpty() && scan.table().isProven() && !scan.matchesOffsetIndex(catalog.directory)) {
 

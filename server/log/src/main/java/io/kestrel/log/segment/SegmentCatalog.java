@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** What the log's writer, readers and repairs share: which segments there are, and where the log ends. */
 public final class SegmentCatalog {
     private static final int RECENT_TABLES = 2;
+
+    /** An offset index of this many events takes about as long to write as a sync of the log. */
+    private static final int FEW_EVENTS = 1 << 15;
     /** Events that are older than this when they are written come from catching up. */
     private static final long NEWS_MILLIS = 60_000;
 
@@ -42,7 +46,8 @@ public final class SegmentCatalog {
     private volatile SegmentTable tail;
     private volatile List<SegmentTable> recent = List.of();
     private volatile Fingerprint tip;
-    private volatile @Nullable WriteFailedException failedWrite;
+    private volatile @Nullable IOException failedWrite;
+    private volatile CompletableFuture<Void> offsetIndexWritten = CompletableFuture.completedFuture(null);
     private final Queue<Segment> unsyncedOffsetIndexes = new ConcurrentLinkedQueue<>();
     private final Queue<Segment> notWorthCaching = new ConcurrentLinkedQueue<>();
     private final AtomicLong truncations = new AtomicLong();
@@ -176,6 +181,36 @@ public final class SegmentCatalog {
         recent = List.of();
     }
 
+    /**
+     * Gives the tail its offset index. The file exists when this returns, which tells recovery that the segment is finished. All
+     * nodes finish a segment at the same entry, so no commit waits for a large file's content. Readers have the table meanwhile.
+     */
+    public void finishTail() throws IOException {
+        awaitOffsetIndex();
+        SegmentTable table = tail;
+        Fingerprint end = tip;
+        if (table.segment().offsetsThrough(end) <= FEW_EVENTS) {
+            writeOffsetIndex(table, end);
+            return;
+        }
+        Disk.unlessFull(() ->
+                Disk.openForWriting(table.segment().offsetIndex(directory)).close());
+        offsetIndexWritten = CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        writeOffsetIndex(table, end);
+                    } catch (IOException e) {
+                        failedWrite = e;
+                    }
+                },
+                Thread.ofPlatform().name("kestrel-log-offsets").daemon()::start);
+    }
+
+    /** Comes before anything that compares, replaces or deletes the offset index of the newest finished segment. */
+    public void awaitOffsetIndex() {
+        offsetIndexWritten.join();
+    }
+
     /** Returns false on a full disk: an offset index can always be made later. */
     public boolean writeOffsetIndex(SegmentTable table, Fingerprint end) throws IOException {
         byte[] bytes = table.toOffsetIndex(SegmentDigests.of(end));
@@ -194,8 +229,8 @@ public final class SegmentCatalog {
     }
 
     /** A read may have to rebuild an offset index, and a reader who fails does not stop the node. The log's own thread does. */
-    public void requireNoFailedWrite() throws WriteFailedException {
-        if (failedWrite instanceof WriteFailedException failure) throw failure;
+    public void requireNoFailedWrite() throws IOException {
+        if (failedWrite instanceof IOException failure) throw failure;
     }
 
     /** Nothing waits for this. It only spares the rebuilding, and the false alarm, after a power loss. */

@@ -136,6 +136,7 @@ public final class LogWriter implements Closeable {
             try (mark;
                     tail) {
                 if (failure != null) return;
+                catalog.awaitOffsetIndex();
                 mark.settle(true);
                 catalog.segmentDigests.touch();
                 catalog.segmentDigests.save(catalog::tip);
@@ -194,7 +195,7 @@ public final class LogWriter implements Closeable {
         Segment next = Segment.after(catalog.tip());
         // So the mark is never found within a finished segment, which tells this log's end from a stray file beyond it.
         for (boolean again = false; !mark.settle(); again = true) awaitRoom(again);
-        catalog.writeOffsetIndex(catalog.tail(), catalog.tip());
+        catalog.finishTail();
         onceThereIsRoom(() -> tail.switchTo(next.file(catalog.directory), 0));
         Disk.syncDirectory(catalog.directory);
         catalog.startTail(next);
@@ -203,6 +204,7 @@ public final class LogWriter implements Closeable {
 
     /** Works from the back and syncs each step, so that a crash at any point leaves a prefix of the log. */
     private void truncate(long index, boolean setAside) throws IOException {
+        catalog.awaitOffsetIndex();
         Path directory = catalog.directory;
         RecordHeader last = index == 0 ? null : reader.header(index, LogReader.Proof.IF_POSSIBLE);
         Segment keep = catalog.ofIndex(index).segment();
