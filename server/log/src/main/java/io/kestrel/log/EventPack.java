@@ -14,7 +14,10 @@ import java.util.Objects;
 public final class EventPack extends PackedEvents {
     private final byte[] bytes;
     private final int[] offsets;
+
+    /** Negated for an event that is not the last of its append to match. */
     private final long[] positions;
+
     private final int first;
     private final int size;
 
@@ -36,9 +39,10 @@ public final class EventPack extends PackedEvents {
         int at = first + Objects.checkIndex(index, size);
         int from = offsets[at] + Long.BYTES;
         return new StoredEvent(
-                new Position(positions[at]),
+                new Position(Math.abs(positions[at])),
                 Bytes.getLong(bytes, offsets[at]),
-                EventMessage.decode(bytes, from, offsets[at + 1] - from));
+                EventMessage.decode(bytes, from, offsets[at + 1] - from),
+                positions[at] > 0);
     }
 
     @Override
@@ -56,7 +60,13 @@ public final class EventPack extends PackedEvents {
     public void copyTo(Sink sink) {
         for (int at = first; at < first + size; at++) {
             int from = offsets[at] + Long.BYTES;
-            sink.event(positions[at], Bytes.getLong(bytes, offsets[at]), bytes, from, offsets[at + 1] - from);
+            sink.event(
+                    Math.abs(positions[at]),
+                    Bytes.getLong(bytes, offsets[at]),
+                    positions[at] > 0,
+                    bytes,
+                    from,
+                    offsets[at + 1] - from);
         }
     }
 
@@ -83,17 +93,17 @@ public final class EventPack extends PackedEvents {
         }
 
         public void add(Batch batch, long position) {
-            add(batch.blockAt(position), position);
+            add(batch.blockAt(position), position, batch.appendEnd(position) == position);
         }
 
-        public void add(EventBlock block, long position) {
+        public void add(EventBlock block, long position, boolean lastOfAppend) {
             int length = Long.BYTES + block.length(position);
             if (size == positions.length) expect(size + 1, mostBytes - sizeBytes());
             if (sizeBytes() + length > bytes.length) grow(sizeBytes() + length);
             Bytes.putLong(bytes, offsets[size], block.timestampMillis(position));
             System.arraycopy(
                     block.array(), block.offset(position), bytes, offsets[size] + Long.BYTES, block.length(position));
-            positions[size] = position;
+            positions[size] = lastOfAppend ? position : -position;
             offsets[size + 1] = offsets[size] + length;
             size++;
         }

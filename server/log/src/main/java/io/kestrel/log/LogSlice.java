@@ -13,10 +13,19 @@ import org.jspecify.annotations.Nullable;
 public final class LogSlice extends PackedEvents {
     private final List<Batch> batches;
     private final long[] positions;
+
+    /** The match after the last of them, if the batches have one. */
+    private final long nextMatch;
+
     private final int sizeBytes;
 
-    /** Both are in the log's order, and must not be changed afterwards. */
+    /** Both are in the log's order, and must not be changed afterwards. No later event of the batches matches the reader's query. */
     public LogSlice(List<Batch> batches, long[] positions) {
+        this(batches, positions, Long.MAX_VALUE);
+    }
+
+    private LogSlice(List<Batch> batches, long[] positions, long nextMatch) {
+        this.nextMatch = nextMatch;
         this.batches = batches;
         this.positions = positions;
         long bytes = 0;
@@ -32,7 +41,8 @@ public final class LogSlice extends PackedEvents {
 
     @Override
     public StoredEvent get(int index) {
-        return batchAt(positions[index]).event(positions[index]);
+        EventBlock block = batchAt(positions[index]).blockAt(positions[index]);
+        return block.event(positions[index], isLastOfAppend(block, index));
     }
 
     @Override
@@ -48,11 +58,13 @@ public final class LogSlice extends PackedEvents {
     @Override
     public void copyTo(Sink sink) {
         var walk = new Walk(batches);
-        for (long position : positions) {
+        for (int index = 0; index < positions.length; index++) {
+            long position = positions[index];
             EventBlock block = walk.blockAt(position);
             sink.event(
                     position,
                     block.timestampMillis(position),
+                    isLastOfAppend(block, index),
                     block.array(),
                     block.offset(position),
                     block.length(position));
@@ -62,7 +74,15 @@ public final class LogSlice extends PackedEvents {
     @Override
     public LogSlice subList(int from, int to) {
         Objects.checkFromToIndex(from, to, positions.length);
-        return new LogSlice(batches, Arrays.copyOfRange(positions, from, to));
+        return new LogSlice(batches, Arrays.copyOfRange(positions, from, to), matchAt(to));
+    }
+
+    private boolean isLastOfAppend(EventBlock block, int index) {
+        return matchAt(index + 1) > block.appendEnd(positions[index]);
+    }
+
+    private long matchAt(int index) {
+        return index < positions.length ? positions[index] : nextMatch;
     }
 
     private Batch batchAt(long position) {

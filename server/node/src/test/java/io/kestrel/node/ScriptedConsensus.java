@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -40,6 +41,8 @@ final class ScriptedConsensus implements Consensus {
 
     volatile List<Member> otherVoters = List.of();
     volatile boolean commitsAtOnce;
+
+    volatile int format = EntryFormat.NEWEST;
     volatile boolean diskStalled;
     volatile boolean standing;
     volatile boolean hasMajority = true;
@@ -153,7 +156,7 @@ final class ScriptedConsensus implements Consensus {
     @Override
     public int writableFormat() {
         inMidRound.run();
-        return Consensus.super.writableFormat();
+        return format;
     }
 
     @Override

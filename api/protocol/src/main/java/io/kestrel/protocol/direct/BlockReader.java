@@ -19,7 +19,7 @@ public final class BlockReader {
 
     interface Handler {
         /** @param in stands before the length of an {@code Event}, which is to be read */
-        void onEvent(long position, long timestampMillis, ProtoReader in) throws IOException;
+        void onEvent(long position, long timestampMillis, boolean lastOfAppend, ProtoReader in) throws IOException;
     }
 
     private final ZstdDecompressor zstd = new ZstdDecompressor();
@@ -62,15 +62,18 @@ public final class BlockReader {
             throw new IOException("a block claims " + plainBytes + " plain bytes");
 
         ProtoReader content = unpack(in.array(), contentEnd - contentBytes, contentBytes, (int) plainBytes);
+        long eventsToCome = 0;
         for (long position = firstPosition - skipped; position < firstPosition + count; ) {
             if (!content.hasMore()) throw new IOException("a block ends before position " + position);
             int tag = content.tag();
             switch (tag) {
                 case Wire.BlockContent.EVENTS_FIELD_NUMBER << 3 | SIZED -> {
                     if (position < firstPosition) content.skip(tag);
-                    else handler.onEvent(position, timestampMillis, content);
+                    else handler.onEvent(position, timestampMillis, eventsToCome == 0, content);
                     position++;
+                    eventsToCome = 0;
                 }
+                case Wire.BlockContent.EVENTS_TO_COME_FIELD_NUMBER << 3 | VARINT -> eventsToCome = content.number();
                 case Wire.BlockContent.TIMESTAMPS_MILLIS_FIELD_NUMBER << 3 | VARINT ->
                     timestampMillis = content.number();
                 default -> content.skip(tag);

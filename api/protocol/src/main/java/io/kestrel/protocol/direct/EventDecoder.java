@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
 
 /** Makes the events of one message into objects. Neighbours mostly share their type and some tags, and so share those strings. */
 final class EventDecoder implements BlockReader.Handler {
@@ -37,8 +38,8 @@ final class EventDecoder implements BlockReader.Handler {
     }
 
     @Override
-    public void onEvent(long position, long timestampMillis, ProtoReader in) throws IOException {
-        events.add(new StoredEvent(Position.of(position), timestampMillis, event(in)));
+    public void onEvent(long position, long timestampMillis, boolean lastOfAppend, ProtoReader in) throws IOException {
+        events.add(new StoredEvent(Position.of(position), timestampMillis, event(in), lastOfAppend));
     }
 
     List<StoredEvent> events() {
@@ -53,6 +54,7 @@ final class EventDecoder implements BlockReader.Handler {
         long position = 0;
         long timestampMillis = 0;
         Event event = null;
+        boolean lastOfAppend = true;
         int outer = in.enter();
         while (in.hasMore()) {
             int tag = in.tag();
@@ -60,12 +62,13 @@ final class EventDecoder implements BlockReader.Handler {
                 case Wire.StoredEvent.POSITION_FIELD_NUMBER << 3 | VARINT -> position = in.number();
                 case Wire.StoredEvent.TIMESTAMP_MILLIS_FIELD_NUMBER << 3 | VARINT -> timestampMillis = in.number();
                 case Wire.StoredEvent.EVENT_FIELD_NUMBER << 3 | SIZED -> event = event(in);
+                case Wire.StoredEvent.APPEND_CONTINUES_FIELD_NUMBER << 3 | VARINT -> lastOfAppend = in.number() == 0;
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
         if (event == null) throw new IOException("position " + position + " came without its event");
-        return new StoredEvent(Position.of(position), timestampMillis, event);
+        return new StoredEvent(Position.of(position), timestampMillis, event, lastOfAppend);
     }
 
     private Event event(ProtoReader in) throws IOException {
@@ -74,6 +77,7 @@ final class EventDecoder implements BlockReader.Handler {
         Data data = Data.EMPTY;
         UUID id = null;
         Map<String, String> metadata = null;
+        Map<String, Long> amounts = null;
         int outer = in.enter();
         while (in.hasMore()) {
             int tag = in.tag();
@@ -87,13 +91,18 @@ final class EventDecoder implements BlockReader.Handler {
                     if (metadata == null) metadata = new HashMap<>();
                     entry(in, metadata::put);
                 }
+                case Wire.Event.AMOUNTS_FIELD_NUMBER << 3 | SIZED -> {
+                    if (amounts == null) amounts = new HashMap<>();
+                    amount(in, amounts::put);
+                }
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
         lastType = type;
         lastTags = frozen(tags);
-        return new Event(type, lastTags, data, id, metadata == null ? Map.of() : metadata);
+        return new Event(
+                type, lastTags, data, id, metadata == null ? Map.of() : metadata, amounts == null ? Map.of() : amounts);
     }
 
     /** The event would make a copy of its own, by way of two more arrays. */
@@ -105,6 +114,20 @@ final class EventDecoder implements BlockReader.Handler {
             case 4 -> List.of(tags.get(0), tags.get(1), tags.get(2), tags.get(3));
             default -> List.copyOf(tags);
         };
+    }
+
+    static void amount(ProtoReader in, ObjLongConsumer<String> amounts) throws IOException {
+        String ofTag = "";
+        long amount = 0;
+        int outer = in.enter();
+        while (in.hasMore()) {
+            int tag = in.tag();
+            if (tag == (ENTRY_KEY << 3 | SIZED)) ofTag = in.text();
+            else if (tag == (ENTRY_VALUE << 3 | VARINT)) amount = in.number();
+            else in.skip(tag);
+        }
+        in.leave(outer);
+        amounts.accept(ofTag, amount);
     }
 
     static void entry(ProtoReader in, BiConsumer<String, String> metadata) throws IOException {

@@ -38,7 +38,11 @@ public final class EventReader {
             switch (tag) {
                 case Wire.Delivery.EVENTS_FIELD_NUMBER << 3 | SIZED -> visitStored(in, visitor);
                 case Wire.Delivery.BLOCKS_FIELD_NUMBER << 3 | SIZED ->
-                    BlockReader.read(in, (position, millis, content) -> visitEvent(position, millis, content, visitor));
+                    BlockReader.read(in, (position, millis, lastOfAppend, content) -> {
+                        visitEvent(position, millis, content, visitor);
+                        if (!lastOfAppend) visitor.appendContinues();
+                        visitor.end();
+                    });
                 default -> in.skip(tag);
             }
         }
@@ -155,10 +159,14 @@ public final class EventReader {
                 case Wire.StoredEvent.TIMESTAMP_MILLIS_FIELD_NUMBER << 3 | VARINT -> timestampMillis = in.number();
                 case Wire.StoredEvent.EVENT_FIELD_NUMBER << 3 | SIZED ->
                     visitEvent(position, timestampMillis, in, visitor);
+                case Wire.StoredEvent.APPEND_CONTINUES_FIELD_NUMBER << 3 | VARINT -> {
+                    if (in.number() != 0) visitor.appendContinues();
+                }
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
+        visitor.end();
     }
 
     private static void visitEvent(long position, long timestampMillis, ProtoReader in, PackedEvents.Fields visitor)
@@ -192,11 +200,11 @@ public final class EventReader {
                     if (id != null) visitor.id(id);
                 }
                 case Wire.Event.METADATA_FIELD_NUMBER << 3 | SIZED -> EventDecoder.entry(in, visitor::metadata);
+                case Wire.Event.AMOUNTS_FIELD_NUMBER << 3 | SIZED -> EventDecoder.amount(in, visitor::amount);
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
         if (dataIsDue) visitor.data(message, 0, 0);
-        visitor.end();
     }
 }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
 import io.kestrel.log.EventPack;
+import io.kestrel.log.LogSlice;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.BlockRange;
 import io.kestrel.log.batch.ChainHead;
@@ -60,8 +61,7 @@ class PackedEventsTest {
             for (String key : some(1, 3, this::name)) {
                 List<Event> events = some(1, 3, this::event);
                 appends.add(EncodedAppend.of(key, events));
-                for (Event event : events)
-                    plain.add(new StoredEvent(Position.of(before.position() + plain.size() + 1), MILLIS, event));
+                addAppend(plain, before.position(), MILLIS, events);
             }
             Batch batch = Batch.seal(before, 1, MILLIS, appends);
             var builder = new EventPack.Builder();
@@ -85,7 +85,7 @@ class PackedEventsTest {
             for (long millis = MILLIS; millis < MILLIS + 3; millis++) {
                 Supplier<Event> any = () -> random.nextInt(200) == 0 ? event().withData("x".repeat(100_000)) : event();
                 List<Event> events = some(1, random.nextBoolean() ? 2 : 150, any);
-                for (Event event : events) plain.add(new StoredEvent(Position.of(plain.size() + 1L), millis, event));
+                addAppend(plain, 0, millis, events);
                 Batch batch = Batch.seal(
                         head,
                         1,
@@ -139,6 +139,33 @@ class PackedEventsTest {
             assertThatThrownBy(() -> EventReader.delivery(message, message.length))
                     .isInstanceOf(IOException.class);
         }
+    }
+
+    @Test
+    void aLiveDeliveryMarksTheLastMatchOfEachAppendHoweverItIsCut() {
+        Batch batch = Batch.seal(
+                ChainHead.EMPTY,
+                1,
+                MILLIS,
+                List.of(
+                        EncodedAppend.of("a", some(4, 4, this::event)),
+                        EncodedAppend.of("b", some(3, 3, this::event))));
+        var matches = new LogSlice(List.of(batch), new long[] {1, 3, 5, 6});
+
+        assertThat(matches).extracting(StoredEvent::lastOfAppend).containsExactly(false, true, false, true);
+        assertThat(PageCodec.SUBSCRIBE
+                        .parseResponse(PageCodec.SUBSCRIBE.streamResponse(
+                                new EventPage(Matches.of(matches.subList(1, 3), false), Position.of(7), "")))
+                        .matches()
+                        .events())
+                .extracting(StoredEvent::lastOfAppend)
+                .containsExactly(true, false);
+    }
+
+    private static void addAppend(List<StoredEvent> log, long origin, long millis, List<Event> events) {
+        for (int i = 0; i < events.size(); i++)
+            log.add(new StoredEvent(
+                    Position.of(origin + log.size() + 1), millis, events.get(i), i == events.size() - 1));
     }
 
     private static void assertUnpacksTo(BlockRange range, List<StoredEvent> plain) throws IOException {

@@ -234,6 +234,11 @@ public final class Batch {
         return blockAt(position).event(position);
     }
 
+    /** The last position of that event's append. An imported event that is in none stands alone. */
+    public long appendEnd(long position) {
+        return blockAt(position).appendEnd(position);
+    }
+
     /** The plain block that holds that event. Whoever reads in order keeps it for as long as it holds the next. */
     public EventBlock blockAt(long position) {
         requireHeld(position);

@@ -11,6 +11,10 @@ public final class BatchWriter {
     private final FieldWriter events;
     private final PrivateSection.Writer privateSection = new PrivateSection.Writer();
     private int eventCount;
+
+    /** Of the append that was begun last, how many events have not been added yet. */
+    private int eventsToCome;
+
     private boolean hasParts;
 
     public BatchWriter() {
@@ -40,11 +44,21 @@ public final class BatchWriter {
 
     /** Gives the next so many events a key. */
     void beginAppend(byte[] source, int keyAt, int keyLength, int appendSize) {
+        eventsToCome = appendSize;
         privateSection.addKey(eventCount, appendSize, source, keyAt, keyLength);
     }
 
     void addEvents(byte[] source, int at, int length, int count) {
-        events.raw(source, at, length);
+        var in = new FieldReader(source, at, at + length);
+        for (int left = count; left > 0; left--) {
+            if (eventsToCome > 0 && --eventsToCome > 0) {
+                events.varint(EventBlock.EVENTS_TO_COME);
+                events.varint(eventsToCome);
+            }
+            int from = in.take(0);
+            in.take(left == 1 ? at + length - from : in.lengthOf(EventMessage.EVENT));
+            events.raw(source, from, in.take(0) - from);
+        }
         eventCount += count;
     }
 

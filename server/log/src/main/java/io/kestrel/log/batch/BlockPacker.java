@@ -111,6 +111,7 @@ final class BlockPacker {
     /** Returns where it ends. */
     private static int skipEvent(FieldReader in) {
         if (in.skipIf(EventBlock.TIMESTAMP)) in.varlong();
+        if (in.skipIf(EventBlock.EVENTS_TO_COME)) in.varint();
         in.require(EventMessage.EVENT);
         in.take(in.varint());
         return in.take(0);

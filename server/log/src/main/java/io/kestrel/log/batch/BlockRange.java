@@ -72,7 +72,8 @@ public final class BlockRange extends PackedEvents {
     @Override
     public StoredEvent get(int index) {
         long position = after + 1 + Objects.checkIndex(index, size());
-        return subList(index, index + 1).blocks.getFirst().unpack().event(position);
+        EventBlock block = subList(index, index + 1).blocks.getFirst().unpack();
+        return block.event(position, block.appendEnd(position) == position);
     }
 
     @Override

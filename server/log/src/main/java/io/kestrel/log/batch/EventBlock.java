@@ -1,5 +1,7 @@
 package io.kestrel.log.batch;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import java.util.Objects;
@@ -9,23 +11,31 @@ import org.jspecify.annotations.Nullable;
  * The plain events of one {@link StoredBlock}, or one event of an earlier format. Immutable.
  *
  * <pre>
- * (0x0A length {@link EventMessage})*  |  (0x10 timestamp 0x0A length {@link EventMessage})*
+ * ([0x10 timestamp] [0x18 eventsToCome] 0x0A length {@link EventMessage})*
  * </pre>
  *
- * That is the protobuf message {@code {repeated Event events = 1; repeated int64 timestamps = 2;}}. Only imported events have
+ * That is the protobuf message {@code kestrel.v1.BlockContent}. An event that does not end its append says how many more that has,
+ * since they may lie in the next block. Only imported events have
  * timestamps of their own. Others have the block's.
  */
 public final class EventBlock {
     private static final int CACHE_LINE_BYTES = 64;
 
     static final int TIMESTAMP = 0x10;
+    static final int EVENTS_TO_COME = 0x18;
+
+    private static final int BEGINS = 0;
+    private static final int ENDS = 1;
+    private static final int TO_COME = 2;
+    private static final int ROW = 3;
+    private static final int UNKNOWN = -1;
 
     private final byte[] array;
     private final ByteRange plain;
     private final long firstPosition;
     private final long timestampMillis;
-    /** Where each message begins, and where it ends. */
-    private final int[] bounds;
+    /** For each event: where its message begins and ends, and how many more events its append has. */
+    private final int[] rows;
 
     private final long @Nullable [] ownMillis;
 
@@ -35,7 +45,7 @@ public final class EventBlock {
         array = plain.array();
         this.firstPosition = firstPosition;
         this.timestampMillis = timestampMillis;
-        bounds = new int[2 * eventCount];
+        rows = new int[ROW * eventCount];
         ownMillis = plain.reader().skipIf(TIMESTAMP) ? new long[eventCount] : null;
         var in = plain.reader();
         for (int i = 0; i < eventCount; i++) {
@@ -43,11 +53,18 @@ public final class EventBlock {
                 in.require(TIMESTAMP);
                 ownMillis[i] = in.varlong();
             }
+            if (in.skipIf(EVENTS_TO_COME)) rows[ROW * i + TO_COME] = in.varint();
             in.require(EventMessage.EVENT);
-            bounds[2 * i] = in.take(in.varint());
-            bounds[2 * i + 1] = in.take(0);
+            rows[ROW * i + BEGINS] = in.take(in.varint());
+            rows[ROW * i + ENDS] = in.take(0);
         }
         in.requireEnd();
+    }
+
+    /** One event of an earlier format. Its append's end is 0 if that is not known. */
+    EventBlock(ByteRange event, long position, long timestampMillis, long appendEnd) {
+        this(event, position, 1, timestampMillis);
+        rows[TO_COME] = appendEnd == 0 ? UNKNOWN : (int) (appendEnd - position);
     }
 
     public long firstPosition() {
@@ -55,7 +72,7 @@ public final class EventBlock {
     }
 
     public long lastPosition() {
-        return firstPosition + bounds.length / 2 - 1;
+        return firstPosition + rows.length / ROW - 1;
     }
 
     public boolean holds(long position) {
@@ -69,12 +86,23 @@ public final class EventBlock {
 
     /** Where that event's {@code kestrel.v1.Event} begins in the array, after its length. */
     public int offset(long position) {
-        return bounds[2 * numberOf(position)];
+        return rows[ROW * numberOf(position) + BEGINS];
     }
 
     public int length(long position) {
-        int number = numberOf(position);
-        return bounds[2 * number + 1] - bounds[2 * number];
+        int row = ROW * numberOf(position);
+        return rows[row + ENDS] - rows[row + BEGINS];
+    }
+
+    /** False only for an event of formats 1 to 3 that was read without its batch, and does not begin an append. */
+    public boolean knowsAppendEnd(long position) {
+        return rows[ROW * numberOf(position) + TO_COME] != UNKNOWN;
+    }
+
+    /** The last position of that event's append. An imported event that is in none stands alone. */
+    public long appendEnd(long position) {
+        check(knowsAppendEnd(position), "only its batch knows where this event's append ends");
+        return position + rows[ROW * numberOf(position) + TO_COME];
     }
 
     public long timestampMillis(long position) {
@@ -82,24 +110,31 @@ public final class EventBlock {
     }
 
     public StoredEvent event(long position) {
+        return event(position, true);
+    }
+
+    public StoredEvent event(long position, boolean lastOfAppend) {
         return new StoredEvent(
                 new Position(position),
                 timestampMillis(position),
-                EventMessage.decode(array, offset(position), length(position)));
+                EventMessage.decode(array, offset(position), length(position)),
+                lastOfAppend);
     }
 
     /** @param in over this block's array */
     void scan(long position, FieldReader in, Batch.Visitor visitor) {
-        int number = numberOf(position);
-        in.moveTo(bounds[2 * number], bounds[2 * number + 1]);
+        int row = ROW * numberOf(position);
+        in.moveTo(rows[row + BEGINS], rows[row + ENDS]);
         EventMessage.scan(array, in, position, visitor);
     }
 
     /** Loads the events' first bytes into the processor's cache, so that those misses overlap. The caller must use the result. */
     int touchNames() {
         int sum = 0;
-        for (int i = 0; i < bounds.length; i += 2)
-            sum += array[bounds[i] - 1] + array[Math.min(bounds[i] + CACHE_LINE_BYTES, bounds[i + 1]) - 1];
+        for (int row = 0; row < rows.length; row += ROW) {
+            int begins = rows[row + BEGINS];
+            sum += array[begins - 1] + array[Math.min(begins + CACHE_LINE_BYTES, rows[row + ENDS]) - 1];
+        }
         return sum;
     }
 
@@ -108,6 +143,6 @@ public final class EventBlock {
     }
 
     private int numberOf(long position) {
-        return (int) Objects.checkIndex(position - firstPosition, bounds.length / 2);
+        return (int) Objects.checkIndex(position - firstPosition, rows.length / ROW);
     }
 }

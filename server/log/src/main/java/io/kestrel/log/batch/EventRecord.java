@@ -29,6 +29,11 @@ final class EventRecord {
 
     /** Turns it into the form that every reader takes. */
     static EventBlock toBlock(byte[] bytes, int at, long position) {
+        int size = appendSize(bytes, at);
+        return toBlock(bytes, at, position, size == 0 ? 0 : position + size - 1);
+    }
+
+    static EventBlock toBlock(byte[] bytes, int at, long position, long appendEnd) {
         int end = at + length(bytes, at);
         var in = new FieldReader(bytes, at + EventHeader.BYTES, end);
         int flags = skipKey(in);
@@ -47,8 +52,16 @@ final class EventRecord {
         return new EventBlock(
                 new ByteRange(out.array(), 0, out.size()),
                 position,
-                1,
-                Bytes.getLong(bytes, at + EventHeader.TIMESTAMP));
+                Bytes.getLong(bytes, at + EventHeader.TIMESTAMP),
+                appendEnd);
+    }
+
+    /** How many events the append has that begins with this one. 0 if none does. */
+    static int appendSize(byte[] bytes, int at) {
+        var in = new FieldReader(bytes, at + EventHeader.BYTES, at + length(bytes, at));
+        if ((in.varint() & EventHeader.STARTS_APPEND) == 0) return 0;
+        in.take(in.varint());
+        return in.varint();
     }
 
     static void scan(byte[] bytes, int at, long position, FieldReader in, Batch.Visitor visitor) {

@@ -1,8 +1,10 @@
 package io.kestrel.log.batch;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The body of formats 1 to 3: {@link EventRecord}* {@link ControlRecord}*. The hash covers every byte after itself. */
 final class RecordBody implements BatchBody {
@@ -10,6 +12,9 @@ final class RecordBody implements BatchBody {
     private final long firstPosition;
     private final int[] eventOffsets;
     private final int endOfEvents;
+
+    /** The events, by number, that do not end their appends. Null until one is read. */
+    private volatile @Nullable BitSet continued;
 
     RecordBody(byte[] bytes, long firstPosition, int eventCount) {
         if (eventCount > bytes.length / StoredUnit.START_BYTES)
@@ -52,7 +57,23 @@ final class RecordBody implements BatchBody {
 
     @Override
     public EventBlock blockAt(long position) {
-        return EventRecord.toBlock(bytes, eventOffsets[(int) (position - firstPosition)], position);
+        int number = (int) (position - firstPosition);
+        return EventRecord.toBlock(
+                bytes,
+                eventOffsets[number],
+                position,
+                firstPosition + continued().nextClearBit(number));
+    }
+
+    private BitSet continued() {
+        if (continued instanceof BitSet known) return known;
+        var found = new BitSet();
+        for (int number = 0; number < eventOffsets.length; number++) {
+            int size = EventRecord.appendSize(bytes, eventOffsets[number]);
+            if (size > 1) found.set(number, Math.min(number + size, eventOffsets.length) - 1);
+        }
+        continued = found;
+        return found;
     }
 
     @Override

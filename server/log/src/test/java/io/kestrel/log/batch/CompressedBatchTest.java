@@ -48,7 +48,7 @@ class CompressedBatchTest {
     void anImportedBatchHasTheSameBytesInEveryReleaseOfItsFormat() {
         byte[] bytes = imported(0, 500).seal(ChainHead.EMPTY, 1).bytes();
 
-        assertThat(ChainHash.of(bytes, 0)).hasToString("d2a3683e94766193e2a7f4002e6ef6ee");
+        assertThat(ChainHash.of(bytes, 0)).hasToString("092eabfc9d62c4f4eeb6d465b05ce0b2");
     }
 
     @Test
@@ -98,10 +98,17 @@ class CompressedBatchTest {
     }
 
     @Test
-    void blocksHoldTheEventsAndNothingElse() {
+    void blocksHoldTheEventsAndTheEndsOfAppendsAndNothingElse() {
         List<Event> found = new ArrayList<>();
-        for (StoredBlock block : sales(300, 4).storedBlocks())
-            found.addAll(EventMessage.decodeAll(block.plain().array(), 0, block.plainBytes()));
+        for (StoredBlock block : sales(300, 4).storedBlocks()) {
+            FieldReader in = block.plain().reader();
+            while (in.hasMore()) {
+                if (in.skipIf(EventBlock.EVENTS_TO_COME)) in.varint();
+                in.require(EventMessage.EVENT);
+                int length = in.varint();
+                found.add(EventMessage.decode(block.plain().array(), in.take(length), length));
+            }
+        }
 
         assertThat(found)
                 .isEqualTo(IntStream.range(0, 300)

@@ -94,6 +94,7 @@ record ConflictedAppend(
         // Other clauses' later events would leave a hole, which a client that reads on from the last one never fills.
         List<StoredEvent> oldest =
                 List.copyOf(missed.headMap(completeThrough, true).values());
+        if (clauses.size() > 1) oldest = reader.asOneQuery(oldest, missed.higherKey(completeThrough));
         boolean truncated = !completeThrough.equals(Position.END);
         return answersWith(new Conflict(broken, new Missed(oldest, Position.of(view.head()), truncated)));
     }

@@ -55,7 +55,8 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
                 BackgroundScan walk = new BackgroundScan(view, rest, pool, gate::requireOpen);
                 long[] positions = walk.positionsUntil(dueNanos);
                 return delivery(
-                        gate.read(() -> reader(SEARCHED_PAGE_NANOS).page(positions, false)), walk.searchedThrough());
+                        gate.read(() -> reader(SEARCHED_PAGE_NANOS).page(rest, positions, false)),
+                        walk.searchedThrough());
             }
         } catch (RuntimeException failure) {
             throw failures.explain(failure);
@@ -88,7 +89,7 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
                 BackgroundScan walk = new BackgroundScan(view, selection, pool, gate::requireOpen);
                 if (selection.mode() == Selection.Mode.COUNT) return new Page(Matches.counted(walk.count()), null);
                 long[] positions = walk.positionsUntil(System.nanoTime() + mostNanos);
-                Matches page = gate.read(() -> reader(SEARCHED_PAGE_NANOS).page(positions, walk.isFull()));
+                Matches page = gate.read(() -> reader(SEARCHED_PAGE_NANOS).page(selection, positions, walk.isFull()));
                 return new Page(page, page.truncated() ? null : walk.pausedAt());
             }
         } catch (RuntimeException failure) {

@@ -6,12 +6,18 @@ import io.kestrel.log.EventPack;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.BlockRange;
 import io.kestrel.log.batch.EventBlock;
+import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Newest;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.node.api.HeapLimits;
+import io.kestrel.node.state.AppendEnds;
 import io.kestrel.node.state.AppliedLog;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +47,7 @@ public final class PageReader {
     private BooleanSupplier timeIsUp = () -> false;
     private boolean metLargeBatch;
     private @Nullable Newest fetched;
+    private @Nullable AppendEnds appendEnds;
 
     public PageReader(IndexView view, AppliedLog applied, long budgetBytes) {
         this(view, applied, budgetBytes, false);
@@ -83,7 +90,8 @@ public final class PageReader {
             long[] positions = view.find(selection.query(), after, through, backwards, asked);
             if (positions.length == 0 && events.size() == 0) return Matches.counted(0);
             int wanted = (int) Math.min(positions.length, selection.limit() - events.size());
-            boolean truncated = read(positions, wanted, events) < positions.length;
+            long searchedThrough = backwards || positions.length < asked ? through : 0;
+            boolean truncated = read(selection, positions, wanted, searchedThrough, events) < positions.length;
             if (truncated || positions.length < asked) return Matches.of(events.build(), truncated);
             if (backwards) through = positions[asked - 1] - 1;
             else after = positions[asked - 1];
@@ -119,25 +127,73 @@ public final class PageReader {
     }
 
     /** @param lastIsBeyond the last position only shows that more events match */
-    Matches page(long[] positions, boolean lastIsBeyond) {
+    Matches page(Selection selection, long[] positions, boolean lastIsBeyond) {
         int wanted = lastIsBeyond ? positions.length - 1 : positions.length;
         var events = new EventPack.Builder();
-        boolean truncated = read(positions, wanted, events) < positions.length;
+        boolean truncated = read(selection, positions, wanted, 0, events) < positions.length;
         return Matches.of(events.build(), truncated);
     }
 
-    /** Returns how many of the first {@code wanted} the budget had room for. */
-    private int read(long[] positions, int wanted, EventPack.Builder events) {
+    /**
+     * Returns how many of the first {@code wanted} the budget had room for.
+     *
+     * @param searchedThrough nothing matches between the highest of the positions and this one, or 0 if that is not known
+     */
+    private int read(
+            Selection selection, long[] positions, int wanted, long searchedThrough, EventPack.Builder events) {
         events.expect(wanted, bytesLeft);
         int done = 0;
         for (; done < wanted && bytesLeft > 0; done++) {
             int before = events.sizeBytes();
             if (done > 0 && block != null && !block.holds(positions[done]) && timeIsUp.getAsBoolean()) break;
-            events.add(blockFor(positions, done), positions[done]);
+            long position = positions[done];
+            EventBlock holding = blockFor(positions, done);
+            int next = selection.mode() == Selection.Mode.BACKWARDS ? done - 1 : done + 1;
+            boolean continues = next >= 0 && next < positions.length
+                    ? appendReaches(holding, position, positions[next])
+                    : matchesLaterInAppend(selection.query(), holding, position, Math.max(position, searchedThrough));
+            events.add(holding, position, !continues);
             bytesLeft -= FRAMING_BYTES + events.sizeBytes() - before;
         }
         if (memoryOnly && bytesLeft <= 0) throw new OutOfTimeException();
         return done;
+    }
+
+    /**
+     * The matches of several queries, oldest first, each saying whether it is the last of its append to match any of them.
+     *
+     * @param nextMatch the one after them, if one was found
+     */
+    public List<StoredEvent> asOneQuery(List<StoredEvent> merged, @Nullable Position nextMatch) {
+        List<StoredEvent> events = new ArrayList<>(merged);
+        for (int i = 0; i < events.size(); i++) {
+            StoredEvent stored = events.get(i);
+            long position = stored.position().value();
+            Position next = i + 1 < events.size() ? events.get(i + 1).position() : nextMatch;
+            if (next != null
+                    && stored.lastOfAppend()
+                    && appendReaches(blockFor(new long[] {position}, 0), position, next.value()))
+                events.set(i, new StoredEvent(stored.position(), stored.timestampMillis(), stored.event(), false));
+        }
+        return events;
+    }
+
+    private boolean matchesLaterInAppend(Query query, EventBlock holding, long position, long searchedThrough) {
+        return appendReaches(holding, position, searchedThrough + 1)
+                && view.find(query, searchedThrough, appendEnd(holding, position), false, 1).length > 0;
+    }
+
+    private boolean appendReaches(EventBlock holding, long position, long later) {
+        return later <= view.head()
+                && later - position < Limits.EVENTS_PER_APPEND
+                && later <= appendEnd(holding, position);
+    }
+
+    private long appendEnd(EventBlock holding, long position) {
+        if (holding.knowsAppendEnd(position)) return holding.appendEnd(position);
+        if (memoryOnly) throw new OutOfTimeException();
+        if (appendEnds == null) appendEnds = new AppendEnds(applied, MOST_BATCH_BYTES);
+        return appendEnds.of(holding, position);
     }
 
     private EventBlock blockFor(long[] positions, int i) {
