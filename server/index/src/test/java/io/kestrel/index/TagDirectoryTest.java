@@ -3,10 +3,12 @@ package io.kestrel.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.api.TagOptions;
 import io.kestrel.index.api.TagSummary;
 import io.kestrel.index.api.TagSummary.Outcome;
@@ -23,6 +25,7 @@ import io.kestrel.index.tags.TagAudit;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.log.io.PageLoad;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
@@ -42,6 +45,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +86,28 @@ class TagDirectoryTest {
             for (int fan = 0; fan < 10_000; fan++)
                 assertThat(view.count(Query.tagged("fan:" + fan + "x"), 0, ALL)).isZero();
             assertThat(index.fileReads()).isLessThan(200);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aQuestionThatMayNotReadNamesThePageThatItLacks() throws IOException {
+        sellToEveryFan();
+        try (var index = open(HALF_COLD.withTags(TagOptions.DEFAULT.withMostBytes(360 << 10)))) {
+            index.summaries().settle();
+            IndexView view = index.view().withoutFileReads();
+            assertThat(summarize(view, "fan:77")).isEqualTo(Outcome.NEEDS_DISK);
+            var miss =
+                    catchThrowableOfType(OutOfTimeException.class, () -> view.count(Query.tagged("seat:77"), 0, ALL));
+
+            List<PageLoad> loads = List.of(summary.missing(), miss.missing());
+            loads.forEach(PageLoad::start);
+            for (PageLoad load : loads) load.finish();
+
+            assertThat(view.count(Query.tagged("seat:77"), 0, ALL)).isOne();
+            assertThat(summarize(view, "fan:77")).isEqualTo(Outcome.FILLED);
+            assertThat(summary.last()).isEqualTo(78);
+            assertThat(index.fileReads()).isEqualTo(2);
         }
     }
 

@@ -158,7 +158,7 @@ final class NodeRuntime implements AutoCloseable {
                 memory,
                 healing::onIndexRejected,
                 healing::isIndexDisputed));
-        Reads reads = new Reads(readiness, applied, indexed, readIndex, workers.reads(), workers.failures());
+        Reads reads = new Reads(readiness, applied, indexed, readIndex, workers);
         Subscriptions subscriptions = own(new Subscriptions(
                 readiness,
                 applied,

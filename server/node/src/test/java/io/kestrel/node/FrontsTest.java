@@ -219,6 +219,7 @@ class FrontsTest {
         for (int thread = 0; thread < 100; thread++) {
             var _ = front.node.workers().resolves().submit(Caller.within(100 + thread, PATIENCE), hung::join);
         }
+        HungRead.holdUp(front.node.workers().coldLookUps(), hung);
 
         try {
             assertThat(front.send(buy("seat:0"), Duration.ofSeconds(10)).join()).isInstanceOf(Conflict.class);

@@ -1,5 +1,6 @@
 package io.kestrel.index.api;
 
+import io.kestrel.log.io.PageLoad;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ public final class TagSummary {
         String type(int row);
 
         byte[] typeUtf8(int row);
+
+        @Nullable
+        PageLoad missing();
     }
 
     private @Nullable Rows rows;
@@ -76,6 +80,11 @@ public final class TagSummary {
     /** The array is shared, and must not be changed. */
     public byte[] typeUtf8(int row) {
         return filled().typeUtf8(row);
+    }
+
+    /** After {@link Outcome#NEEDS_DISK}, as {@link OutOfTimeException#missing}. */
+    public @Nullable PageLoad missing() {
+        return filled().missing();
     }
 
     private Rows filled() {

@@ -1,6 +1,8 @@
 package io.kestrel.index.encoding;
 
+import io.kestrel.log.io.PageLoad;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** One look-up of a tag or a type: its {@link Name}, what has been found so far, and room to work. One thread uses it again and again. */
 public final class TermProbe {
@@ -9,6 +11,8 @@ public final class TermProbe {
     public final TypeCounts found = new TypeCounts();
     /** Takes the results of touches, so that the compiler keeps them. */
     public long touched;
+    /** Set by a look-up that may not read, if it stopped for want of a page that can be prefetched. */
+    public @Nullable PageLoad missing;
 
     private final Varints.Reader reader = new Varints.Reader(NONE);
     private byte[] bytes = NONE;
@@ -34,6 +38,7 @@ public final class TermProbe {
         length = nameLength;
         hash = Hashing.of(bytes, 0, length);
         found.clear();
+        missing = null;
         return this;
     }
 

@@ -5,6 +5,8 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.index.api.TagSummary;
 import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.encoding.TypeCodes;
+import io.kestrel.log.io.PageLoad;
+import org.jspecify.annotations.Nullable;
 
 /** What stands behind one {@link TagSummary}. */
 final class SummaryRows implements TagSummary.Rows {
@@ -24,6 +26,11 @@ final class SummaryRows implements TagSummary.Rows {
         summary.show(rows);
         rows.hasCounts = withCounts;
         return rows.probe;
+    }
+
+    @Override
+    public @Nullable PageLoad missing() {
+        return probe.missing;
     }
 
     @Override

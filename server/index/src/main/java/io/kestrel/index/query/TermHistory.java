@@ -1,5 +1,6 @@
 package io.kestrel.index.query;
 
+import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.encoding.PostingRun;
@@ -97,7 +98,9 @@ final class TermHistory {
             summarizedThrough = question.summaries.lookUp(probe, layers, reads);
             hasReadForSummary = reads;
         }
-        return summarizedThrough == TagSummaries.UNKNOWN ? null : probe.found;
+        if (summarizedThrough != TagSummaries.UNKNOWN) return probe.found;
+        if (isWorthARead && !files.mayRead() && probe.missing != null) throw new OutOfTimeException(probe.missing);
+        return null;
     }
 
     /**

@@ -2,6 +2,7 @@ package io.kestrel.index.tags;
 
 import io.kestrel.index.tags.RunPartition.Part;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.NonBlockingFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
@@ -9,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** An open file of summaries: {@link RunPartition}s, each on a page boundary, and then a {@link RunFooter}. It never changes. */
 final class Run {
@@ -22,6 +24,7 @@ final class Run {
 
     private final RunFooter footer;
     private final long salt;
+    private final @Nullable NonBlockingFile prefetcher;
     private volatile FileChannel channel;
     private int holders = 1;
 
@@ -31,6 +34,7 @@ final class Run {
         this.bytes = channel.size();
         this.footer = readFooter();
         this.salt = footer.span().fingerprint();
+        this.prefetcher = NonBlockingFile.open(file);
     }
 
     static Run open(Path file) throws IOException {
@@ -74,6 +78,14 @@ final class Run {
 
     int partitionFor(byte[] name, int length) {
         return Fences.pieceFor(footer.fences(), 0, name, length);
+    }
+
+    boolean canPrefetch() {
+        return prefetcher != null;
+    }
+
+    void prefetch(long offset, int length) {
+        if (prefetcher != null) prefetcher.prefetch(offset, length);
     }
 
     /** Reads it from the file, and checks it. */
@@ -138,8 +150,10 @@ final class Run {
 
     /** A look-up that is still reading it then fails, and turns to the postings. */
     synchronized void release() {
+        if (--holders != 0) return;
+        if (prefetcher != null) prefetcher.close();
         try {
-            if (--holders == 0) channel.close();
+            channel.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -34,9 +34,13 @@ final class RunPageCache {
         return setOf(run, offset).search(run.number, offset, search, probe);
     }
 
-    /** One that is longer than a page is not kept. */
-    void put(Run run, long offset, byte[] section) {
-        if (section.length <= PAGE_BYTES) setOf(run, offset).put(run.number, offset, section);
+    /**
+     * One that is longer than a page is not kept.
+     *
+     * @param isAhead whether the look-up that wants it is yet to ask for it, which then earns it no credit
+     */
+    void put(Run run, long offset, byte[] section, boolean isAhead) {
+        if (section.length <= PAGE_BYTES) setOf(run, offset).put(run.number, offset, section, isAhead);
     }
 
     private PageSet setOf(Run run, long offset) {
@@ -57,10 +61,11 @@ final class RunPageCache {
             return search.in(pages, way * PAGE_BYTES, probe);
         }
 
-        synchronized void put(int run, long offset, byte[] section) {
+        synchronized void put(int run, long offset, byte[] section, boolean isAhead) {
             if (wayOf(run, offset) >= 0) return;
             if (pages == null) pages = new byte[WAYS * PAGE_BYTES];
             for (hand = (hand + 1) % WAYS; credits[hand] > 0; hand = (hand + 1) % WAYS) credits[hand]--;
+            credits[hand] = (byte) (isAhead ? -1 : 0);
             runs[hand] = run;
             offsets[hand] = offset;
             System.arraycopy(section, 0, pages, hand * PAGE_BYTES, section.length);

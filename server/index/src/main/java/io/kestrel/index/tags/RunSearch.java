@@ -6,6 +6,7 @@ import static io.kestrel.index.tags.Sections.PAGE_BYTES;
 import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.tags.RunPartition.Part;
+import io.kestrel.log.io.PageLoad;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -91,7 +92,14 @@ final class RunSearch {
             Run run, long offset, int length, RunPageCache.Search search, TermProbe probe, boolean mayRead)
             throws IOException {
         long found = cache.search(run, offset, search, probe);
-        if (found != MISS || !mayRead) return found;
+        if (found != MISS) return found;
+        if (mayRead) return search.in(read(run, offset, length, false), 0, probe);
+        if (length <= PAGE_BYTES && run.canPrefetch()) probe.missing = new Load(this, run, offset, length);
+        return MISS;
+    }
+
+    /** The array may be this thread's own, which its next read fills again. */
+    private byte[] read(Run run, long offset, int length, boolean isAhead) throws IOException {
         byte[] section = length == PAGE_BYTES ? PAGE.get() : new byte[length];
         reads.increment();
         int noted = database.pendingReads().begin();
@@ -100,7 +108,24 @@ final class RunSearch {
         } finally {
             database.pendingReads().end(noted);
         }
-        cache.put(run, offset, section);
-        return search.in(section, 0, probe);
+        cache.put(run, offset, section, isAhead);
+        return section;
+    }
+
+    private record Load(RunSearch search, Run run, long offset, int length) implements PageLoad {
+        @Override
+        public void start() {
+            int noted = search.database.pendingReads().begin();
+            try {
+                run.prefetch(offset, length);
+            } finally {
+                search.database.pendingReads().end(noted);
+            }
+        }
+
+        @Override
+        public void finish() throws IOException {
+            search.read(run, offset, length, true);
+        }
     }
 }

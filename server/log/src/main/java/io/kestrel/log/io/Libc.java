@@ -76,9 +76,10 @@ final class Libc {
         }
     }
 
-    static void advise(int descriptor, int advice) {
+    /** @param length 0 for all the rest of the file */
+    static void advise(int descriptor, long offset, long length, int advice) {
         try {
-            int _ = (int) Handles.ADVISE.invokeExact(descriptor, 0L, 0L, advice);
+            int _ = (int) Handles.ADVISE.invokeExact(descriptor, offset, length, advice);
         } catch (Throwable e) {
             throw new IllegalStateException("posix_fadvise", e);
         }

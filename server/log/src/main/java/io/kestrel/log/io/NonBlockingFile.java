@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads what Linux has of a file in its page cache, and never waits for the disk. So an event loop may use it. */
 public final class NonBlockingFile implements AutoCloseable {
     private static final int RWF_NOWAIT = 8;
+    private static final int WILL_NEED = 3;
 
     private final int descriptor;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -27,6 +28,11 @@ public final class NonBlockingFile implements AutoCloseable {
         boolean whole = !closed.get() && Libc.read(descriptor, offset, bytes, RWF_NOWAIT) == length;
         // Had it been closed meanwhile, the descriptor could have been another file's by the time of the read.
         return whole && !closed.get() ? bytes : null;
+    }
+
+    /** Has the disk begin to read them into the page cache. It waits if the disk's queue is full, so it is not for an event loop. */
+    public void prefetch(long offset, int length) {
+        if (!closed.get()) Libc.advise(descriptor, offset, length, WILL_NEED);
     }
 
     @Override

@@ -12,7 +12,7 @@ public final class PageCache {
     public static void forget(Path file) {
         int descriptor = Libc.openForReading(file);
         if (descriptor < 0) return;
-        Libc.advise(descriptor, DONT_NEED);
+        Libc.advise(descriptor, 0, 0, DONT_NEED);
         Libc.close(descriptor);
     }
 }

@@ -10,11 +10,11 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.LocalState;
+import io.kestrel.node.work.ColdLookUps;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.Findings;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -31,19 +31,38 @@ record Front(
         Consumer<PendingAppend> onward) {
     /** Thousands of rules may cover one tag. */
     private static final int MOST_COUNT_BYTES = 16 << 10;
-    /** Far longer than a few reads take, unless the disk hangs. Nothing deposes a follower for that. */
-    private static final Duration LONGEST_IN_POOL = Duration.ofMillis(250);
 
-    /** Most appends need only memory, and are done on the spot. */
+    /** Most appends need only memory, and are done on the spot. Nothing deposes a follower whose disk hangs, so none waits long for that. */
     void resolve(PendingAppend pending) {
+        try {
+            resolveFromMemory(pending);
+        } catch (OutOfTimeException miss) {
+            if (!Findings.areQuickToGather(pending.group) || isLoadingItsFilter()) onward.accept(pending);
+            else if (!workers.coldLookUps().offer(miss, pending.caller, new Cold(this, pending)))
+                resolveInPool(pending, pending.caller.forAtMost(ColdLookUps.LONGEST_WAIT));
+        }
+    }
+
+    private record Cold(Front front, PendingAppend pending) implements ColdLookUps.Request {
+        @Override
+        public void tryAgain() {
+            front.resolveFromMemory(pending);
+        }
+
+        @Override
+        public void goToPool(Caller hurried) {
+            if (hurried.nanosLeft() > 0) front.resolveInPool(pending, hurried);
+            else front.onward.accept(pending);
+        }
+    }
+
+    /** @throws OutOfTimeException if it needs the disk, and then it has not been passed on */
+    private void resolveFromMemory(PendingAppend pending) {
         try {
             if (pending.isSmall() && consensus.role() != NodeStatus.Role.REPLICA && !isIndexDisputed.getAsBoolean())
                 TimeLimit.briefly(() -> gather(pending, state.indexed().view().withoutFileReads()));
         } catch (OutOfTimeException needsTheDisk) {
-            if (Findings.areQuickToGather(pending.group) && !isLoadingItsFilter()) {
-                resolveInPool(pending);
-                return;
-            }
+            throw needsTheDisk;
         } catch (RuntimeException failure) {
             // The leader's index may be sound, and its heap larger.
             workers.failures().explain(failure);
@@ -58,8 +77,7 @@ record Front(
     }
 
     /** Findings that come too late are as true as any, whether or not they still catch the bundle. */
-    private void resolveInPool(PendingAppend pending) {
-        Caller hurried = pending.caller.forAtMost(LONGEST_IN_POOL);
+    private void resolveInPool(PendingAppend pending, Caller hurried) {
         var gathered = workers.resolves()
                 .submit(hurried, () -> gather(pending, state.indexed().view()), pending.hadTurn);
         workers.deadlines()

@@ -23,8 +23,10 @@ import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.Readiness;
+import io.kestrel.node.work.ColdLookUps;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
+import io.kestrel.node.work.Workers;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -45,22 +47,18 @@ public final class Reads {
     private final IndexedLog indexed;
     private final ReadIndex readIndex;
     private final FairPool pool;
+    private final ColdLookUps coldLookUps;
     private final Failures failures;
     private final Queue<Runnable> awaitingNextView = new ConcurrentLinkedQueue<>();
 
-    public Reads(
-            Readiness readiness,
-            AppliedLog applied,
-            IndexedLog indexed,
-            ReadIndex readIndex,
-            FairPool pool,
-            Failures failures) {
+    public Reads(Readiness readiness, AppliedLog applied, IndexedLog indexed, ReadIndex readIndex, Workers workers) {
         this.readiness = readiness;
         this.applied = applied;
         this.indexed = indexed;
         this.readIndex = readIndex;
-        this.pool = pool;
-        this.failures = failures;
+        this.pool = workers.reads();
+        this.coldLookUps = workers.coldLookUps();
+        this.failures = workers.failures();
         indexed.onAdvance(this::signalNextView);
     }
 
@@ -85,8 +83,40 @@ public final class Reads {
     }
 
     public CompletableFuture<ReadResult> read(Read read, Caller caller) {
-        if (isPointRead(read) && fromMemory(read) instanceof ReadResult result)
-            return CompletableFuture.completedFuture(result);
+        try {
+            if (isPointRead(read) && fromMemory(read) instanceof ReadResult result)
+                return CompletableFuture.completedFuture(result);
+        } catch (OutOfTimeException miss) {
+            var cold = new Cold(this, read, caller, new CompletableFuture<>());
+            if (coldLookUps.offer(miss, caller, cold)) return cold.answer;
+        }
+        return readInPool(read, caller);
+    }
+
+    private record Cold(Reads reads, Read read, Caller caller, CompletableFuture<ReadResult> answer)
+            implements ColdLookUps.Request {
+        @Override
+        public void tryAgain() {
+            try {
+                if (reads.fromMemory(read) instanceof ReadResult result) answer.complete(result);
+                else goToPool(caller);
+            } catch (OutOfTimeException miss) {
+                throw miss;
+            } catch (RuntimeException failure) {
+                answer.completeExceptionally(reads.failures.explain(failure));
+            }
+        }
+
+        @Override
+        public void goToPool(Caller hurried) {
+            reads.readInPool(read, caller).whenComplete((result, failure) -> {
+                if (failure == null) answer.complete(result);
+                else answer.completeExceptionally(failure);
+            });
+        }
+    }
+
+    private CompletableFuture<ReadResult> readInPool(Read read, Caller caller) {
         return inPool(
                 read.consistency(), caller, view -> answer(read, view, new PageReader(view, applied, ANSWER_BYTES)));
     }
@@ -105,7 +135,11 @@ public final class Reads {
         return true;
     }
 
-    /** Null if it would have to wait: for a head, for the disk, or for a long walk. Failures too are left to the usual way. */
+    /**
+     * Null if it would have to wait for a head. Failures too are left to the usual way.
+     *
+     * @throws OutOfTimeException if it would have to wait for the disk, or for a long walk
+     */
     private @Nullable ReadResult fromMemory(Read read) {
         if (!(read.consistency() instanceof Consistency.AtLeast(Position least))
                 || !readiness.isReady()
@@ -113,7 +147,7 @@ public final class Reads {
                 || view.head() < least.value()) return null;
         try {
             return TimeLimit.briefly(() -> answer(read, view, PageReader.fromMemory(view, applied)));
-        } catch (OutOfTimeException | DamagedIndexException | IndexClosedException _) {
+        } catch (DamagedIndexException | IndexClosedException _) {
             return null;
         }
     }

@@ -56,7 +56,8 @@ public record IndexHistory(IndexView view, long head) implements History {
         long newest = 0;
         for (int item = group.firstItem(query); item < group.end(query); item = group.next(item)) {
             int tag = group.tag(item, 0);
-            if (!isFilled(view.summarizeAfter(after, group.bytes(), group.offset(tag), group.length(tag), summary)))
+            if (!isFilled(
+                    view.summarizeAfter(after, group.bytes(), group.offset(tag), group.length(tag), summary), summary))
                 return UNSUMMARIZED;
             for (int row = 0; row < summary.size(); row++) {
                 if (matches(group, item, summary, row)) newest = Math.max(newest, summary.last(row));
@@ -72,7 +73,7 @@ public record IndexHistory(IndexView view, long head) implements History {
         TagSummary summary = SUMMARIES.get();
         int taken = group.firstItem(group.taken(limit));
         int tag = group.tag(taken, 0);
-        if (!isFilled(view.summarize(group.bytes(), group.offset(tag), group.length(tag), summary)))
+        if (!isFilled(view.summarize(group.bytes(), group.offset(tag), group.length(tag), summary), summary))
             return UNSUMMARIZED;
 
         int returned = group.returned(limit);
@@ -85,8 +86,8 @@ public record IndexHistory(IndexView view, long head) implements History {
         return balance;
     }
 
-    private static boolean isFilled(TagSummary.Outcome outcome) {
-        if (outcome == TagSummary.Outcome.NEEDS_DISK) throw new OutOfTimeException();
+    private static boolean isFilled(TagSummary.Outcome outcome, TagSummary summary) {
+        if (outcome == TagSummary.Outcome.NEEDS_DISK) throw new OutOfTimeException(summary.missing());
         return outcome == TagSummary.Outcome.FILLED;
     }
 

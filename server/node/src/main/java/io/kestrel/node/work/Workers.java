@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 public record Workers(
         FairPool reads,
         FairPool resolves,
+        ColdLookUps coldLookUps,
         ExecutorService answers,
         ExecutorService verdicts,
         Deadlines deadlines,
@@ -30,12 +31,14 @@ public record Workers(
     private static final int APPENDS_PER_TURN = 4;
 
     public static Workers start(int threads, Failures failures, Consumer<Throwable> onFatal) {
+        var deadlines = new Deadlines(onFatal);
         return new Workers(
                 new FairPool("read", threads, failures),
                 new FairPool("resolve", threads, APPENDS_PER_TURN, failures, DiskWait::ofThisThread),
+                new ColdLookUps(deadlines, onFatal),
                 newExecutor("answers", Math.max(1, threads / 4)),
                 newExecutor("verdicts", 1),
-                new Deadlines(onFatal),
+                deadlines,
                 failures,
                 onFatal);
     }
@@ -49,6 +52,7 @@ public record Workers(
 
     @Override
     public void close() {
+        coldLookUps.close();
         reads.close();
         resolves.close();
         answers.shutdown();

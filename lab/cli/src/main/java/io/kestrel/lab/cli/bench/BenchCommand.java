@@ -240,17 +240,22 @@ public final class BenchCommand {
                             description =
                                     "Where --aged keeps its model between runs, on the disk of --dir. Default: aged-history in --dir.")
                     @Nullable
-                    Path history) {
+                    Path history,
+            // As for onsale.
+            @Option(names = "--profile", description = "With --aged, print where an append's time goes.")
+                    boolean profile) {
         if (sizes != null && Collections.min(sizes) < 1) throw CommandFailure.invalid("--events must be 1 or more.");
         if (memoryMib < 256) throw CommandFailure.invalid("--memory-mib must be 256 or more.");
         if (aged && cgroup != null)
             throw CommandFailure.invalid("--aged keeps the model out of the page cache by itself. Leave out --cgroup.");
         if (!aged && history != null) throw CommandFailure.invalid("--history goes with --aged.");
+        if (!aged && profile) throw CommandFailure.invalid("--profile goes with --aged.");
         if (!aged) return runner.run(new HistoryScenario(sizes == null ? List.of() : sizes, cgroup, memoryMib), hosts);
         return runner.run(
                 new AgedScenario(
                         sizes == null ? OptionalLong.empty() : OptionalLong.of(Collections.max(sizes)),
-                        history == null ? runner.dir.resolve("aged-history") : history),
+                        history == null ? runner.dir.resolve("aged-history") : history,
+                        profile),
                 hosts);
     }
 

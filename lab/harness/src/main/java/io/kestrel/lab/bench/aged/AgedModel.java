@@ -27,6 +27,8 @@ record AgedModel(long events) {
 
     private static final long REAL_KEY_FILTER_BYTES = 36L << 30;
     private static final long REAL_TAG_DIRECTORY_BYTES = 12L << 30;
+    /** What it adds for {@code --keep-tags fan:}. */
+    private static final long REAL_KEPT_FANS_BYTES = 64L << 30;
 
     private static final long LEAST_CACHE_BYTES = 8 << 20;
     private static final long LEAST_INDEX_FILE_BYTES = 256 << 10;
@@ -64,10 +66,11 @@ record AgedModel(long events) {
 
     /** Files are smaller, so there are as many. The cache of the tags in use stays, like the on-sale that fills it. */
     IndexOptions applyTo(IndexOptions usual) {
+        long keptBytes = usual.tags().keptPrefixes().isEmpty() ? 0 : REAL_KEPT_FANS_BYTES;
         return usual.withCacheBytes(cacheBytes())
                 .withKeyFilterBytes(Math.max(1, shrink(REAL_KEY_FILTER_BYTES)))
                 .withMostFileBytes(Math.max(LEAST_INDEX_FILE_BYTES, shrink(usual.mostFileBytes())))
-                .withTags(usual.tags().withMostBytes(shrink(REAL_TAG_DIRECTORY_BYTES)));
+                .withTags(usual.tags().withMostBytes(shrink(REAL_TAG_DIRECTORY_BYTES + keptBytes)));
     }
 
     private long shrink(long real) {

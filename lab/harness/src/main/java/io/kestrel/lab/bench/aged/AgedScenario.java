@@ -18,6 +18,7 @@ import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Proc;
 import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.lab.bench.profile.Profile;
 import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
@@ -68,12 +69,14 @@ public final class AgedScenario implements Scenario {
 
     private final OptionalLong events;
     private final Path history;
+    private final boolean profiled;
 
     /**
      * @param events the size of the model; if empty, a sixtieth, scaled
      * @param history where the model is kept between runs
      */
-    public AgedScenario(OptionalLong events, Path history) {
+    public AgedScenario(OptionalLong events, Path history, boolean profiled) {
+        this.profiled = profiled;
         this.events = events;
         this.history = history;
     }
@@ -90,6 +93,8 @@ public final class AgedScenario implements Scenario {
             throw new ClusterException("History needs a cluster of its own. Leave out --connect.");
         if (!System.getProperty("os.name").equals("Linux"))
             throw new ClusterException("--aged needs Linux, to keep the model out of the page cache.");
+        if (profiled && run.machines().areSeveral())
+            throw new ClusterException("--profile needs all processes on this machine. Leave out --hosts.");
         Duration length = options.length().orElse(HistoryScenario.LENGTH);
         Duration episode = Collections.min(List.of(length, Episodes.LONGEST));
         Duration whole = length.plus(episode.multipliedBy(3));
@@ -133,9 +138,12 @@ public final class AgedScenario implements Scenario {
                 run.report().figure("openingFilesSeconds", awaitOpenFiles(voters));
                 try (TestBed bed = TestBed.withPast(run, voters, "the aged log");
                         OnSale sale = OnSale.startCold(bed, plan, fans.ofWarmUp(), fans.ofOnSale())) {
+                    Profile profile = profiled ? new Profile(bed, run.keptFolder("profile")) : null;
                     sale.warmUp();
                     DiskReads before = DiskReads.now(history, bed.processes().pids());
-                    Phase phase = sale.measureWithHotShow(length);
+                    Phase phase = profile == null
+                            ? sale.measureWithHotShow(length)
+                            : profile.watch(sale.meter(), () -> sale.measureWithHotShow(length), run.report());
                     DiskReads reads =
                             DiskReads.now(history, bed.processes().pids()).since(before);
                     requireTheModel(bed);

@@ -32,6 +32,7 @@ final class Activities {
             stack("GC threads", THREAD + "(Shenandoah|VM Thread|VM Periodic|GC Thread|G1 |ZWorker|ZDriver)"),
             stack("Index: flush, compaction", THREAD + "(index-|rocksdb)"),
             stack("Scrub", THREAD + "scrub"),
+            stack("Cold look-ups", THREAD + "kestrel-cold"),
             stack(
                     "Wake-ups, naps, polls",
                     "Unsafe_(Park|Unpark)|futex|;schedule_\\[k]|epoll_?[pP]?[wW]ait|eventfd|eventFd|timerfd|sched_yield|ForkJoinPool\\.(deactivate|awaitWork)|FairPool\\.acquire"),

@@ -1,0 +1,36 @@
+package io.kestrel.node;
+
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.log.io.PageLoad;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.work.ColdLookUps;
+import java.util.concurrent.CompletableFuture;
+
+/** A cold look-up whose disk does not answer. */
+record HungRead(CompletableFuture<Void> begun, CompletableFuture<Void> end) implements PageLoad, ColdLookUps.Request {
+    /** Returns once it hangs. */
+    static void holdUp(ColdLookUps lookUps, CompletableFuture<Void> end) {
+        var read = new HungRead(new CompletableFuture<>(), end);
+        // On a busy machine one may be overdue before it is begun.
+        ScriptedNode.await(() -> {
+            lookUps.offer(new OutOfTimeException(read), ScriptedNode.caller(), read);
+            return read.begun.isDone();
+        });
+    }
+
+    @Override
+    public void start() {
+        begun.complete(null);
+    }
+
+    @Override
+    public void finish() {
+        end.join();
+    }
+
+    @Override
+    public void tryAgain() {}
+
+    @Override
+    public void goToPool(Caller hurried) {}
+}
