@@ -54,6 +54,11 @@ record RunningNode(
     }
 
     @Override
+    public boolean isCold() {
+        return listener.isCold();
+    }
+
+    @Override
     public boolean hasAppendsWaiting() {
         return listener.hasAppendsWaiting();
     }

@@ -61,6 +61,9 @@ public final class EventIndex implements AutoCloseable {
     /** Added to the numbers of the filter's files, which keeps them apart from the others'. */
     private static final long KEY_FILTER_FILES = 1L << 62;
 
+    /** About what an event takes in the files. */
+    private static final int BYTES_PER_EVENT = 32;
+
     private final IndexStore database;
     private final KeyFilter keyFilter;
     private final IndexFiles files;
@@ -71,6 +74,7 @@ public final class EventIndex implements AutoCloseable {
     private final List<DerivedStructure> derived;
     private final List<Upkeep> upkeeps = new CopyOnWriteArrayList<>();
     private final long originPosition;
+    private final long cacheBytes;
     private final WalkedBalances walkedBalances = new WalkedBalances();
     private final CompletableFuture<UncheckedIOException> failure = new CompletableFuture<>();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -81,6 +85,7 @@ public final class EventIndex implements AutoCloseable {
         this.database = database;
         this.files = new IndexFiles(database, options);
         this.originPosition = origin.position();
+        this.cacheBytes = options.cacheBytes();
         IndexCheckpoint stored = files.checkpoint();
         var empty = new IndexCheckpoint(origin, 0, 0);
         IndexCheckpoint checkpoint = Objects.requireNonNullElse(stored, empty);
@@ -282,6 +287,12 @@ public final class EventIndex implements AutoCloseable {
         flusher.settle();
         keyFilter.settle();
         summaries.settle();
+    }
+
+    /** Whether appends cost it several reads of the disk, since it is larger than its cache and lacks its filter of keys or its summaries. */
+    public boolean isCold() {
+        return !(keyFilter.isWarm() && summaries.isWhole())
+                && flushedThrough() - originPosition > cacheBytes / BYTES_PER_EVENT;
     }
 
     /** The index as of its present head. */

@@ -51,7 +51,10 @@ class ResumedBuildTest {
     @Test
     void itGoesOnAfterARestartAndWritesTheSameRun() {
         try (EventIndex index = open()) {
+            index.keyFilter().settle();
+            assertThat(index.isCold()).isTrue();
             for (int step = 0; step < 10; step++) index.summaries().step();
+            assertThat(index.isCold()).isFalse();
             assertThat(index.summaries().isWhole()).isTrue();
         }
         requireTheSameRun();

@@ -56,10 +56,12 @@ record Applier(
 
     @Override
     public boolean canServeAppends() {
-        // The first build of the filter is not waited for: it may take hours, and on all voters at once.
-        return state.readiness().couldLead()
-                && !(state.indexer().index() instanceof EventIndex index
-                        && index.keyFilter().isLoading());
+        return state.readiness().couldLead();
+    }
+
+    @Override
+    public boolean isCold() {
+        return state.isIndexCold();
     }
 
     @Override

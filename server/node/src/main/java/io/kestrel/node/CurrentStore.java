@@ -79,6 +79,11 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     }
 
     @Override
+    public boolean defersToOthers() {
+        return current.get().defersToOthers();
+    }
+
+    @Override
     public PingResponse ping() {
         return current.get().ping();
     }

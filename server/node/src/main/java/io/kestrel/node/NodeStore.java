@@ -107,6 +107,11 @@ record NodeStore(
     }
 
     @Override
+    public boolean defersToOthers() {
+        return report.state().readiness().defersToOthers();
+    }
+
+    @Override
     public PingResponse ping() {
         return report.ping();
     }

@@ -18,6 +18,11 @@ public interface CoreHost {
     /** Whether, if it led, this node would take appends now. */
     boolean canServeAppends();
 
+    /** Whether it would take them at a fraction of the usual rate. That may last hours, and on all voters at once. */
+    default boolean isCold() {
+        return false;
+    }
+
     /** Whether appends wait to be put in order. */
     boolean hasAppendsWaiting();
 

@@ -47,7 +47,7 @@ final class Fitness {
     Health health() {
         if (env.node().diskHealth() == Health.STALLED) return Health.STALLED;
         if (isWritingSlowly() || impairment() != null) return Health.IMPAIRED;
-        return env.now() < suspicionEndNanos ? Health.SUSPECT : Health.FIT;
+        return env.now() < suspicionEndNanos || env.node().isCold() ? Health.SUSPECT : Health.FIT;
     }
 
     /**

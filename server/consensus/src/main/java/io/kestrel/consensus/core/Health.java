@@ -3,7 +3,7 @@ package io.kestrel.consensus.core;
 /** What a voter, or its disk, is good for. The best comes first. */
 public enum Health {
     FIT,
-    /** Fit as far as anyone can see, but appends made no progress when it led a while ago. It is the last of the fit to lead. */
+    /** It can lead, but its index is cold, or appends made no progress when it led a while ago. It is the last of the fit to lead. */
     SUSPECT,
     /** It can vote and store entries, but another should lead. */
     IMPAIRED,

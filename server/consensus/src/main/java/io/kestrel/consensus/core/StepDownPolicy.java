@@ -19,6 +19,9 @@ final class StepDownPolicy {
 
     private static final int HUGE_APPEND_TIMEOUTS = 10;
 
+    /** Voters that start together become warm within seconds of each other. */
+    private static final int COLD_TIMEOUTS = 5;
+
     /**
      * @param successor null to resign at once, and leave it to an election
      * @param limitNanos after this, a handover that has not ended becomes a resignation
@@ -34,12 +37,14 @@ final class StepDownPolicy {
     private final StallTimer applying = new StallTimer();
     private final StallTimer sequencing = new StallTimer();
     private final StallTimer outdone = new StallTimer();
+    private final StallTimer colder = new StallTimer();
     private final long firstIndex;
     private final long electedNanos;
     private final long pauseBeganNanos;
     private long outsizeNanos = Long.MIN_VALUE;
     private @Nullable Long excusedRound;
     private boolean hasServed;
+    private long coldTimeouts = COLD_TIMEOUTS;
 
     StepDownPolicy(
             Environment env, Fitness fitness, Followers followers, SlowLeaderDetector slowness, long pauseNanos) {
@@ -58,11 +63,17 @@ final class StepDownPolicy {
         // Each of these keeps time, so each is asked.
         Stall stall = stall(handingOver);
         StepDown unfit = forBeingUnfit();
+        String warmer = warmerForLong();
         boolean slow = slowness.isSlow();
         if (handingOver) return null;
         if (stall != null && forStalling(stall) instanceof StepDown stepDown) return stepDown;
         if (forBeingUncallable() instanceof StepDown stepDown) return stepDown;
         if (unfit != null) return unfit;
+        if (warmer != null) {
+            // Each handover that fails pauses commits.
+            coldTimeouts *= 2;
+            return new StepDown(warmer, 4 * env.electionTimeoutNanos(), "its index is still loading or building");
+        }
         return slow && followers.bestSuccessor(HeartbeatResponse::wellConnected) instanceof String nearer
                 ? new StepDown(
                         nearer, 4 * env.electionTimeoutNanos(), "the other voters answer it slowly. Check its network")
@@ -161,6 +172,14 @@ final class StepDownPolicy {
         long graceNanos = hasServed ? GRACE_NANOS : env.electionTimeoutNanos();
         if (outdone.stalledNanos(successor != null, 0, env.now()) < graceNanos || impairment == null) return null;
         return new StepDown(successor, handOverLimitNanos(), impairment);
+    }
+
+    /** One that is not well connected would hand the lead back. */
+    private @Nullable String warmerForLong() {
+        String warmer = env.node().isCold()
+                ? followers.bestSuccessor(response -> response.health() == Health.FIT && response.wellConnected())
+                : null;
+        return colder.stalledNanos(warmer != null, 0, env.now()) > coldTimeouts * env.electionTimeoutNanos() ? warmer : null;
     }
 
     /** Where the last election had no fitter winner, resigning too soon takes the votes from a slow successor. */

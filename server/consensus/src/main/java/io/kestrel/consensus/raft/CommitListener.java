@@ -61,6 +61,11 @@ public interface CommitListener {
         return true;
     }
 
+    /** Whether it would serve them at a fraction of the usual rate, because its index is still loading or building. */
+    default boolean isCold() {
+        return false;
+    }
+
     /** Whether appends wait to be put in order. A leader gives way if they do while {@link #sequencingProgress} stands still. */
     default boolean hasAppendsWaiting() {
         return false;

@@ -29,6 +29,35 @@ class FitnessScenariosTest {
     }
 
     @Test
+    void aColdLeaderStaysUntilAnotherVoterIsWarm() {
+        cluster.machines.forEach(machine -> machine.isCold = true);
+        cluster.runFor(5000);
+        assertLeaderStays();
+
+        other.isCold = false;
+        assertThat(cluster.await("the warm voter to lead", 4000, other::leads)).isGreaterThan(3000L);
+    }
+
+    @Test
+    void aWarmVoterWinsAnElection() {
+        one.isCold = true;
+        cluster.hasClients = false;
+        cluster.runFor(500);
+        leader.cutPower();
+
+        assertThat(cluster.leader()).isSameAs(other);
+    }
+
+    @Test
+    void aColdVoterTakesOverIfNoOtherCan() {
+        one.isCold = true;
+        other.cannotServe = true;
+        leader.cannotServe = true;
+
+        assertThat(cluster.awaitLeader(one)).isBetween(100L, 140L);
+    }
+
+    @Test
     void aHiccupCostsNoElection() {
         for (int i = 0; i < 5; i++) {
             leader.cannotServe = true;

@@ -257,6 +257,11 @@ final class NodeProcess implements CoreHost, CoreTransport {
     }
 
     @Override
+    public boolean isCold() {
+        return machine.isCold;
+    }
+
+    @Override
     public boolean hasAppendsWaiting() {
         return salesWait && machine.sequencerStuck;
     }

@@ -115,7 +115,7 @@ final class ReplyBuffer {
         pongDue = false;
         toldHistory = false;
         var pong = Wire.Pong.newBuilder()
-                .setReady(ping.ready())
+                .setReady(ping.ready() && (ping.leads() || !store.defersToOthers()))
                 .setIsLeader(ping.leads())
                 .setTerm(ping.term());
         message().add(Wire.Replies.newBuilder().setPong(pong).build());

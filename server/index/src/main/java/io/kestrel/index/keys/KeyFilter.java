@@ -69,7 +69,6 @@ public final class KeyFilter implements DerivedStructure {
 
     private volatile @Nullable Flush flush;
 
-    /** Whether it has been loaded or built, as far as it fits. */
     private volatile boolean warm;
 
     /** @param checkpoint where RocksDB's files end */
@@ -117,6 +116,11 @@ public final class KeyFilter implements DerivedStructure {
     /** Until that is over, every new key is looked up in RocksDB. */
     public boolean isLoading() {
         return loader != null;
+    }
+
+    /** Whether it has been loaded or built, as far as it fits. */
+    public boolean isWarm() {
+        return warm;
     }
 
     /** Its memory, all outside the heap. */

@@ -72,6 +72,11 @@ public interface EventStore {
      */
     PingResponse ping();
 
+    /** Whether a client that has a choice should use another node, although this one is ready. */
+    default boolean defersToOthers() {
+        return false;
+    }
+
     /** Cheap enough to ask for every request. Null until the cluster is founded. */
     @Nullable
     UUID history();

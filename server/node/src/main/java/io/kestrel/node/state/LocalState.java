@@ -1,7 +1,13 @@
 package io.kestrel.node.state;
 
+import io.kestrel.index.EventIndex;
 import io.kestrel.log.SegmentLog;
 
 /** This node's copy of the store, from the bytes on its disk up to whether it may answer from them. */
 public record LocalState(
-        SegmentLog log, AppliedLog applied, Indexer indexer, IndexedLog indexed, Readiness readiness) {}
+        SegmentLog log, AppliedLog applied, Indexer indexer, IndexedLog indexed, Readiness readiness) {
+    /** See {@link EventIndex#isCold}. */
+    public boolean isIndexCold() {
+        return indexer.index() instanceof EventIndex index && index.isCold();
+    }
+}

@@ -31,6 +31,7 @@ public final class Readiness {
     private volatile @Nullable ChainHead mustReach;
     private volatile boolean hasBeenNear;
     private volatile boolean stopping;
+    private volatile boolean defersToOthers;
     private volatile @Nullable String diskFault;
 
     public Readiness(
@@ -79,6 +80,15 @@ public final class Readiness {
         if (stopping || (confirmed.getAsBoolean() && !isReady())) return false;
         return indexed.current() instanceof IndexView view
                 && applied.head().position() - view.head() <= (hasBeenNear ? FIT_EVENTS : NEAR_EVENTS);
+    }
+
+    /** Whether its clients would be better off at another voter. It still answers those that come. */
+    public boolean defersToOthers() {
+        return defersToOthers;
+    }
+
+    public void setDefersToOthers(boolean defers) {
+        defersToOthers = defers;
     }
 
     /** The view to answer from. */
