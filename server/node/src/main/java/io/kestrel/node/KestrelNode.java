@@ -14,6 +14,7 @@ import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.copy.IncomingIndex;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.state.LocalState;
@@ -40,6 +41,7 @@ public final class KestrelNode implements AutoCloseable {
     private final NodeConfig config;
     private final Ordering ordering;
     private final FolderLock lock;
+    private final IncomingIndex incomingIndex;
     private final Incidents incidents = new Incidents();
     private final MemoryAccount memory = HeapLimits.newAccount();
     private final AtomicBoolean replacing = new AtomicBoolean();
@@ -59,6 +61,7 @@ public final class KestrelNode implements AutoCloseable {
     private KestrelNode(NodeConfig config, Ordering ordering) {
         this.config = config;
         this.ordering = ordering;
+        incomingIndex = new IncomingIndex(config);
         FormatFile.inspect(config.folder(), config.peer().versions().newestFormat());
         Consensus.checkFolder(config.folder(), config.peer().cluster(), config.id());
         ReplicaFile.inspect(config);
@@ -111,7 +114,7 @@ public final class KestrelNode implements AutoCloseable {
         } catch (UncheckedIOException failure) {
             config.onFatal().accept(failure);
         } finally {
-            NodeRuntime.closeAll(new ArrayDeque<>(List.of(lock)));
+            NodeRuntime.closeAll(new ArrayDeque<>(List.of(incomingIndex, lock)));
         }
     }
 
@@ -133,7 +136,8 @@ public final class KestrelNode implements AutoCloseable {
 
     private NodeRuntime assemble(Restart cause) {
         return DiskFullRetry.awaitFor(
-                config.folder(), () -> NodeRuntime.start(config, ordering, memory, incidents, this::restart, cause));
+                config.folder(),
+                () -> NodeRuntime.start(config, ordering, memory, incidents, incomingIndex, this::restart, cause));
     }
 
     /** A cause that comes while another is being dealt with is dropped. The fresh runtime finds it again. */
@@ -147,6 +151,8 @@ public final class KestrelNode implements AutoCloseable {
         try {
             runtime.close();
             replacing.set(false);
+            // The log may never reach it now.
+            if (!(cause instanceof Restart.SegmentsCopied)) incomingIndex.drop();
             if (cause instanceof Restart.SetAside) incidents.suffixSetAside();
             runtime = assemble(cause.after(runtime.consensus()));
         } catch (RuntimeException failure) {

@@ -23,6 +23,7 @@ import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.copy.FileService;
+import io.kestrel.node.copy.IncomingIndex;
 import io.kestrel.node.disk.DiskUpkeep;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
@@ -42,6 +43,7 @@ import io.kestrel.node.tree.ReplicaFile;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.CallCounters;
 import io.kestrel.node.watch.ClockSkewMonitor;
+import io.kestrel.node.watch.ColdIndexWatch;
 import io.kestrel.node.watch.ServingWatch;
 import io.kestrel.node.watch.StatusCollector;
 import io.kestrel.node.work.Failures;
@@ -72,11 +74,12 @@ final class NodeRuntime implements AutoCloseable {
             KestrelNode.Ordering ordering,
             MemoryAccount memory,
             Incidents incidents,
+            IncomingIndex incomingIndex,
             Consumer<Restart> restart,
             Restart cause) {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
-            return new NodeRuntime(config, ordering, memory, incidents, restart, cause, parts);
+            return new NodeRuntime(config, ordering, memory, incidents, incomingIndex, restart, cause, parts);
         } catch (RuntimeException failure) {
             closeAll(parts);
             throw failure;
@@ -88,6 +91,7 @@ final class NodeRuntime implements AutoCloseable {
             KestrelNode.Ordering ordering,
             MemoryAccount memory,
             Incidents incidents,
+            IncomingIndex incomingIndex,
             Consumer<Restart> restart,
             Restart cause,
             Deque<AutoCloseable> parts) {
@@ -169,9 +173,12 @@ final class NodeRuntime implements AutoCloseable {
                 config.onFatal()));
         ReplicaTree tree = own(new ReplicaTree(
                 config, network, state, consensus, readIndex, isUndisputed, () -> verdict.lostEnd() != null));
+        CallCounters traffic = new CallCounters();
         BooleanSupplier beingCopied = follows
                 ? () -> false
-                : own(new FileService(config.folder(), state, consensus, network, config.onFatal()))::isGivingSegments;
+                : own(new FileService(
+                        config.folder(), state, consensus, network, traffic.newAppendWaits(), config.onFatal()))
+                        ::isGivingSegments;
         DiskUpkeep disk = own(new DiskUpkeep(config, state, consensus, beingCopied));
         Runnable onNewVerdict = () -> restart.accept(new Restart.NewVerdict());
         LossGuard guard = follows
@@ -197,10 +204,10 @@ final class NodeRuntime implements AutoCloseable {
                 readIndex,
                 archive,
                 incidents,
-                cause instanceof Restart.SegmentsCopied copied ? copied.index() : null,
-                (segments, index) -> restart.accept(new Restart.SegmentsCopied(segments, index, null))));
+                incomingIndex,
+                segments -> restart.accept(new Restart.SegmentsCopied(segments, null))));
         ServingWatch serving = own(new ServingWatch(state, consensus, readIndex, config.onFatal()));
-        CallCounters traffic = new CallCounters();
+        if (!follows) own(new ColdIndexWatch(state, consensus, network, config.onFatal()));
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
         store = new NodeStore(
                 appends,

@@ -3,7 +3,6 @@ package io.kestrel.node;
 import io.kestrel.consensus.CatchUpPromise;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.HistoryChange;
-import io.kestrel.node.copy.VerifiedIndex;
 import io.kestrel.node.copy.VerifiedSegments;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +30,10 @@ sealed interface Restart {
 
     /** Raft cannot be told that its log has grown, so copied segments are put in place while it is stopped. */
     record SegmentsCopied(
-            VerifiedSegments segments,
-            @Nullable VerifiedIndex index,
-            @Nullable CatchUpPromise promise) implements Restart {
+            VerifiedSegments segments, @Nullable CatchUpPromise promise) implements Restart {
         @Override
         public Restart after(Consensus closed) {
-            return new SegmentsCopied(segments, index, closed.promiseToKeep());
+            return new SegmentsCopied(segments, closed.promiseToKeep());
         }
     }
 

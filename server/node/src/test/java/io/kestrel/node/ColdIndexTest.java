@@ -2,38 +2,34 @@ package io.kestrel.node;
 
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
-import io.kestrel.log.io.PendingReads;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.keys.KeyFilter;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Member;
-import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.Lock;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import io.kestrel.index.api.IndexOptions;
-import io.kestrel.index.keys.KeyFilter;
-import java.lang.reflect.Field;
-import java.util.concurrent.locks.Lock;
-import java.util.stream.IntStream;
 
 /** Three whole nodes with real consensus, whose indexes are larger than their caches. */
 class ColdIndexTest {
@@ -66,10 +62,14 @@ class ColdIndexTest {
     @Test
     void coldVotersLeaveTheLeadAndTheClientsToAWarmOneAsSoonAsThereIsOne() throws ReflectiveOperationException {
         for (KestrelNode node : nodes) holdTheBuildOfItsFilter(node);
-        for (KestrelNode node : nodes) sellThrough(node, "at " + node.store().status().node());
+        for (KestrelNode node : nodes)
+            sellThrough(node, "at " + node.store().status().node());
         await(() -> nodes.stream().noneMatch(node -> node.store().defersToOthers()));
 
-        KestrelNode warm = nodes.stream().filter(node -> !node.store().ping().leads()).findFirst().orElseThrow();
+        KestrelNode warm = nodes.stream()
+                .filter(node -> !node.store().ping().leads())
+                .findFirst()
+                .orElseThrow();
         heldBuilds.remove(warm).unlock();
         await(() -> warm.store().ping().leads()
                 && heldBuilds.keySet().stream().allMatch(node -> node.store().defersToOthers()));
@@ -98,9 +98,14 @@ class ColdIndexTest {
     }
 
     private static void sellThrough(KestrelNode node, String key) {
-        Event[] seats = IntStream.range(0, 1000).mapToObj(n -> Event.of("Sold", "seat:" + n)).toArray(Event[]::new);
+        Event[] seats = IntStream.range(0, 1000)
+                .mapToObj(n -> Event.of("Sold", "seat:" + n))
+                .toArray(Event[]::new);
         Group sale = Group.of(Append.of(seats).withKey(key));
-        await(() -> node.store().append(sale, Caller.within(1, Duration.ofSeconds(3))).join().getFirst()
+        await(() -> node.store()
+                        .append(sale, Caller.within(1, Duration.ofSeconds(3)))
+                        .join()
+                        .getFirst()
                 instanceof AppendResult.Committed);
     }
 }

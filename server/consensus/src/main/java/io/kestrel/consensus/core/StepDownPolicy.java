@@ -179,7 +179,9 @@ final class StepDownPolicy {
         String warmer = env.node().isCold()
                 ? followers.bestSuccessor(response -> response.health() == Health.FIT && response.wellConnected())
                 : null;
-        return colder.stalledNanos(warmer != null, 0, env.now()) > coldTimeouts * env.electionTimeoutNanos() ? warmer : null;
+        return colder.stalledNanos(warmer != null, 0, env.now()) > coldTimeouts * env.electionTimeoutNanos()
+                ? warmer
+                : null;
     }
 
     /** Where the last election had no fitter winner, resigning too soon takes the votes from a slow successor. */

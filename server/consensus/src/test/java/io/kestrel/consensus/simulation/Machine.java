@@ -52,6 +52,7 @@ final class Machine {
 
     /** As while it rebuilds its index. */
     boolean cannotServe;
+
     boolean isCold;
 
     /** It is ready, but the appends that it takes go nowhere. */

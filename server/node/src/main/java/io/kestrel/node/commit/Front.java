@@ -1,7 +1,6 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
@@ -37,7 +36,7 @@ record Front(
         try {
             resolveFromMemory(pending);
         } catch (OutOfTimeException miss) {
-            if (!Findings.areQuickToGather(pending.group) || isLoadingItsFilter()) onward.accept(pending);
+            if (!Findings.areQuickToGather(pending.group) || state.readiness().defersToOthers()) onward.accept(pending);
             else if (!workers.coldLookUps().offer(miss, pending.caller, new Cold(this, pending)))
                 resolveInPool(pending, pending.caller.forAtMost(ColdLookUps.LONGEST_WAIT));
         }
@@ -68,12 +67,6 @@ record Front(
             workers.failures().explain(failure);
         }
         onward.accept(pending);
-    }
-
-    /** Until then each new key would cost several reads. */
-    private boolean isLoadingItsFilter() {
-        return state.indexer().index() instanceof EventIndex index
-                && index.keyFilter().isLoading();
     }
 
     /** Findings that come too late are as true as any, whether or not they still catch the bundle. */

@@ -24,6 +24,7 @@ final class CopyAttempt {
     private static final Logger LOG = LoggerFactory.getLogger(CopyAttempt.class);
 
     private final Path staging;
+    private final CopyThrottle throttle;
     private final Consumer<CopyAttempt> onStep;
     private final AtomicLong missingBytes = new AtomicLong();
     private volatile @Nullable Supplier<String> doing;
@@ -31,8 +32,9 @@ final class CopyAttempt {
     private volatile @Nullable Exception diskFailure;
 
     /** @param onStep runs often, on several threads, and throws {@link CopyFailedException} to end the attempt */
-    CopyAttempt(Path staging, Consumer<CopyAttempt> onStep) {
+    CopyAttempt(Path staging, CopyThrottle throttle, Consumer<CopyAttempt> onStep) {
         this.staging = staging;
+        this.throttle = throttle;
         this.onStep = onStep;
     }
 
@@ -59,6 +61,11 @@ final class CopyAttempt {
 
     void onCopied(int bytes) {
         missingBytes.addAndGet(-bytes);
+    }
+
+    /** Between two steps of copying or checking. */
+    void rest() {
+        throttle.rest();
     }
 
     void say(String sentence) {

@@ -7,6 +7,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.watch.AppendWaits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,11 @@ record CopyPeer(Member member, PeerNetwork network) implements CopySource {
     /** Has it check its own index. If the message is lost, or it is of an earlier release, that is left to its scrubber. */
     CompletableFuture<Boolean> tellOfRejectedIndex() {
         return ask(PeerServices.INDEX_REJECTED, new byte[0]).handle((_, failure) -> failure == null);
+    }
+
+    /** Fails for a voter of the previous release. */
+    CompletableFuture<AppendWaits.Report> appendWaits() {
+        return ask(PeerServices.APPEND_WAITS, new byte[0]).thenApply(AppendWaits.Report::decode);
     }
 
     CompletableFuture<List<Member>> voters() {

@@ -25,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -49,6 +48,12 @@ public final class FileCatchUp implements AutoCloseable {
 
     /** Copying and checking an event's postings costs about this many times less than indexing it, but all must be copied. */
     private static final int CHEAPER_BY = 4;
+
+    /** Indexing them takes ten times as long as the restart that puts them in place. */
+    private static final long LEAST_EVENTS_OF_A_ROUND = 20_000_000;
+
+    /** Segments arrive at least so many times as fast as they are indexed. */
+    private static final int COPIED_PER_INDEXED = 2;
 
     /** The first often comes while the process is still starting, and the next source would be a voter. */
     private static final int LISTINGS_BY_A_REPLICA = 3;
@@ -75,22 +80,19 @@ public final class FileCatchUp implements AutoCloseable {
     private final ReadIndex readIndex;
     private final @Nullable ObjectStore archive;
     private final Incidents incidents;
-    private final BiConsumer<VerifiedSegments, @Nullable VerifiedIndex> restartWith;
+    private final Consumer<VerifiedSegments> restartWith;
     private final IndexCopy indexCopy;
     private final Path segmentStaging;
-    private final Path indexStaging;
+    private final IncomingIndex incoming;
     private final Loop loop;
     private final List<CopyAttempt> current = new CopyOnWriteArrayList<>();
-    /** It lies in {@link #indexStaging}, where nothing else is written meanwhile. */
-    private volatile @Nullable VerifiedIndex verifiedIndex;
+    /** Whether the files of an index are being copied, with no segments beside them. */
+    private volatile boolean fetchesIndex;
 
     private volatile boolean stopping;
     private long retryNanos = FIRST_RETRY_NANOS;
 
-    /**
-     * @param verifiedIndex what the runtime before this one gave to {@code restartWith}
-     * @param restartWith asks for the node's runtime to be replaced by one that installs them, and does not block
-     */
+    /** @param restartWith asks for the node's runtime to be replaced by one that installs them, and does not block */
     public FileCatchUp(
             NodeConfig config,
             LocalState state,
@@ -99,8 +101,8 @@ public final class FileCatchUp implements AutoCloseable {
             ReadIndex readIndex,
             @Nullable ObjectStore archive,
             Incidents incidents,
-            @Nullable VerifiedIndex verifiedIndex,
-            BiConsumer<VerifiedSegments, @Nullable VerifiedIndex> restartWith) {
+            IncomingIndex incoming,
+            Consumer<VerifiedSegments> restartWith) {
         this.config = config;
         this.state = state;
         this.consensus = consensus;
@@ -108,13 +110,12 @@ public final class FileCatchUp implements AutoCloseable {
         this.readIndex = readIndex;
         this.archive = archive;
         this.incidents = incidents;
-        this.verifiedIndex = verifiedIndex;
+        this.incoming = incoming;
         this.restartWith = restartWith;
-        indexCopy = new IndexCopy(config.size(), state, incidents, () -> stopping);
+        indexCopy = new IndexCopy(config.size().index(), incoming, state, incidents, () -> stopping);
         // Segments are put in place by renaming, which can cross no mount, subvolume or quota, and log/ may be any of
         // those.
         segmentStaging = config.folder().resolve("log").resolve("incoming");
-        indexStaging = config.folder().resolve("index.incoming");
         loop = new Loop("file-catch-up", this::turn, config.onFatal());
     }
 
@@ -140,19 +141,21 @@ public final class FileCatchUp implements AutoCloseable {
     private long turn() {
         if (stopping) return Loop.UNTIL_SIGNALLED;
         if (state.readiness().isReady() || !state.log().hasRoom()) {
-            verifiedIndex = null;
+            incoming.drop();
+            incoming.throttle.forget();
+            holdIndexerForCopy();
             // The last is where earlier releases put segments.
-            List.of(segmentStaging, indexStaging, config.folder().resolve("log.incoming"))
+            List.of(segmentStaging, incoming.folder, config.folder().resolve("log.incoming"))
                     .forEach(this::discard);
             retryNanos = FIRST_RETRY_NANOS;
             return 2 * LOOK_NANOS;
         }
+        holdIndexerForCopy();
         if (!(otherLeader() instanceof Member leader) || state.indexer().index() == null) return LOOK_NANOS;
-        // A read replica asks its parent, so a fleet that starts together troubles the voters only if it is far behind.
-        long head = orElse(readIndex.get(Caller.within(0, ASK_LIMIT)).thenApply(FreshHead::position), 0L);
+        long head = freshHead();
         boolean lacksSegments =
                 head - state.log().head().position() > config.size().log().segmentBytes() / LARGE_EVENT_BYTES;
-        if (!lacksSegments && head < leastUsefulIndex()) return LOOK_NANOS;
+        if (!lacksSegments && !wantsAnotherIndex(head)) return LOOK_NANOS;
 
         // A voter's own log may still be among the voters of long ago. A read replica hears of them from its parent.
         List<Member> members = config.tree().isReadReplica()
@@ -178,57 +181,97 @@ public final class FileCatchUp implements AutoCloseable {
         return leader == null || leader.id().equals(config.id()) ? null : leader;
     }
 
+    /** With no leader, this may be the node that has to lead, and for that it needs an index of its own log. */
+    private void holdIndexerForCopy() {
+        state.indexer().awaitCopy((fetchesIndex || incoming.current() != null) && otherLeader() != null);
+    }
+
+    private boolean wantsAnotherIndex(long head) {
+        return incoming.current() != null || head >= leastUsefulIndex();
+    }
+
     private Result copySegments(OtherVoters voters, long head) {
         var copied = new AtomicReference<VerifiedSegments>();
+        long held = state.log().head().position();
+        long enough = wantsAnotherIndex(head) ? Long.MAX_VALUE : endOfRoundAfter(held);
         Result result;
-        try (var beside = new SideTask("kestrel-index-copy", unwanted -> fetchIndexBeside(voters, head, unwanted))) {
-            result = tryEach(voters, segmentStaging, _ -> requireUseful(), (source, attempt) -> {
+        try (var beside = new SideTask(
+                "kestrel-index-copy",
+                unwanted -> fetchIndexBeside(voters, head, unwanted),
+                () -> incoming.current() != null)) {
+            result = tryEach(voters, segmentStaging, _ -> onStep(voters), (source, attempt) -> {
                 copied.set(new SegmentCopy(config, state.log(), consensus, incidents, attempt, beside)
-                        .from(source, voters));
+                        .from(source, voters, enough));
                 return copied.get() != null;
             });
         }
         if (copied.get() instanceof VerifiedSegments segments) {
+            long reached = segments.segments().getLast().last().chain().position();
+            incoming.throttle.pace().onRound(reached - held, freshHead() - head);
             // The files are the next runtime's from here on.
             stopping = true;
-            restartWith.accept(segments, verifiedIndex);
+            restartWith.accept(segments);
         }
         return result;
     }
 
+    /** A node that indexes the segments itself takes them in growing rounds, each of which arrives while it indexes those before. */
+    private long endOfRoundAfter(long held) {
+        return held
+                + Math.max(
+                        LEAST_EVENTS_OF_A_ROUND,
+                        COPIED_PER_INDEXED * (held - state.indexer().reached()));
+    }
+
     private void fetchIndexBeside(OtherVoters voters, long head, BooleanSupplier unwanted) {
         fetchIndex(voters, head, _ -> {
-            requireUseful();
+            onStep(voters);
             if (unwanted.getAsBoolean()) throw new CopyFailedException("this node turns to its log first");
         });
     }
 
+    /** If it returns {@link Result#COPIED}, the incoming index has passed its check. */
     private Result fetchIndex(OtherVoters voters, long head, Consumer<CopyAttempt> onStep) {
-        if (verifiedIndex != null) return Result.COPIED;
-        if (head < leastUsefulIndex()) return Result.NEEDLESS;
-        return tryEach(voters, indexStaging, onStep, (source, attempt) -> {
-            verifiedIndex = indexCopy.fetch(source, voters, leastUsefulIndex(), attempt);
+        Work awaitCheck = attempt -> {
+            indexCopy.awaitCheck(Objects.requireNonNull(incoming.current()), voters, attempt);
             return true;
+        };
+        if (incoming.current() instanceof IncomingIndex.Check begun)
+            return attempt(begun.source(), incoming.folder, onStep, awaitCheck);
+        if (head < leastUsefulIndex()) return Result.NEEDLESS;
+        return tryEach(voters, incoming.folder, onStep, (source, attempt) -> {
+            if (incoming.current() == null) indexCopy.fetch(source, voters, leastUsefulIndex(), attempt);
+            return awaitCheck.as(attempt);
         });
     }
 
     private Result copyIndex(OtherVoters voters, long head) {
         Consumer<CopyAttempt> onStep = attempt -> {
-            requireUseful();
-            // With no leader, this may be the node that has to lead, and for that it needs an index of its own log.
-            state.indexer().awaitCopy(attempt.hasBegun() && otherLeader() != null);
+            fetchesIndex = attempt.hasBegun();
+            onStep(voters);
         };
         try {
             Result fetched = fetchIndex(voters, head, onStep);
-            if (!(verifiedIndex instanceof VerifiedIndex index)) return fetched;
-            verifiedIndex = null;
-            return attempt(index.source(), indexStaging, onStep, attempt -> {
+            if (fetched != Result.COPIED || !(incoming.current() instanceof IncomingIndex.Check index)) return fetched;
+            return attempt(index.source(), incoming.folder, onStep, attempt -> {
                 indexCopy.install(index, attempt);
                 return true;
             });
         } finally {
-            state.indexer().awaitCopy(false);
+            fetchesIndex = false;
+            holdIndexerForCopy();
         }
+    }
+
+    private void onStep(OtherVoters voters) {
+        requireUseful();
+        holdIndexerForCopy();
+        incoming.throttle.reviewIfDue(voters);
+    }
+
+    /** 0 if no leader says. A read replica asks its parent, so a fleet that starts together troubles the voters only if it is far behind. */
+    private long freshHead() {
+        return orElse(readIndex.get(Caller.within(0, ASK_LIMIT)).thenApply(FreshHead::position), 0L);
     }
 
     /** The position that another index must reach. A memtable's worth is indexed sooner than it is asked for. */
@@ -265,14 +308,16 @@ public final class FileCatchUp implements AutoCloseable {
 
     private Result attempt(String source, Path staging, Consumer<CopyAttempt> onStep, Work work) {
         if (stopping) return Result.FAILED;
-        var attempt = new CopyAttempt(staging, onStep);
+        var attempt = new CopyAttempt(staging, incoming.throttle, onStep);
         current.add(attempt);
         try {
             return work.as(attempt) ? Result.COPIED : Result.NEEDLESS;
         } catch (IOException | RuntimeException failure) {
             attempt.cancel(failure);
             stopIfTheDiskHasFailed(attempt);
-            if (attempt.hasBegun()) LOG.info("Stopped copying from {}: {}", source, failure.getMessage());
+            boolean checkGoesOn = staging.equals(incoming.folder) && incoming.current() != null;
+            if (attempt.hasBegun() && !checkGoesOn)
+                LOG.info("Stopped copying from {}: {}", source, failure.getMessage());
             LOG.debug("The copy from {} failed", source, failure);
             return Result.FAILED;
         } finally {

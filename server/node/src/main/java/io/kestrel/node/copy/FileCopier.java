@@ -88,6 +88,7 @@ final class FileCopier {
                 Disk.write(channel, written, chunk);
                 written += chunk.length;
                 attempt.onCopied(chunk.length);
+                attempt.rest();
                 if (written - synced < BYTES_PER_SYNC) continue;
                 Disk.syncOnce(() -> channel.force(false));
                 synced = written;

@@ -16,6 +16,7 @@ import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.state.AppliedBatches;
 import io.kestrel.node.state.LocalState;
+import io.kestrel.node.watch.AppendWaits;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Unavailable;
 import java.io.IOException;
@@ -39,7 +40,6 @@ public final class FileService implements AutoCloseable {
     private static final int MOST_QUEUED = 64;
     private static final int MOST_RANGE_BYTES = 1 << 20;
 
-    private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long GIVING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A source's files lag its log by a few memtables. This bounds what a question about a digest can cost. */
@@ -53,6 +53,7 @@ public final class FileService implements AutoCloseable {
     private final LocalState state;
     private final Consensus consensus;
     private final IndexExports exports;
+    private final AppendWaits waits;
     private final Loop tidying;
     private final ThreadPoolExecutor reading = newPool("kestrel-files-", READING_THREADS);
     /** Apart, so that its answers do not wait for the disk behind ranges of files. */
@@ -61,13 +62,20 @@ public final class FileService implements AutoCloseable {
     private volatile long givingUntilNanos = System.nanoTime();
 
     public FileService(
-            Path dataFolder, LocalState state, Consensus consensus, PeerNetwork network, Consumer<Throwable> onFatal) {
+            Path dataFolder,
+            LocalState state,
+            Consensus consensus,
+            PeerNetwork network,
+            AppendWaits waits,
+            Consumer<Throwable> onFatal) {
         this.state = state;
+        this.waits = waits;
         exports = new IndexExports(dataFolder.resolve("index.exports"));
         this.consensus = consensus;
         logFolder = dataFolder.resolve("log");
         serve(network, PeerServices.VOTERS, answering, _ -> voters());
         serve(network, PeerServices.SERVES_WITH_ENTRY, answering, this::servesWith);
+        serve(network, PeerServices.APPEND_WAITS, answering, _ -> waits.report().encode());
         serve(network, PeerServices.SEGMENT_FILES, reading, this::listSegments);
         serve(network, PeerServices.OUTLINE_DIGEST, reading, this::outlineDigest);
         serve(network, PeerServices.INDEX_FILES, reading, this::listIndex);
@@ -213,6 +221,7 @@ public final class FileService implements AutoCloseable {
     }
 
     private long tidy() {
+        waits.sample();
         try {
             exports.tidy(state.log().hasRoom());
         } catch (WriteFailedException e) {
@@ -220,6 +229,6 @@ public final class FileService implements AutoCloseable {
         } catch (IOException | UncheckedIOException e) {
             LOG.debug("Cannot delete a checkpoint of the index, and will try again", e);
         }
-        return TIDY_NANOS;
+        return AppendWaits.SAMPLE_EVERY.toNanos();
     }
 }

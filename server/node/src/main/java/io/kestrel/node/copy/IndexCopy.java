@@ -1,16 +1,19 @@
 package io.kestrel.node.copy;
 
-import io.kestrel.index.ContentCheck;
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.Disk;
-import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.state.LocalState;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -30,24 +33,28 @@ final class IndexCopy {
     private record Testimony(CopyPeer witness, long digest) {}
 
     private final IndexOptions options;
-    private final ChainHead origin;
+    private final IncomingIndex incoming;
     private final LocalState state;
     private final Incidents incidents;
     private final BooleanSupplier stopping;
     /** The voters whose index failed the check. A restart gives them another chance. */
     private final Set<String> rejected = new HashSet<>();
 
-    IndexCopy(NodeSize size, LocalState state, Incidents incidents, BooleanSupplier stopping) {
-        this.options = size.index();
-        this.origin = size.log().origin();
+    IndexCopy(
+            IndexOptions options,
+            IncomingIndex incoming,
+            LocalState state,
+            Incidents incidents,
+            BooleanSupplier stopping) {
+        this.options = options;
+        this.incoming = incoming;
         this.state = state;
         this.incidents = incidents;
         this.stopping = stopping;
     }
 
-    /** The index must reach {@code leastPosition}. */
-    VerifiedIndex fetch(CopySource source, OtherVoters voters, long leastPosition, CopyAttempt attempt)
-            throws IOException {
+    /** Copies an index that reaches {@code leastPosition}, and begins its check. */
+    void fetch(CopySource source, OtherVoters voters, long leastPosition, CopyAttempt attempt) throws IOException {
         if (rejected.contains(source.id())) throw new CopyFailedException("its index has failed the check before");
         IndexListing listing = attempt.await(source.listIndex(leastPosition));
         ChainHead head = listing.end();
@@ -57,24 +64,32 @@ final class IndexCopy {
         copier.copyAll(listing.files(), options.threads() + 1);
         Disk.syncDirectory(attempt.staging());
 
-        attempt.say("It is checking the index that it copied from " + source.id() + ".");
-        try {
-            ContentCheck.requireAndComplete(
-                    attempt.staging(), options, origin, head, testimony.digest(), attempt::requireWanted);
-        } catch (DamagedIndexException damage) {
-            // Either may be the one that is wrong, and would go on answering from its index.
-            if (source instanceof CopyPeer voter) attempt.await(voter.tellOfRejectedIndex());
-            attempt.await(testimony.witness().tellOfRejectedIndex());
-            throw reject(source.id(), String.valueOf(damage.getMessage()), attempt);
-        }
-        return new VerifiedIndex(source.id(), head);
+        incoming.beginCheck(source.id(), testimony.witness().id(), head, testimony.digest());
     }
 
-    /** Returns once the copy is in use, or is no longer needed. */
-    void install(VerifiedIndex index, CopyAttempt attempt) throws IOException {
+    /** If the attempt ends first, the check goes on. */
+    void awaitCheck(IncomingIndex.Check index, OtherVoters voters, CopyAttempt attempt) throws IOException {
+        attempt.say("It is checking the index that it copied from " + index.source() + ".");
+        if (attempt.await(index.passed().handle((_, failure) -> failure == null))) return;
+        incoming.drop();
+        Throwable failure = index.passed().exceptionNow();
+        if (!(failure instanceof DamagedIndexException damage))
+            throw failure instanceof RuntimeException other ? other : new CompletionException(failure);
+        // Either may be the one that is wrong, and would go on answering from its index.
+        for (CopyPeer voter : voters.peers()) {
+            if (List.of(index.source(), index.witness()).contains(voter.id()))
+                attempt.await(voter.tellOfRejectedIndex());
+        }
+        throw reject(index.source(), String.valueOf(damage.getMessage()), attempt);
+    }
+
+    /** For one that has passed. Returns once it is in use, or is no longer needed. */
+    void install(IncomingIndex.Check index, CopyAttempt attempt) throws IOException {
+        check(index.passed().state() == Future.State.SUCCESS, "an index is to be used that has not passed its check");
         ChainHead head = index.end();
         attempt.say("It has copied the index of " + index.source() + ", and needs the log that belongs to it.");
         for (; state.applied().durableHead().isBefore(head); LockSupport.parkNanos(POLL_NANOS)) attempt.requireWanted();
+        incoming.drop();
         if (!state.applied().holds(head)) throw reject(index.source(), "it was built from another log", attempt);
 
         // The folder is the indexer's from here on, so only a stop ends this wait.

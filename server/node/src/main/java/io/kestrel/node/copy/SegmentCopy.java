@@ -77,15 +77,20 @@ final class SegmentCopy {
         this.indexCopy = indexCopy;
     }
 
-    /** Null if what is missing is not worth a copy. */
+    /**
+     * Null if what is missing is not worth a copy.
+     *
+     * @param enoughPosition the segments beyond it are left to a later round, if they are worth one
+     */
     @Nullable
-    VerifiedSegments from(CopySource source, OtherVoters voters) throws IOException {
+    VerifiedSegments from(CopySource source, OtherVoters voters, long enoughPosition) throws IOException {
         Fingerprint tip = log.fingerprintAt(log.lastIndex());
         SegmentListing listing = attempt.await(source.listSegmentsAfter(tip));
         if (listing == null || !isWorthCopying(listing)) return null;
         try {
-            requireBacking(listing.last(), voters, 0);
-            return copy(source, listing, voters);
+            SegmentListing round = listing.through(enoughPosition, LEAST_SEGMENTS);
+            requireBacking(round.last(), voters, 0);
+            return copy(source, round, voters);
         } catch (IOException | RuntimeException failure) {
             consensus.pauseFetching(Duration.ZERO);
             throw failure;
@@ -115,7 +120,7 @@ final class SegmentCopy {
         List<LogEntry> controlEntries = new ArrayList<>();
         // Closing the pool waits for its threads, so none outlives this attempt.
         try (ExecutorService pool = Executors.newFixedThreadPool(
-                config.size().index().threads() + 1,
+                2 * config.size().index().threads(),
                 Thread.ofPlatform().name("kestrel-segment-copy-", 1).daemon().factory())) {
             try {
                 var copies = listing.items().stream()
@@ -137,9 +142,9 @@ final class SegmentCopy {
             }
         }
         Disk.syncDirectory(attempt.staging());
-        // A restart would make the check of the index begin again. So that gets as long again as the segments took.
+        // A restart would interrupt the copy of the index. So that gets as long again as the segments took.
         long deadline = 2 * System.nanoTime() - startNanos;
-        for (; indexCopy.isRunning() && System.nanoTime() - deadline < 0; LockSupport.parkNanos(ASK_EVERY_NANOS))
+        for (; indexCopy.needsItsOwner() && System.nanoTime() - deadline < 0; LockSupport.parkNanos(ASK_EVERY_NANOS))
             requireBacking(listing.last(), voters);
         indexCopy.close();
         // The node stops counting for a moment while the files are put in place, so the others must not need it.
@@ -160,6 +165,7 @@ final class SegmentCopy {
             var outline = new SegmentOutline.Builder();
             boolean intact = item.segment().verifyIn(attempt.staging(), record -> {
                 attempt.requireWanted();
+                attempt.rest();
                 outline.add(record);
                 LogEntry entry = record.entry();
                 format.accumulateAndGet(AgreedFormat.of(entry), Math::max);

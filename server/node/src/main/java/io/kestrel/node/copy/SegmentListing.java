@@ -36,6 +36,14 @@ record SegmentListing(List<Item> items) {
         return items.getLast().segment().last();
     }
 
+    /** Those that it takes to reach a position, or all if fewer than {@code leastLeft} would be left. */
+    SegmentListing through(long position, int leastLeft) {
+        int count = 1;
+        while (count < items.size()
+                && items.get(count - 1).segment().last().chain().position() < position) count++;
+        return items.size() - count < leastLeft ? this : new SegmentListing(items.subList(0, count));
+    }
+
     boolean reachesTheNewest() {
         return items.size() < MOST_ITEMS;
     }

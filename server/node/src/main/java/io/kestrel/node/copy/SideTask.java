@@ -8,14 +8,16 @@ import java.util.function.Consumer;
 final class SideTask implements AutoCloseable {
     private final String name;
     private final Consumer<BooleanSupplier> work;
+    private final BooleanSupplier losesNothingByEnding;
     private CompletableFuture<Void> ended = CompletableFuture.completedFuture(null);
     private boolean started;
     private volatile boolean closed;
 
     /** @param work is given what says that it must end */
-    SideTask(String name, Consumer<BooleanSupplier> work) {
+    SideTask(String name, Consumer<BooleanSupplier> work, BooleanSupplier losesNothingByEnding) {
         this.name = name;
         this.work = work;
+        this.losesNothingByEnding = losesNothingByEnding;
     }
 
     void start() {
@@ -25,8 +27,8 @@ final class SideTask implements AutoCloseable {
                 () -> work.accept(() -> closed), Thread.ofPlatform().name(name).daemon()::start);
     }
 
-    boolean isRunning() {
-        return !ended.isDone();
+    boolean needsItsOwner() {
+        return !ended.isDone() && !losesNothingByEnding.getAsBoolean();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.kestrel.node.state;
 
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.StoredBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** While the index is far behind, reads and checks the next few batches on another thread. */
+/** While the index is far behind, reads and unpacks the next few batches on another thread. */
 final class BatchPrefetcher {
     /** Each hand-over wakes two threads, which on a busy machine can take milliseconds. */
     private static final long BYTES_AT_ONCE =
@@ -49,12 +50,19 @@ final class BatchPrefetcher {
         return next;
     }
 
+    /** That is two fifths of the indexer's work. A batch keeps its plain blocks, unless it is very large. */
+    private static void unpack(Batch batch) {
+        for (StoredBlock block : batch.storedBlocks()) batch.blockAt(block.firstPosition());
+        batch.forEachControlRecord(_ -> {});
+    }
+
     private List<Batch> readSome() {
         List<Batch> batches = new ArrayList<>();
         try {
             for (int bytes = 0; bytes < BYTES_AT_ONCE && source.get() instanceof Batch batch; ) {
                 batches.add(batch);
                 bytes += batch.plainBytes();
+                unpack(batch);
             }
         } catch (RuntimeException metAgainByTheCaller) {
             // It asks the source itself once it has used up what could be read.

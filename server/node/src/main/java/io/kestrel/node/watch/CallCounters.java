@@ -37,6 +37,10 @@ public final class CallCounters {
         readsAnswered.increment();
     }
 
+    public AppendWaits newAppendWaits() {
+        return new AppendWaits(appendWaits::count, appendWaits::sumMicros);
+    }
+
     public Map<String, Object> details() {
         return Map.of(
                 "appends",

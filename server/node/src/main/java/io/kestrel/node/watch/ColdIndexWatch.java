@@ -31,7 +31,8 @@ public final class ColdIndexWatch implements AutoCloseable {
         this.network = network;
         network.serve(
                 PeerServices.IS_INDEX_COLD,
-                _ -> CompletableFuture.completedFuture(new Encoder().flag(state.isIndexCold()).toBytes()));
+                _ -> CompletableFuture.completedFuture(
+                        new Encoder().flag(state.isIndexCold()).toBytes()));
         loop = new Loop("cold-index-watch", this::turn, onFatal);
         loop.start();
     }

@@ -65,6 +65,14 @@ final class SampledTimer {
         return weight > 1 && ThreadLocalRandom.current().nextInt(weight) != 0 ? 0 : weight;
     }
 
+    long count() {
+        return IntStream.range(0, counts.length()).mapToLong(counts::get).sum();
+    }
+
+    long sumMicros() {
+        return sumMicros.sum();
+    }
+
     /** The last count is of the waits beyond the last bound. */
     Map<String, Object> details() {
         return Map.of(
