@@ -81,6 +81,10 @@ public record Append(
         return with(extras.withNotAfter(deadline));
     }
 
+    public Append followedBy(FollowUp followUp) {
+        return with(extras.withFollowUp(followUp));
+    }
+
     public Append with(AppendExtras newExtras) {
         return new Append(events, condition, limits, key, wantsMissed, neverSent, newExtras);
     }

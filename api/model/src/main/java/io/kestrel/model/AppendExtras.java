@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
  * The parts that few appends have. All others share {@link #NONE}.
  *
  * @param notAfter the append is Declined if its timestamp would be later
+ * @param followUp committed with the append
  */
-public record AppendExtras(@Nullable Instant notAfter) {
-    public static final AppendExtras NONE = new AppendExtras(null);
+public record AppendExtras(
+        @Nullable Instant notAfter, @Nullable FollowUp followUp) {
+    public static final AppendExtras NONE = new AppendExtras(null, null);
 
     private static final Instant LATEST_DEADLINE = Instant.parse("9999-12-31T23:59:59.999999999Z");
 
@@ -25,6 +27,10 @@ public record AppendExtras(@Nullable Instant notAfter) {
     }
 
     public AppendExtras withNotAfter(Instant deadline) {
-        return new AppendExtras(deadline);
+        return new AppendExtras(deadline, followUp);
+    }
+
+    public AppendExtras withFollowUp(FollowUp newFollowUp) {
+        return new AppendExtras(notAfter, newFollowUp);
     }
 }

@@ -90,6 +90,10 @@ public final class Limits {
         }
     }
 
+    public static void validate(FollowUp followUp) {
+        new Limits().add(followUp);
+    }
+
     public static void validate(Query query) {
         new Limits().add(query);
     }
@@ -124,7 +128,7 @@ public final class Limits {
 
     public static void validateKey(String key) {
         nameBytes("key", key);
-        if (key.startsWith(RuleChange.LOG_KEY_PREFIX))
+        if (key.startsWith(RuleChange.LOG_KEY_PREFIX) || FollowUp.isKeyOfOne(key))
             throw malformed("key", "begins as the store's own keys do; choose another");
     }
 
@@ -165,8 +169,35 @@ public final class Limits {
     private void add(Append append) {
         validateKey(append.key());
         keyBytes += utf8Bytes("key", append.key());
-        List<Event> list = append.events();
-        if (list.isEmpty()) throw malformed("events", "is empty; an append needs at least one event");
+        addEvents(append.events(), "an append");
+        add("condition", append.condition());
+        for (int i = 0; i < append.limits().size(); i++) {
+            try {
+                add(append.limits().get(i), append.events());
+            } catch (InvalidRequestException e) {
+                throw e.within("limits", i);
+            }
+        }
+        if (append.extras().followUp() != null) add(append.extras().followUp());
+    }
+
+    private void add(FollowUp followUp) {
+        try {
+            addEvents(followUp.events(), "a follow-up");
+            int tags = 0;
+            for (int i = 0; i < followUp.events().size(); i++)
+                tags += followUp.events().get(i).tags().size();
+            if (tags > FollowUp.MOST_TAGS)
+                throw tooLarge(
+                        "events", "may have " + FollowUp.MOST_TAGS + " tags in all; spread them over several appends");
+            if (followUp.unless() != null) add("unless", followUp.unless());
+        } catch (InvalidRequestException e) {
+            throw e.within("followUp");
+        }
+    }
+
+    private void addEvents(List<Event> list, String owner) {
+        if (list.isEmpty()) throw malformed("events", "is empty; " + owner + " needs at least one event");
         events += list.size();
         if (events > EVENTS_PER_APPEND) {
             throw tooLarge("events", "a request may hold " + EVENTS_PER_APPEND + " events; split it");
@@ -188,14 +219,6 @@ public final class Limits {
                     "key",
                     "the group's keys and events hold %d bytes, over the limit of %d a request; split it"
                             .formatted(eventBytes + keyBytes, APPEND_BYTES + FREE_KEY_BYTES));
-        }
-        add("condition", append.condition());
-        for (int i = 0; i < append.limits().size(); i++) {
-            try {
-                add(append.limits().get(i), list);
-            } catch (InvalidRequestException e) {
-                throw e.within("limits", i);
-            }
         }
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.protocol;
 
 import static io.kestrel.model.InvalidRequestException.malformed;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendExtras;
@@ -12,6 +13,7 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
@@ -66,7 +68,25 @@ public final class FromWire {
     private static AppendExtras extras(Wire.Append wire) {
         AppendExtras extras = AppendExtras.NONE;
         if (wire.hasNotAfterMillis()) extras = extras.withNotAfter(Instant.ofEpochMilli(wire.getNotAfterMillis()));
+        if (wire.hasFollowUp()) extras = extras.withFollowUp(followUp(wire.getFollowUp()));
         return extras;
+    }
+
+    public static FollowUp followUp(Wire.FollowUp wire) {
+        requireKnownFields(wire);
+        return new FollowUp(
+                Duration.ofMillis(wire.getAfterMillis()),
+                each("followUp.events", wire.getEventsList(), FromWire::newEvent),
+                wire.hasUnless() ? query("followUp.unless", wire.getUnless()) : null);
+    }
+
+    /** For one that the store has taken, such as the log holds. */
+    public static FollowUp followUp(byte[] bytes, int offset, int length) {
+        try {
+            return followUp(Wire.FollowUp.parser().parseFrom(bytes, offset, length));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("not the bytes of a follow-up", e);
+        }
     }
 
     /** The key. */

@@ -7,6 +7,7 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limit;
@@ -72,7 +73,16 @@ public final class ToWire {
         for (Limit limit : append.limits()) wire.addLimits(limit(limit));
         if (append.extras().notAfter() != null)
             wire.setNotAfterMillis(append.extras().notAfter().toEpochMilli());
+        if (append.extras().followUp() != null)
+            wire.setFollowUp(followUp(append.extras().followUp()));
         return wire.setNeverSent(append.neverSent()).build();
+    }
+
+    private static Wire.FollowUp followUp(FollowUp followUp) {
+        var wire = Wire.FollowUp.newBuilder().setAfterMillis(followUp.delay().toMillis());
+        for (Event event : followUp.events()) wire.addEvents(event(event));
+        if (followUp.unless() != null) wire.setUnless(query(followUp.unless()));
+        return wire.build();
     }
 
     public static Wire.Group group(Group group) {

@@ -86,6 +86,11 @@ public final class Admin {
                 AdminWire.RemoveVoterRequest.newBuilder().setId(id).build());
     }
 
+    /** Accepts a large step forward of the voters' clocks. Every follow-up that it passes falls due. */
+    public void confirmClock() {
+        ask(AdminGrpc.getConfirmClockMethod(), AdminWire.ConfirmClockRequest.getDefaultInstance());
+    }
+
     /** Hands leadership to {@code id}, or to the best-placed voter if it is null. */
     public void transferLeadership(@Nullable String id) {
         ask(

@@ -12,6 +12,7 @@ import io.kestrel.cli.importing.ImportCommand;
 import io.kestrel.cli.node.NodeCommand;
 import io.kestrel.cli.remote.AbandonCommand;
 import io.kestrel.cli.remote.AppendCommand;
+import io.kestrel.cli.remote.ConfirmClockCommand;
 import io.kestrel.cli.remote.InitCommand;
 import io.kestrel.cli.remote.MemberCommand;
 import io.kestrel.cli.remote.ReadCommand;
@@ -74,6 +75,7 @@ public final class Main {
             StatusCommand.class,
             RuleCommand.class,
             MemberCommand.class,
+            ConfirmClockCommand.class,
             VerifyCommand.class,
             ImportCommand.class,
             BackupCommand.class,

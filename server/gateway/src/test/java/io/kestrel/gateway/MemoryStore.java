@@ -290,6 +290,11 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
+    public CompletableFuture<Void> confirmClock() {
+        return step("confirm clock");
+    }
+
+    @Override
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
         ruleChanges.add(change);
         return snapshot(Consistency.FRESH, caller).thenApply(Snapshot::head);

@@ -49,6 +49,11 @@ record NodeAdministration(Supplier<NodeRuntime> runtime, Path folder) implements
     }
 
     @Override
+    public CompletableFuture<Void> confirmClock() {
+        return runtime.get().store().report().clock().confirmStep();
+    }
+
+    @Override
     public CompletableFuture<Void> vouch(Vouch vouch) {
         return consensus().vouch(vouch);
     }

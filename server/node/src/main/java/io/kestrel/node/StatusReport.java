@@ -121,6 +121,7 @@ record StatusReport(
         details.put("warnings", warnings);
         details.put("cutSuffixes", cuts.details());
         details.put("timestampAheadMs", clockSkew.aheadMillis());
+        details.put("clockHeldBackMs", clock.heldBackMillis());
         details.put("release", Versions.CURRENT.release());
         details.put("entryFormat", consensus.writableFormat());
         details.put("indexHead", state.indexer().reached());
@@ -138,6 +139,7 @@ record StatusReport(
         details.put("hottestTags", appends.hottestTags());
         if (state.indexed().current() instanceof IndexView view)
             details.put("rules", appends.ruleDetails(view.end().rules()));
+        details.put("followUps", appends.followUpDetails());
         details.put("traffic", traffic.details());
         return details;
     }

@@ -109,6 +109,7 @@ class UnfitLeaderTest {
         assertThat(nodes).allSatisfy(node -> assertThat(warnings(node)).isEqualTo("[]"));
 
         List.of("n1", "n2", "n3").forEach(id -> clockErrors.put(id, Duration.ofHours(1)));
+        leader().administration().confirmClock().join();
         // The leader believes the jump once it has read it from the others' clocks too.
         await(() -> {
             KestrelNode leader = leader();

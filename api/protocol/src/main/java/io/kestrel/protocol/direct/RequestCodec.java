@@ -6,6 +6,7 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
@@ -67,6 +68,16 @@ final class RequestCodec {
         if (extras.notAfter() != null)
             out.presentNumber(
                     Wire.Append.NOT_AFTER_MILLIS_FIELD_NUMBER, extras.notAfter().toEpochMilli());
+        if (extras.followUp() != null) write(out, extras.followUp());
+    }
+
+    private static void write(ProtoWriter out, FollowUp followUp) {
+        int mark = out.begin(Wire.Append.FOLLOW_UP_FIELD_NUMBER);
+        List<Event> events = followUp.events();
+        for (int i = 0; i < events.size(); i++) EventCodec.write(out, Wire.FollowUp.EVENTS_FIELD_NUMBER, events.get(i));
+        if (followUp.unless() != null) write(out, Wire.FollowUp.UNLESS_FIELD_NUMBER, followUp.unless());
+        out.number(Wire.FollowUp.AFTER_MILLIS_FIELD_NUMBER, followUp.delay().toMillis());
+        out.end(mark);
     }
 
     private static void write(ProtoWriter out, int field, Limit limit) {

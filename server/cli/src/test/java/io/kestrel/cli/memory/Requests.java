@@ -147,10 +147,10 @@ final class Requests {
     }
 
     private void operations() {
-        for (String step :
-                List.of("Init", "AddVoter", "ReplaceVoter", "RemoveVoter", "TransferLeader", "Vouch", "Verify"))
+        for (String step : List.of(
+                "Init", "AddVoter", "ReplaceVoter", "RemoveVoter", "TransferLeader", "ConfirmClock", "Vouch", "Verify"))
             least(ADMIN + step, Kept.WAITING);
-        for (String step : List.of("init", "transfer-leader", "vouch"))
+        for (String step : List.of("init", "transfer-leader", "vouch", "confirm-clock"))
             http("POST", "/v1/admin/" + step, "", Kept.WAITING, "");
         http("POST", "/v1/admin/add-voter", "", Kept.WAITING, "{\"id\":\"n2\",\"peer\":\"127.0.0.1:1\"}");
         http(

@@ -42,6 +42,7 @@ final class AdminService {
                         AdminGrpc.getTransferLeaderMethod(),
                         (request, _) ->
                                 done(admin.transferLeadership(request.getId().isEmpty() ? null : request.getId())))
+                .unary(AdminGrpc.getConfirmClockMethod(), (_, _) -> done(admin.confirmClock()))
                 .unary(
                         AdminGrpc.getVouchMethod(),
                         (request, _) -> done(admin.vouch(

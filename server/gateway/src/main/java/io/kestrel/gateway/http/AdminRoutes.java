@@ -51,6 +51,7 @@ final class AdminRoutes {
                         "peer"),
                 step("remove-voter", given -> admin.removeVoter(required(given, "id")), "id"),
                 step("transfer-leader", given -> admin.transferLeadership(given.get("id")), "id"),
+                step("confirm-clock", _ -> admin.confirmClock()),
                 Route.post("/v1/admin/vouch", (request, _, response) -> done(admin.vouch(vouch(request)), response)));
     }
 

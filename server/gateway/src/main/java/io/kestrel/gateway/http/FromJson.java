@@ -1,10 +1,12 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendExtras;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Keys;
@@ -14,6 +16,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.protocol.FromWire;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -110,16 +113,33 @@ final class FromJson {
         List<Limit> limits = List.of();
         String key = headerKey;
         boolean wantsMissed = false;
-        for (String field : in.fields("events", "condition", "limits", "key", "wantsMissed")) {
+        AppendExtras extras = AppendExtras.NONE;
+        for (String field : in.fields("events", "condition", "limits", "key", "wantsMissed", "followUp")) {
             switch (field) {
                 case "events" -> events = in.list(Limits.EVENTS_PER_APPEND, FromJson::event);
                 case "condition" -> condition = condition(in);
                 case "limits" -> limits = in.list(Limits.QUERY_ITEMS, FromJson::limit);
                 case "key" -> key = key(in, headerKey);
+                case "followUp" -> extras = extras.withFollowUp(followUp(in));
                 default -> wantsMissed = in.flag();
             }
         }
-        return new Append(events, condition, limits, key == null ? Keys.next() : key, wantsMissed, lone && key == null);
+        return new Append(
+                events, condition, limits, key == null ? Keys.next() : key, wantsMissed, lone && key == null, extras);
+    }
+
+    private static FollowUp followUp(JsonIn in) {
+        long afterMillis = 0;
+        List<Event> events = List.of();
+        Query unless = null;
+        for (String field : in.fields("afterMillis", "events", "unless")) {
+            switch (field) {
+                case "afterMillis" -> afterMillis = in.wholeNumber();
+                case "events" -> events = in.list(Limits.EVENTS_PER_APPEND, FromJson::event);
+                default -> unless = query(in);
+            }
+        }
+        return new FollowUp(Duration.ofMillis(afterMillis), events, unless);
     }
 
     private static Limit limit(JsonIn in) {

@@ -378,6 +378,13 @@ paths:
       responses:
         "200": {description: Done.}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/admin/confirm-clock:
+    post:
+      operationId: confirmClock
+      summary: Accept a large step forward of the voters' clocks
+      responses:
+        "200": {description: Done.}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/admin/vouch:
     post:
       operationId: vouch
@@ -506,6 +513,18 @@ components:
         limits: {type: array, items: {$ref: "#/components/schemas/Limit"}}
         key: {$ref: "#/components/schemas/Name"}
         wantsMissed: {type: boolean, description: Whether a conflict should carry the events that caused it.}
+        followUp: {$ref: "#/components/schemas/FollowUp"}
+    FollowUp:
+      description: >
+        Events that the store appends by itself, once the log's time is afterMillis past the append's timestamp. They
+        are dropped if an event after the append matches unless. An absent unless matches nothing.
+      type: object
+      additionalProperties: false
+      required: [afterMillis, events]
+      properties:
+        afterMillis: {type: integer, format: int64, minimum: 1}
+        events: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Event"}}
+        unless: {$ref: "#/components/schemas/Query"}
     Committed:
       type: object
       required: [first, last, duplicate]

@@ -43,6 +43,9 @@ public interface Administration {
     /** Hands leadership to {@code id}, or to the best-placed voter if it is null. */
     CompletableFuture<Void> transferLeadership(@Nullable String id);
 
+    /** The operator's word that a large step forward of the voters' clocks is right. */
+    CompletableFuture<Void> confirmClock();
+
     /**
      * Completes once the word is taken, and does not wait for the new history. If a seal, a mark or the archive shows a loss,
      * a plain vouch is refused, and says what is at stake.

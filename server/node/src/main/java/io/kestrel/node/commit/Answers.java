@@ -7,6 +7,7 @@ import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Event;
+import io.kestrel.node.followup.LoggedFollowUps;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
@@ -64,18 +65,17 @@ final class Answers {
                         executor));
     }
 
-    private void give(Round.Decided one) {
-        give(one.pending(), one.verdict().answers(), one.verdict().accepted());
-    }
-
     /** For answers that are known to be true. */
-    void give(PendingAppend pending, List<AppendResult> answers, int accepted) {
+    private void give(Round.Decided one) {
+        PendingAppend pending = one.pending();
+        List<AppendResult> answers = one.verdict().answers();
+        int accepted = one.verdict().accepted();
         if (accepted == answers.size() || (answers.size() == 1 && answers.getFirst() instanceof Declined)) {
             pending.complete(answers);
         } else if (answers.stream().noneMatch(Answers::isDuplicate)) {
             turns.answer(pending, answers);
         } else {
-            pool.submit(pending.caller, () -> compareDuplicates(pending.group, answers))
+            pool.submit(pending.caller, () -> compareDuplicates(pending.group, answers, one.epoch()))
                     .whenComplete((compared, failure) -> {
                         if (failure == null) turns.answer(pending, compared);
                         else pending.giveUp(failures.explain(failure));
@@ -84,16 +84,18 @@ final class Answers {
     }
 
     /** A known key is a resend only if the events are the same. The log itself says, so no hash has to be trusted. */
-    private List<AppendResult> compareDuplicates(FlatGroup group, List<AppendResult> answers) {
+    private List<AppendResult> compareDuplicates(FlatGroup group, List<AppendResult> answers, Epoch epoch) {
+        var followUps = new LoggedFollowUps(applied, epoch.followUps);
         List<AppendResult> compared = new ArrayList<>(answers);
         for (int member = 0; member < answers.size(); member++) {
             if (answers.get(member) instanceof Committed earlier
                     && earlier.duplicate()
                     && !group.isAbandon(member)
-                    && !holds(earlier, group, member)) {
+                    && !(holds(earlier, group, member)
+                            && followUps.isSameAt(earlier.last().value(), group, member))) {
                 String message =
-                        "has already committed the events at positions %s to %s, and they stand. This request has other events,"
-                                + " and appended nothing. If it is a retry, read those positions: sending it with another key would append twice.";
+                        "has already committed the events at positions %s to %s, and they stand. This request has other events"
+                                + " or another follow-up, and appended nothing. If it is a retry, read those positions: sending it with another key would append twice.";
                 compared.set(
                         member,
                         new Invalid(

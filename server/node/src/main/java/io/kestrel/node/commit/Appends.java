@@ -15,6 +15,8 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.followup.FollowUpStep;
+import io.kestrel.node.followup.FollowUpTimer;
 import io.kestrel.node.previous.SingleCalls;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts appends, and joins the steps of the commit path. See the package's description for their order. */
 public final class Appends implements AutoCloseable {
@@ -45,6 +48,7 @@ public final class Appends implements AutoCloseable {
 
     private final Uplink uplink;
     private final SpotChecks spotChecks;
+    private final FollowUpTimer followUps;
     private final Consumer<PendingAppend> asFront;
     private final Consumer<PendingAppend> asLeader;
 
@@ -92,6 +96,8 @@ public final class Appends implements AutoCloseable {
 
         this.spotChecks = new SpotChecks(
                 consensus, network, commitLoop.epochs()::current, state.indexed(), workers.resolves(), auditIndex);
+        this.followUps = new FollowUpTimer(state, this::followUpStep, clock::millis, commitLoop::signal, workers);
+
         var callers = new RemoteCallers(network, memory, workers.deadlines());
         var receipts = new Receipts(network, workers.deadlines(), workers.verdicts());
         var intake = new Intake(network, callers, receipts, spotChecks, workers);
@@ -137,6 +143,7 @@ public final class Appends implements AutoCloseable {
 
     public void onLeaderStart(long term) {
         commitLoop.epochs().onLeaderStart(term);
+        followUps.wake();
     }
 
     public void onLeaderStop() {
@@ -160,6 +167,10 @@ public final class Appends implements AutoCloseable {
     /** What this node, as the leader, has made of the other voters' findings. */
     public Map<String, Object> frontDetails() {
         return spotChecks.details();
+    }
+
+    public Map<String, Object> followUpDetails() {
+        return followUps.details();
     }
 
     public List<String> warnings() {
@@ -207,6 +218,14 @@ public final class Appends implements AutoCloseable {
         pending.giveUp(Unavailable.noLeader());
     }
 
+    /** A cluster that was founded on a backup or an import may have follow-ups before it has agreed on their format. */
+    private @Nullable FollowUpStep followUpStep() {
+        return writableFormat.getAsInt() >= EntryFormat.APPEND_EXTRAS
+                        && commitLoop.epochs().current() instanceof Epoch epoch
+                ? epoch.followUps
+                : null;
+    }
+
     private boolean tryToCatchUp(PendingAppend pending) {
         return resolver.tryToCatchUp(pending);
     }
@@ -217,6 +236,7 @@ public final class Appends implements AutoCloseable {
 
     @Override
     public void close() {
+        followUps.close();
         uplink.close();
         commitLoop.close();
         turns.close();

@@ -5,33 +5,49 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.model.Member;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Loop;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The time that a leader stamps events with. Timestamps never decrease, so one wrong clock would spoil them for long after it
  * was corrected. Every voter therefore keeps reading the others' clocks, and {@link ClockReadings} lets them outvote its own.
+ * Each is a {@link SteadyClock}, for the case that they all step forward together.
  */
 public final class ClusterClock implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
+
     /** Also the most by which a reading can be late. */
     private static final Duration ASK_LIMIT = Duration.ofMillis(500);
 
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
     private static final Duration BETWEEN_FIRST_ROUNDS = Duration.ofMillis(50);
 
-    private final InstantSource own;
+    private static final byte[] READ = {};
+    private static final byte[] ACCEPT_AND_READ = {1};
+
+    private final SteadyClock own;
+    private final AppliedLog applied;
     private final Consensus consensus;
     private final PeerNetwork network;
     private final ClockReadings readings;
     private final Loop loop;
     private volatile boolean compared;
+    private boolean hasLoggedStep;
+    private final Set<String> othersHoldingBack = ConcurrentHashMap.newKeySet();
 
     public ClusterClock(
             InstantSource own,
@@ -39,7 +55,8 @@ public final class ClusterClock implements AutoCloseable {
             Consensus consensus,
             PeerNetwork network,
             Consumer<Throwable> onFatal) {
-        this.own = own;
+        this.own = new SteadyClock(own, System::nanoTime);
+        this.applied = applied;
         this.consensus = consensus;
         this.network = network;
         readings = new ClockReadings(() -> applied.head().timestampMillis());
@@ -48,10 +65,14 @@ public final class ClusterClock implements AutoCloseable {
 
     /** Only for a voter. */
     public void start() {
-        network.serve(
-                PeerServices.CLOCK,
-                _ -> CompletableFuture.completedFuture(
-                        new Encoder().number(own.millis()).toBytes()));
+        network.serve(PeerServices.CLOCK, request -> {
+            if (Arrays.equals(request, ACCEPT_AND_READ)) own.accept();
+            SteadyClock.Reading now = own.read();
+            return CompletableFuture.completedFuture(new Encoder()
+                    .number(now.millis())
+                    .number(now.heldBackMillis())
+                    .toBytes());
+        });
         loop.start();
     }
 
@@ -61,16 +82,66 @@ public final class ClusterClock implements AutoCloseable {
     }
 
     long millis() {
-        return readings.correct(own.millis(), System.nanoTime());
+        return corrected(own.read().millis());
+    }
+
+    private long corrected(long ownMillis) {
+        return readings.correct(ownMillis, System.nanoTime());
+    }
+
+    /** How much of a step forward waits for an operator. None does on a read replica, or if the other voters have seen no step. */
+    public long heldBackMillis() {
+        boolean isShared = readings.count() == 0 || !othersHoldingBack.isEmpty();
+        return compared && isShared ? own.read().heldBackMillis() : 0;
+    }
+
+    /** The operator's word that the voters' clocks are right. A majority of them must hear it, and the others then follow. */
+    public CompletableFuture<Void> confirmStep() {
+        List<Member> voters = consensus.members();
+        var heard = new AtomicInteger();
+        return CompletableFuture.allOf(voters.stream()
+                        .map(voter -> tellToAccept(voter)
+                                .thenRun(heard::incrementAndGet)
+                                .exceptionally(_ -> null))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> {
+                    if (2 * heard.get() <= voters.size())
+                        throw new UnavailableException(
+                                "too few voters answer; confirm the clocks again once a majority runs", BETWEEN_ROUNDS);
+                });
+    }
+
+    private CompletableFuture<?> tellToAccept(Member voter) {
+        if (!voter.id().equals(network.self().id()))
+            return network.call(
+                    voter.peerAddress(), PeerNetwork.Lane.CONTROL, PeerServices.CLOCK, ACCEPT_AND_READ, ASK_LIMIT);
+        own.accept();
+        return CompletableFuture.completedFuture(null);
     }
 
     public Optional<String> warning() {
-        long ownMillis = own.millis();
-        long aheadMillis = ownMillis - readings.correct(ownMillis, System.nanoTime());
+        long heldBackMillis = heldBackMillis();
+        if (heldBackMillis > 0) return Optional.of(describeStep(heldBackMillis));
+
+        SteadyClock.Reading now = own.read();
+        long aheadMillis = now.millis() + now.heldBackMillis() - corrected(now.millis());
         if (aheadMillis == 0) return Optional.empty();
         return Optional.of(
                 "This node's clock is %d s %s the other voters'. When it leads, it stamps events with their time. Check the clocks."
                         .formatted(Math.abs(aheadMillis) / 1000, aheadMillis > 0 ? "ahead of" : "behind"));
+    }
+
+    private static String describeStep(long heldBackMillis) {
+        return ("This node's clock has stepped forward by %d s. The step is held back, so that no follow-up falls due because of it. "
+                        + "If the new time is right, run `kestrel confirm-clock`. If it is wrong, correct the clock before you restart the node.")
+                .formatted(heldBackMillis / 1000);
+    }
+
+    private void reviewStep() {
+        own.compareWith(this::corrected, applied.head().timestampMillis());
+        long heldBackMillis = heldBackMillis();
+        if (heldBackMillis > 0 && !hasLoggedStep) LOG.warn(describeStep(heldBackMillis));
+        hasLoggedStep = heldBackMillis > 0;
     }
 
     private long round() {
@@ -79,23 +150,32 @@ public final class ClusterClock implements AutoCloseable {
         List<Member> others = consensus.members().stream()
                 .filter(voter -> !voter.id().equals(network.self().id()))
                 .toList();
-        readings.keepOnly(others.stream().map(Member::id).toList());
+        List<String> ids = others.stream().map(Member::id).toList();
+        readings.keepOnly(ids);
+        othersHoldingBack.retainAll(ids);
         CompletableFuture.allOf(
                         others.stream().map(voter -> ask(voter, others.size())).toArray(CompletableFuture<?>[]::new))
                 .join();
         if (lastChance || others.isEmpty()) compared = true;
+        if (compared) reviewStep();
         return (compared ? BETWEEN_ROUNDS : BETWEEN_FIRST_ROUNDS).toNanos();
     }
 
     private CompletableFuture<Void> ask(Member voter, int others) {
         if (voter.peerAddress().isEmpty()) return CompletableFuture.completedFuture(null);
         long askedNanos = System.nanoTime();
-        return network.call(voter.peerAddress(), PeerNetwork.Lane.CONTROL, PeerServices.CLOCK, new byte[0], ASK_LIMIT)
+        return network.call(voter.peerAddress(), PeerNetwork.Lane.CONTROL, PeerServices.CLOCK, READ, ASK_LIMIT)
                 .thenAccept(reply -> {
                     long nowNanos = System.nanoTime();
                     // After a pause of this process, an answer may come before its call is timed out.
                     if (nowNanos - askedNanos > ASK_LIMIT.toNanos()) return;
-                    readings.add(voter.id(), new Decoder(reply).number(), nowNanos);
+                    var in = new Decoder(reply);
+                    long millis = in.number();
+                    boolean holdsBack = in.hasMore() && in.number() > 0;
+                    if (holdsBack && !compared) own.holdBackTo(millis);
+                    if (holdsBack) othersHoldingBack.add(voter.id());
+                    else othersHoldingBack.remove(voter.id());
+                    readings.add(voter.id(), millis, nowNanos);
                     if (2 * readings.count() >= others) compared = true;
                 })
                 .exceptionally(_ -> null);

@@ -9,6 +9,7 @@ import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Limits;
@@ -172,6 +173,11 @@ final class CommitLoop implements AutoCloseable {
         loop.signal();
     }
 
+    /** A round is wanted although no append has come. */
+    void signal() {
+        loop.signal();
+    }
+
     Batch batchOf(byte[] payload) {
         return proposer.batchOf(payload);
     }
@@ -183,9 +189,9 @@ final class CommitLoop implements AutoCloseable {
 
     private long turn() {
         while (inbox.peek() instanceof PendingAppend oldest && oldest.isAnswered()) take();
-        if (inbox.isEmpty()) return Loop.UNTIL_SIGNALLED;
-
         Epoch epoch = epochs.current();
+        if (inbox.isEmpty() && (epoch == null || !epoch.followUps.hasWork(epoch.tip))) return Loop.UNTIL_SIGNALLED;
+
         if (epoch == null) return epochs.takesAppends() ? STALLED_NANOS : refuseOldest();
         if (!clock.hasBeenCompared()) return STALLED_NANOS;
 
@@ -201,13 +207,13 @@ final class CommitLoop implements AutoCloseable {
         if (epoch.inFlight.size() >= tuning.batchesInFlight()) return STALLED_NANOS;
         pipelineFull = false;
 
-        sequence(epoch, sequencer);
+        sequence(epoch, sequencer, view);
         rounds.incrementAndGet();
         sequencingHugeAppend = false;
         return Loop.AGAIN;
     }
 
-    private void sequence(Epoch epoch, Sequencer sequencer) {
+    private void sequence(Epoch epoch, Sequencer sequencer, IndexView view) {
         long tipBefore = sequencer.tip();
         draftMillis = NOT_FIXED;
         List<Round.Decided> provisional = new ArrayList<>();
@@ -227,10 +233,12 @@ final class CommitLoop implements AutoCloseable {
             }
             Verdict verdict = judge(epoch, sequencer, pending);
             if (verdict == null) continue;
-            write(pending, verdict, sequencer);
+            write(pending, verdict, epoch, sequencer);
             (verdict.restsOn() <= epoch.inFlight.committedThrough() ? certain : provisional)
                     .add(new Round.Decided(pending, verdict, epoch));
         }
+        if (epoch.followUps.takesPartInRound(epoch.tip))
+            epoch.followUps.endRound(epoch.tip, draftMillis(epoch), sequencer, view, draft);
         sequencerRules = sequencer.rules();
         // A batch costs the same hand-overs and syncs whatever its size, so under load the next one gathers.
         dueNanos = System.nanoTime()
@@ -239,7 +247,7 @@ final class CommitLoop implements AutoCloseable {
         // A batch of their own round proves as much as a confirmation, and keeps a bundle's verdicts together.
         if (!draft.isEmpty()) provisional.addAll(certain);
         else if (!certain.isEmpty()) answers.giveIfEpochLasts(certain);
-        if (!provisional.isEmpty()) propose(epoch, sequencer, provisional);
+        if (!provisional.isEmpty() || !draft.isEmpty()) propose(epoch, sequencer, provisional);
     }
 
     private @Nullable Verdict judge(Epoch epoch, Sequencer sequencer, PendingAppend pending) {
@@ -252,6 +260,8 @@ final class CommitLoop implements AutoCloseable {
         } else if (!sequencer.canAdmit(pending.findings())) {
             sequencerRules = sequencer.rules();
             resolveAgain.accept(pending);
+        } else if (pending.group.hasExtras() && !maySchedule(epoch)) {
+            pending.giveUp(Unavailable.notReady());
         } else if (pending.letGo()) {
             if (pending.group.hasExtras()) sequencer.stampWith(draftMillis(epoch));
             return isOneRuleTooMany(sequencer, pending) ? TOO_MANY_RULES : sequencer.admit(pending.findings());
@@ -265,6 +275,15 @@ final class CommitLoop implements AutoCloseable {
         return draftMillis;
     }
 
+    /** The timer has nearly always loaded the totals by now, and it reports a failure to. */
+    private boolean maySchedule(Epoch epoch) {
+        try {
+            return epoch.followUps.load(indexed.view());
+        } catch (RuntimeException _) {
+            return false;
+        }
+    }
+
     private static boolean isOneRuleTooMany(Sequencer sequencer, PendingAppend pending) {
         return pending.ruleChange instanceof RuleChange change
                 && change.rule() != null
@@ -274,7 +293,7 @@ final class CommitLoop implements AutoCloseable {
     }
 
     /** Must follow the verdict at once, since a rule change holds for the very next append. */
-    private void write(PendingAppend pending, Verdict verdict, Sequencer sequencer) {
+    private void write(PendingAppend pending, Verdict verdict, Epoch epoch, Sequencer sequencer) {
         FlatGroup group = pending.group;
         for (int member = 0; member < verdict.accepted(); member++) {
             int key = group.key(member);
@@ -285,6 +304,12 @@ final class CommitLoop implements AutoCloseable {
                     group.eventsAt(member),
                     group.eventsLength(member),
                     group.eventCount(member));
+            if (group.followUpLength(member) > 0)
+                epoch.followUps.schedule(
+                        group,
+                        member,
+                        ((Committed) verdict.answers().get(member)).last().value(),
+                        draft);
         }
         if (!verdict.closesKey()) return;
 

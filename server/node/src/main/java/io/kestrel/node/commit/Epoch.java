@@ -4,6 +4,7 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.RuleSet;
+import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.sequencer.RuleActivity;
 import io.kestrel.sequencer.Sequencer;
@@ -27,6 +28,7 @@ final class Epoch {
 
     final long term;
     final InFlight inFlight;
+    final FollowUpStep followUps;
     ChainHead tip;
     private final Map<ChainHash, Head> heads = new ConcurrentHashMap<>();
     private final Queue<ChainHash> oldestFirst = new ArrayDeque<>();
@@ -39,6 +41,7 @@ final class Epoch {
         this.term = term;
         this.inFlight = new InFlight(applied, answers);
         this.tip = applied;
+        this.followUps = new FollowUpStep(applied);
     }
 
     /** No later than when a batch that is not the next of its own is applied, and before a confirmation can cover that batch. */

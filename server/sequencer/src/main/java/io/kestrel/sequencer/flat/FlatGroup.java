@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * group  = clause* member* placeOfMember*
- * member = key eventsAt eventsLength eventCount flags firstClause firstLimit end notAfter:2 event* clause* limit*
+ * member = key eventsAt eventsLength eventCount flags firstClause firstLimit end notAfter:2 followUp:2 event* clause* limit*
  * clause = end after:2 tolerate:2 query
  * limit  = end atMost:2 sums change taken:query returned:query
  * query  = end item*
@@ -48,7 +48,9 @@ public final class FlatGroup {
     static final int FIRST_LIMIT = 8;
     static final int END = 9;
     static final int NOT_AFTER = 10;
-    static final int MEMBER_HEAD = 12;
+    static final int FOLLOW_UP_AT = 12;
+    static final int FOLLOW_UP_LENGTH = 13;
+    static final int MEMBER_HEAD = 14;
 
     static final int WANTS_MISSED = 1;
     static final int NEVER_SENT = 2;
@@ -210,6 +212,16 @@ public final class FlatGroup {
             if (isSame(name, tag(event, number))) return amount(tag(event, number));
         }
         return NO_AMOUNT;
+    }
+
+    /** Where the member's {@code FollowUp} message begins in {@link #bytes}. Its parts are not laid out. */
+    public int followUpAt(int member) {
+        return layout[place(member) + FOLLOW_UP_AT];
+    }
+
+    /** 0 if it has none. */
+    public int followUpLength(int member) {
+        return layout[place(member) + FOLLOW_UP_LENGTH];
     }
 
     public int firstEvent(int member) {

@@ -4,6 +4,7 @@ import static io.kestrel.sequencer.flat.FlatGroup.NAME;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.kestrel.model.AppendExtras;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Limits;
 import io.kestrel.protocol.Wire;
 import java.util.Arrays;
@@ -112,6 +113,7 @@ final class FlatReader {
         if (number(Wire.Append.NEVER_SENT_FIELD_NUMBER) != 0) flags |= FlatGroup.NEVER_SENT;
 
         if (deadline(member)) flags |= FlatGroup.HAS_EXTRAS;
+        if (followUp(member)) flags |= FlatGroup.HAS_EXTRAS;
         layout[member + FlatGroup.FLAGS] = flags;
         layout[member + FlatGroup.END] = size;
         leave(outerEnd);
@@ -124,6 +126,31 @@ final class FlatReader {
         require(!isPresent || AppendExtras.isDeadline(millis));
         put(member + FlatGroup.NOT_AFTER, millis);
         return isPresent;
+    }
+
+    /** Returns whether there is one. Its parts are laid out only while they are checked. */
+    private boolean followUp(int member) {
+        layout[member + FlatGroup.FOLLOW_UP_LENGTH] = 0;
+        if (!has(Wire.Append.FOLLOW_UP_FIELD_NUMBER)) return false;
+
+        int outerEnd = enter();
+        layout[member + FlatGroup.FOLLOW_UP_AT] = at;
+        layout[member + FlatGroup.FOLLOW_UP_LENGTH] = end - at;
+        int first = size;
+        long[] amountsOfMembers = amounts;
+        amounts = NO_AMOUNTS;
+
+        while (has(Wire.FollowUp.EVENTS_FIELD_NUMBER)) event();
+        require(size > first);
+        isPlain &= size - first <= NAME * FollowUp.MOST_TAGS;
+        query(Wire.FollowUp.UNLESS_FIELD_NUMBER);
+        long afterMillis = number(Wire.FollowUp.AFTER_MILLIS_FIELD_NUMBER);
+        require(afterMillis > 0 && afterMillis <= FollowUp.LONGEST_DELAY_MILLIS);
+
+        amounts = amountsOfMembers;
+        size = first;
+        leave(outerEnd);
+        return true;
     }
 
     private void event() {

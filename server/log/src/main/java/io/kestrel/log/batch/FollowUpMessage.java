@@ -1,0 +1,59 @@
+package io.kestrel.log.batch;
+
+import io.kestrel.log.field.FieldWriter;
+
+/**
+ * A follow-up as the protobuf message {@code kestrel.v1.FollowUp}, which is how the log keeps it. Its fields are in the order
+ * of their numbers, and its events are {@linkplain EventMessage canonical}.
+ */
+public final class FollowUpMessage {
+    private static final int UNLESS = 0x12;
+    private static final int AFTER_MILLIS = 0x18;
+
+    // Of kestrel.v1.Append and kestrel.v1.Clause.
+    private static final int CONDITION = 0x12;
+    private static final int KEY = 0x1a;
+    private static final int NEVER_SENT = 0x30;
+    private static final int QUERY = 0x0a;
+    private static final int AFTER = 0x10;
+
+    private static final int MOST_FRAMING_BYTES = 32;
+
+    private FollowUpMessage() {}
+
+    public static long afterMillis(byte[] bytes, int at, int length) {
+        var in = new FieldReader(bytes, at, at + length);
+        while (in.skipIf(EventMessage.EVENT) || in.skipIf(UNLESS)) in.take(in.varint());
+        in.require(AFTER_MILLIS);
+        return in.varlong();
+    }
+
+    /**
+     * The {@code kestrel.v1.Append} that fires it. No copy of that can be under way, so a Declined need not close its key.
+     *
+     * @param position the last of the append that carries it
+     */
+    public static byte[] asAppend(byte[] bytes, int at, int length, long position, String key) {
+        var in = new FieldReader(bytes, at, at + length);
+        while (in.skipIf(EventMessage.EVENT)) in.take(in.varint());
+
+        var out = new FieldWriter(length + key.length() + MOST_FRAMING_BYTES);
+        out.raw(bytes, at, in.take(0) - at);
+        if (in.skipIf(UNLESS)) {
+            int queryBytes = in.varint();
+            writeCondition(out, bytes, in.take(queryBytes), queryBytes, position);
+        }
+        out.text(KEY, key);
+        out.varint(NEVER_SENT);
+        out.varint(1);
+        return out.toArray();
+    }
+
+    private static void writeCondition(FieldWriter out, byte[] bytes, int queryAt, int queryBytes, long after) {
+        int clause = out.beginMessage(CONDITION);
+        out.field(QUERY, bytes, queryAt, queryBytes);
+        out.varint(AFTER);
+        out.varlong(after);
+        out.endMessage(clause);
+    }
+}

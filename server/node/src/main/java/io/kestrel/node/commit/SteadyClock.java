@@ -1,0 +1,70 @@
+package io.kestrel.node.commit;
+
+import java.time.InstantSource;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * This node's clock, less any large step forward that nobody has confirmed. Such a step would make every follow-up due, and after
+ * its correction the log's time would stand still. A step shows against the monotonic clock. Thread-safe.
+ */
+final class SteadyClock {
+    /** Far more than a time service corrects on a running machine, and little beside a hold of some minutes. */
+    static final long LARGE_STEP_MILLIS = 30_000;
+
+    private static final long AGREEING_MILLIS = 1000;
+
+    /** @param heldBackMillis how much later the node's clock says it is */
+    record Reading(long millis, long heldBackMillis) {}
+
+    private final InstantSource wall;
+    private final LongSupplier nanos;
+
+    /** The wall clock less the monotonic one. A step back does not lower it at once, so that undoing that is no step forward. */
+    private long acceptedOffsetMillis;
+
+    SteadyClock(InstantSource wall, LongSupplier nanos) {
+        this.wall = wall;
+        this.nanos = nanos;
+        accept();
+    }
+
+    synchronized Reading read() {
+        // In this order, a pause between the two looks like a step back, which changes nothing.
+        long wallMillis = wall.millis();
+        long stepMillis = wallMillis - monotonicMillis() - acceptedOffsetMillis;
+        if (stepMillis > LARGE_STEP_MILLIS) return new Reading(wallMillis - stepMillis, stepMillis);
+        acceptedOffsetMillis += Math.max(0, stepMillis);
+        return new Reading(wallMillis, 0);
+    }
+
+    /** Takes the wall clock as it is. */
+    synchronized void accept() {
+        acceptedOffsetMillis = -monotonicMillis() + wall.millis();
+    }
+
+    /** For a process that has started after the step, and hears of it from a voter that holds it back. */
+    synchronized void holdBackTo(long millis) {
+        if (read().millis() - millis > LARGE_STEP_MILLIS) acceptedOffsetMillis = millis - monotonicMillis();
+    }
+
+    /**
+     * Accepts the wall clock if the voters' time agrees with it, or if the log shows that the step was a correction.
+     *
+     * @param votersTime the median of the voters' steady clocks, given this one's
+     */
+    synchronized void compareWith(LongUnaryOperator votersTime, long loggedMillis) {
+        long monotonicBefore = monotonicMillis();
+        Reading now = read();
+        long wallMillis = now.millis() + now.heldBackMillis();
+        long leastPlausible = loggedMillis - LARGE_STEP_MILLIS;
+        boolean agrees = Math.abs(wallMillis - votersTime.applyAsLong(now.millis())) <= AGREEING_MILLIS;
+        if (wallMillis >= leastPlausible && (agrees || now.millis() < leastPlausible))
+            acceptedOffsetMillis = wallMillis - monotonicBefore;
+    }
+
+    private long monotonicMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong());
+    }
+}

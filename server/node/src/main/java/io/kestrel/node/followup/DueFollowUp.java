@@ -1,0 +1,76 @@
+package io.kestrel.node.followup;
+
+import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.query.TimeLimit;
+import io.kestrel.log.batch.AppendPart;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.FollowUpMessage;
+import io.kestrel.log.batch.FollowUpTurn;
+import io.kestrel.model.FollowUp;
+import io.kestrel.node.state.IndexHistory;
+import io.kestrel.sequencer.Findings;
+import io.kestrel.sequencer.flat.FlatGroup;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A follow-up whose time has come, as the append that would fire it. One thread at a time owns it. */
+final class DueFollowUp {
+    /** Each costs a look-up, which no time limit ends. */
+    private static final int MOST_QUICK_NAMES = 256;
+
+    /** With the time at which it first fell due. */
+    final FollowUpTurn turn;
+
+    final int bytes;
+    final FlatGroup append;
+
+    /** Null if it is to let others pass, and be due again after {@link #postponedMillis}. */
+    @Nullable
+    Findings findings;
+
+    long postponedMillis = 1;
+
+    private DueFollowUp(FollowUpTurn turn, byte[] source, int at, int length) {
+        this.turn = turn;
+        this.bytes = length;
+        String key = FollowUp.keyOf(turn.dueMillis(), turn.position());
+        byte[] message = FollowUpMessage.asAppend(source, at, length, turn.position(), key);
+        this.append = FlatGroup.read(message, 0, message.length, true);
+    }
+
+    static List<DueFollowUp> allIn(DueRange range, Batch batch) {
+        List<DueFollowUp> found = new ArrayList<>(range.count());
+        // Only an import gives events times of their own, and its ranges hold one follow-up each.
+        long timestampMillis = batch.blockAt(range.last()).timestampMillis(range.last());
+        batch.forEachPart(AppendPart.FOLLOW_UP, (_, last, bytes, at, length) -> {
+            if (last < range.first() || last > range.last()) return;
+            long dueMillis = timestampMillis + FollowUpMessage.afterMillis(bytes, at, length);
+            if (dueMillis <= range.dueMillis())
+                found.add(new DueFollowUp(new FollowUpTurn(dueMillis, last), bytes, at, length));
+        });
+        if (found.size() != range.count())
+            throw new DamagedIndexException(
+                    "the follow-ups that it has at position " + range.last() + " are not the log's");
+        return found;
+    }
+
+    boolean hasManyNames() {
+        return append.fields() > MOST_QUICK_NAMES;
+    }
+
+    /** Returns false if that would take longer. The findings must then be advanced again before they are used. */
+    static boolean advanceWithin(Duration limit, Findings findings, IndexView view) {
+        try {
+            TimeLimit.until(
+                    System.nanoTime() + limit.toNanos(),
+                    () -> findings.advance(new IndexHistory(view), view.end().rules()));
+            return true;
+        } catch (OutOfTimeException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,223 @@
+package io.kestrel.node.followup;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.query.TimeLimit;
+import io.kestrel.log.batch.AppendPart;
+import io.kestrel.log.batch.BatchWriter;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord.FollowUpEnded;
+import io.kestrel.log.batch.ControlRecord.FollowUpEnded.Outcome;
+import io.kestrel.log.batch.FollowUpMessage;
+import io.kestrel.log.batch.FollowUpTurn;
+import io.kestrel.model.AppendResult;
+import io.kestrel.node.state.IndexHistory;
+import io.kestrel.sequencer.Findings;
+import io.kestrel.sequencer.Sequencer;
+import io.kestrel.sequencer.flat.FlatGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The share of follow-ups in one epoch's serial step: it notes when new ones are due, and ends those that are.
+ *
+ * <p><b>Once.</b> A follow-up's events, the record of its end and the removal of its row are in one batch, which commits only on the
+ * history that it was made for. Within the epoch, ranges end in the order of their turns, and one cursor refuses any other.
+ *
+ * <p><b>Never early.</b> A range ends only after a batch whose timestamp has reached it.
+ *
+ * <p>The public methods are for the commit loop's thread, and the others for the {@link FollowUpTimer}'s.
+ */
+public final class FollowUpStep {
+    /** In one round, unless that schedules more. A round takes a millisecond or two, so buyers hardly wait for them. */
+    private static final int FIRED_A_ROUND = 128;
+
+    private static final int BYTES_A_ROUND = 128 << 10;
+
+    private record Offer(DueRange range, List<DueFollowUp> followUps) {}
+
+    private final ChainHead start;
+    private final AtomicReference<@Nullable FollowUpTotals> totals = new AtomicReference<>();
+    private final Queue<Offer> offers = new ConcurrentLinkedQueue<>();
+    private volatile FollowUpTurn endedThrough = FollowUpTurn.BEFORE_ALL;
+    private volatile long wantedMillis;
+
+    /** This round's. Their times count from its timestamp, which is not known until it ends. */
+    private final List<DueRange> scheduled = new ArrayList<>();
+
+    private int scheduledCount;
+    private long openAfterMillis;
+    private long openFirst;
+    private long openLast;
+    private int openCount;
+    private int openBytes;
+
+    /** @param start the end of the log when the epoch began */
+    public FollowUpStep(ChainHead start) {
+        this.start = start;
+    }
+
+    /**
+     * Must have returned true before anything is scheduled or offered, so the log's totals are still those at the start. Only the
+     * first call reads the index. For any thread.
+     */
+    public boolean load(IndexView view) {
+        if (totals.get() == null && !view.end().chain().isBefore(start))
+            totals.compareAndSet(null, FollowUpTotals.in(view));
+        return isLoaded();
+    }
+
+    boolean isLoaded() {
+        return totals.get() != null;
+    }
+
+    FollowUpTotals totals() {
+        return Objects.requireNonNull(totals.get());
+    }
+
+    void offer(DueRange range, List<DueFollowUp> resolved) {
+        offers.add(new Offer(range, resolved));
+    }
+
+    boolean hasEnded(FollowUpTurn offered) {
+        return !offered.isAfter(endedThrough);
+    }
+
+    /** Asks for a batch, even of nothing, unless the log's time has reached this. */
+    void wantTime(long millis) {
+        wantedMillis = millis;
+    }
+
+    /** Whether a round is needed although no append waits. */
+    public boolean hasWork(ChainHead tip) {
+        return !offers.isEmpty() || wantedMillis > tip.timestampMillis();
+    }
+
+    /** For the append that was last added to the draft, and ends at this position. */
+    public void schedule(FlatGroup group, int member, long position, BatchWriter draft) {
+        int at = group.followUpAt(member);
+        int length = group.followUpLength(member);
+        draft.addPart(AppendPart.FOLLOW_UP, group.bytes(), at, length);
+
+        long afterMillis = FollowUpMessage.afterMillis(group.bytes(), at, length);
+        if (afterMillis != openAfterMillis || !DueRange.mayHold(openCount + 1, openBytes + length)) closeRange();
+        if (openCount++ == 0) openFirst = position;
+        openAfterMillis = afterMillis;
+        openLast = position;
+        openBytes += length;
+        scheduledCount++;
+    }
+
+    private void closeRange() {
+        if (openCount > 0) scheduled.add(new DueRange(openAfterMillis, openFirst, openLast, openCount, openBytes));
+        openCount = 0;
+        openBytes = 0;
+    }
+
+    /** Whether {@link #endRound} has anything to do. */
+    public boolean takesPartInRound(ChainHead tip) {
+        return scheduledCount > 0 || hasWork(tip);
+    }
+
+    /** After the round's appends. The draft must be sealed with this timestamp. */
+    public void endRound(ChainHead tip, long timestampMillis, Sequencer sequencer, IndexView view, BatchWriter draft) {
+        closeRange();
+        for (DueRange range : scheduled)
+            draft.add(new DueRange(
+                            timestampMillis + range.dueMillis(),
+                            range.first(),
+                            range.last(),
+                            range.count(),
+                            range.bytes())
+                    .setting());
+        FollowUpTotals sum = totals().withScheduled(scheduledCount);
+
+        long mostCommitted = sum.committed() + Math.max(FIRED_A_ROUND, scheduledCount);
+        long mostBytes = (long) draft.sizeBytes() + Math.max(BYTES_A_ROUND, draft.sizeBytes());
+        while (offers.poll() instanceof Offer(DueRange range, List<DueFollowUp> followUps)) {
+            check(range.turn().isAfter(sum.cursor()), "a follow-up would end out of turn");
+            check(
+                    range.dueMillis() <= tip.timestampMillis(),
+                    "a follow-up that is due at %d would end at %d",
+                    range.dueMillis(),
+                    tip.timestampMillis());
+            for (DueFollowUp followUp : followUps) {
+                if (followUp.findings instanceof Findings findings && reachWindow(findings, sequencer, view))
+                    sum = sum.withEnded(end(followUp, findings, sequencer, draft));
+                else
+                    // A batch of no events may get one millisecond more, and the new turn must lie beyond the log's
+                    // time.
+                    draft.add(DueRange.ofOne(
+                                    timestampMillis + 1 + followUp.postponedMillis,
+                                    followUp.turn.position(),
+                                    followUp.bytes)
+                            .setting());
+            }
+            draft.add(range.removal());
+            sum = sum.withCursor(range.turn());
+            endedThrough = sum.cursor();
+            if (sum.committed() >= mostCommitted || draft.sizeBytes() >= mostBytes || !sequencer.hasRoom()) break;
+        }
+
+        // It also fills a batch that is wanted only for its timestamp.
+        draft.add(sum.setting());
+        totals.set(sum);
+        scheduled.clear();
+        scheduledCount = 0;
+        wantedMillis = 0;
+    }
+
+    /** Advances findings that the window has outrun, or that a new rule has, if memory suffices. */
+    private static boolean reachWindow(Findings findings, Sequencer sequencer, IndexView view) {
+        try {
+            if (!findings.isDoomed() && !sequencer.canAdmit(findings))
+                TimeLimit.briefly(() -> findings.advance(new IndexHistory(view.withoutFileReads()), sequencer.rules()));
+        } catch (RuntimeException _) {
+            // Its next turn finishes the work, or meets the same failure and reports it.
+            return false;
+        }
+        // Beyond the tip lies another leader's log, and then this epoch's batches will not commit.
+        return findings.asOf() <= sequencer.tip() && (findings.isDoomed() || sequencer.canAdmit(findings));
+    }
+
+    private static Outcome end(DueFollowUp followUp, Findings findings, Sequencer sequencer, BatchWriter draft) {
+        AppendResult answer =
+                findings.isDoomed() ? null : sequencer.admit(findings).answers().getFirst();
+        Outcome outcome = Outcome.DROPPED;
+        String reason = "";
+        if (answer instanceof AppendResult.Committed committed && !committed.duplicate()) {
+            FlatGroup append = findings.group();
+            int key = append.key(0);
+            draft.add(
+                    append.bytes(),
+                    append.offset(key),
+                    append.length(key),
+                    append.eventsAt(0),
+                    append.eventsLength(0),
+                    append.eventCount(0));
+            outcome = Outcome.COMMITTED;
+        } else if (answer instanceof AppendResult.Declined declined) {
+            outcome = Outcome.DECLINED;
+            reason = describe(declined.reason());
+            draft.add(FollowUpTotals.lastDecline(
+                    "The follow-up of position " + followUp.turn.position() + ": " + reason));
+        }
+        draft.add(new FollowUpEnded(followUp.turn, outcome, reason));
+        return outcome;
+    }
+
+    private static String describe(AppendResult.Reason reason) {
+        if (reason instanceof AppendResult.BrokenRule broken)
+            return "the rule %s declined it, since %s has a balance of %d"
+                    .formatted(broken.rule(), broken.tag(), broken.balance());
+        if (reason instanceof AppendResult.MissingAmount missing)
+            return "the rule %s declined it, since it has no amount for %s".formatted(missing.rule(), missing.tag());
+        return reason.toString();
+    }
+}

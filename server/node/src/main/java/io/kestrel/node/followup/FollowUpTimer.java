@@ -1,0 +1,116 @@
+package io.kestrel.node.followup;
+
+import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.node.state.LocalState;
+import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.Workers;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** On the leader, it drives the {@link FollowUpResolver} of each epoch. On every node, it keeps the figures for the status. */
+public final class FollowUpTimer implements AutoCloseable {
+    /** So a follow-up with a shorter delay than those before it is this late at most. */
+    private static final long LONGEST_REST_MILLIS = 50;
+
+    private static final long BETWEEN_REPORTS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Each cold tag costs a read of the disk. Threads start only when there is work. */
+    private static final int RESOLVING_THREADS = 4;
+
+    private final LocalState state;
+    private final Supplier<@Nullable FollowUpStep> leading;
+    private final LongSupplier clock;
+    private final Runnable wakeCommitLoop;
+    private final Failures failures;
+    private final ExecutorService pool = newPool("follow-ups", RESOLVING_THREADS);
+    private final ExecutorService costlyThread = newPool("costly-follow-ups", 1);
+    private final Loop loop;
+
+    private @Nullable FollowUpResolver resolver;
+    private ChainHead reportedAt = ChainHead.EMPTY;
+    private long reportedNanos = System.nanoTime() - BETWEEN_REPORTS_NANOS;
+    private volatile FollowUpReport report = FollowUpReport.NONE;
+
+    /** @param leading gives the step of the current epoch, if this node has one */
+    public FollowUpTimer(
+            LocalState state,
+            Supplier<@Nullable FollowUpStep> leading,
+            LongSupplier clock,
+            Runnable wakeCommitLoop,
+            Workers workers) {
+        this.state = state;
+        this.leading = leading;
+        this.clock = clock;
+        this.wakeCommitLoop = wakeCommitLoop;
+        this.failures = workers.failures();
+        this.loop = new Loop("follow-up-timer", this::turn, workers.onFatal());
+        loop.start();
+    }
+
+    public void wake() {
+        loop.wake();
+    }
+
+    /** A moment old. It never waits for the disk. */
+    public Map<String, Object> details() {
+        return report.details(Math.max(clock.getAsLong(), state.applied().head().timestampMillis()));
+    }
+
+    private long turn() {
+        long restMillis = LONGEST_REST_MILLIS;
+        try {
+            if (state.indexed().current() instanceof IndexView view) {
+                restMillis = Math.min(restMillis, lead(view));
+                report(view);
+            }
+        } catch (RuntimeException failure) {
+            failures.explain(failure);
+        }
+        return TimeUnit.MILLISECONDS.toNanos(restMillis);
+    }
+
+    private long lead(IndexView view) {
+        FollowUpStep step = leading.get();
+        if (resolver != null && !resolver.step.equals(step)) {
+            resolver.abandon();
+            resolver = null;
+        }
+        if (step == null
+                || !step.load(view)
+                || !state.readiness().isReady()
+                || !state.log().hasRoom()) return LONGEST_REST_MILLIS;
+
+        if (resolver == null) resolver = new FollowUpResolver(step, state.applied(), pool, costlyThread);
+        long restMillis = resolver.offerNextPage(view, clock);
+        if (step.hasWork(view.end().chain())) wakeCommitLoop.run();
+        return restMillis;
+    }
+
+    private void report(IndexView view) {
+        if (view.end().chain().equals(reportedAt) || System.nanoTime() - reportedNanos < BETWEEN_REPORTS_NANOS) return;
+        reportedNanos = System.nanoTime();
+        report = FollowUpReport.of(view);
+        reportedAt = view.end().chain();
+    }
+
+    private static ExecutorService newPool(String name, int threads) {
+        return Executors.newFixedThreadPool(
+                threads,
+                Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon().factory());
+    }
+
+    /** Work under way ends when the index is closed. */
+    @Override
+    public void close() {
+        loop.close();
+        pool.shutdown();
+        costlyThread.shutdown();
+    }
+}

@@ -1,0 +1,43 @@
+package io.kestrel.node.followup;
+
+import io.kestrel.log.batch.AppendPart;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.model.FollowUp;
+import io.kestrel.node.state.AppliedLog;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.sequencer.flat.FlatGroup;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Compares the follow-ups of a resent group with those in the log. It reads a batch once for all the members that are in it. */
+public final class LoggedFollowUps {
+    private final AppliedLog applied;
+    private final boolean logHasAny;
+    private final Map<Long, Supplier<FollowUp>> ofBatch = new HashMap<>();
+    private long first = 1;
+    private long last;
+
+    public LoggedFollowUps(AppliedLog applied, FollowUpStep ofEpoch) {
+        this.applied = applied;
+        this.logHasAny = !ofEpoch.isLoaded() || ofEpoch.totals().scheduled() > 0;
+    }
+
+    /** Whether the append that ends at this position has the member's follow-up, or neither has one. */
+    public boolean isSameAt(long position, FlatGroup group, int member) {
+        if (logHasAny && (position < first || position > last)) read(applied.batchAt(position));
+        Supplier<FollowUp> logged = ofBatch.get(position);
+        int length = group.followUpLength(member);
+        if (logged == null || length == 0) return logged == null && length == 0;
+        return logged.get().sameAs(FromWire.followUp(group.bytes(), group.followUpAt(member), length));
+    }
+
+    private void read(Batch batch) {
+        first = batch.firstPosition();
+        last = batch.lastPosition();
+        ofBatch.clear();
+        batch.forEachPart(
+                AppendPart.FOLLOW_UP,
+                (_, position, bytes, at, length) -> ofBatch.put(position, () -> FromWire.followUp(bytes, at, length)));
+    }
+}
