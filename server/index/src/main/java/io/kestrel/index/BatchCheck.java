@@ -1,5 +1,6 @@
 package io.kestrel.index;
 
+import io.kestrel.index.api.AmountSum;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.api.KeyState;
@@ -10,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
@@ -24,6 +26,7 @@ final class BatchCheck implements Batch.Visitor {
 
     private final Map<String, KeyRange> keys = new LinkedHashMap<>();
     private final Map<Term, LongStream.Builder> matches = new LinkedHashMap<>();
+    private final Map<Term, AmountSum> sums = new LinkedHashMap<>();
     private String type = "";
     private long heapBytes;
 
@@ -79,6 +82,10 @@ final class BatchCheck implements Batch.Visitor {
             if (!Arrays.equals(found, positions) || view.count(query, after, through) != positions.length)
                 return "the type or a tag of position " + positions[0];
         }
+        for (var sum : sums.entrySet()) {
+            if (!view.sum(sum.getKey().tag, List.of(sum.getKey().type), after, through)
+                    .equals(sum.getValue())) return "an amount after position " + after;
+        }
         return null;
     }
 
@@ -99,6 +106,15 @@ final class BatchCheck implements Batch.Visitor {
         String tag = new String(bytes, offset, length, StandardCharsets.UTF_8);
         expect(new Term("", tag), position);
         expect(new Term(type, tag), position);
+    }
+
+    @Override
+    public void amount(long position, byte[] bytes, int offset, int length, long amount) {
+        heapBytes += BYTES_PER_ENTRY + length;
+        sums.merge(
+                new Term(type, new String(bytes, offset, length, StandardCharsets.UTF_8)),
+                AmountSum.of(amount),
+                AmountSum::plus);
     }
 
     private void expect(Term term, long position) {

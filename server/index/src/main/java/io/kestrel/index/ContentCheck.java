@@ -277,8 +277,7 @@ public final class ContentCheck {
 
     private void addPostings(long term, PostingBlock block) {
         for (int i = 0; i < block.size(); i++) {
-            if (!isOfBegunBatch(block.position(i)))
-                digest += ContentDigest.ofPosting(term, block.position(i), block.typeCode(i));
+            if (!isOfBegunBatch(block.position(i))) digest += block.digest(term, i);
         }
         looseEnds -= block.digestOfStart(term);
     }

@@ -69,6 +69,11 @@ final class HandOverSimulation implements AutoCloseable {
         return this;
     }
 
+    HandOverSimulation withAmounts() {
+        traffic.withAmounts();
+        return this;
+    }
+
     /** Some batches then take several memtables. */
     HandOverSimulation withLargeBatches() {
         largeBatches = true;

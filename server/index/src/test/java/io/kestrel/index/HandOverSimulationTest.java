@@ -66,6 +66,27 @@ class HandOverSimulationTest {
                         seed % 50 == 0 ? LONG_RUN_STEPS : 80));
     }
 
+    @ParameterizedTest(name = "-Dkestrel.seed={0}")
+    @MethodSource("fewerSeeds")
+    void withAmountsOnRocksDb(long seed, @TempDir Path folder) {
+        run(
+                "withAmountsOnRocksDb",
+                seed,
+                new HandOverSimulation(seed, new RealFiles(folder)).withAmounts(),
+                LONG_RUN_STEPS);
+    }
+
+    @Test
+    void withAmountsOnASimulatedStore() {
+        seedsUpTo(400)
+                .parallel()
+                .forEach(seed -> run(
+                        "withAmountsOnASimulatedStore",
+                        seed,
+                        new HandOverSimulation(seed, new SimulatedFiles()).withAmounts(),
+                        seed % 50 == 0 ? LONG_RUN_STEPS : 80));
+    }
+
     @Test
     void withLargeBatchesOnASimulatedStore() {
         seedsUpTo(40)

@@ -1,5 +1,6 @@
 package io.kestrel.index;
 
+import io.kestrel.index.api.AmountSum;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.log.batch.Batch;
@@ -92,6 +93,16 @@ public final class History {
 
     List<Batch> after(ChainHead head) {
         return batches.stream().filter(batch -> head.isBefore(batch.head())).toList();
+    }
+
+    AmountSum sum(String tag, List<String> types, long after, long through) {
+        return matches(Query.of(new Query.Item(types, List.of(tag))), after, through, false)
+                .mapToObj(position -> events.get((int) (position - origin.position() - 1))
+                        .amounts()
+                        .get(tag))
+                .filter(Objects::nonNull)
+                .map(AmountSum::of)
+                .reduce(AmountSum.ZERO, AmountSum::plus);
     }
 
     String typeAt(long position) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.model.Amounts;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Newest;
@@ -42,6 +43,7 @@ final class RandomTraffic {
     private final RandomGenerator random;
     private final int typeCount;
     private long keyNumber;
+    private boolean hasAmounts;
     private @Nullable ControlTraffic control;
 
     RandomTraffic(RandomGenerator random, int typeCount) {
@@ -53,6 +55,11 @@ final class RandomTraffic {
     RandomTraffic withControlRecords() {
         control = new ControlTraffic(random, this);
         return this;
+    }
+
+    /** The same for amounts and their sums. */
+    void withAmounts() {
+        hasAmounts = true;
     }
 
     Batch commitTo(History history) {
@@ -68,8 +75,14 @@ final class RandomTraffic {
     }
 
     private Event event() {
-        return Event.of(
+        Event event = Event.of(
                 type(), Stream.generate(this::tag).limit(random.nextInt(5)).toList(), Data.EMPTY);
+        for (String tag : event.tags()) {
+            if (hasAmounts && !tag.equals("show:0") && random.nextInt(4) > 0)
+                event = event.withAmount(
+                        tag, random.nextBoolean() ? random.nextInt(3) : Amounts.MOST - random.nextInt(3));
+        }
+        return event;
     }
 
     String type() {
@@ -152,6 +165,13 @@ final class RandomTraffic {
                 .findFirst()
                 .ifPresent(tag -> SummaryCheck.require(view, history, tag, after));
 
+        for (int i = 0; hasAmounts && i < 3; i++) {
+            String tag = tag();
+            List<String> types = item().types();
+            assertThat(view.sum(tag, types, after, through))
+                    .as(() -> tag + types + " in (" + after + ", " + through + "] as of " + view.head())
+                    .isEqualTo(history.sum(tag, types, after, end));
+        }
         if (control != null) control.interrogate(view, history);
         if (history.keys.isEmpty()) return;
         String key = history.keys.get(random.nextInt(history.keys.size()));

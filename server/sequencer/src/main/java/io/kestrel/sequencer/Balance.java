@@ -1,8 +1,11 @@
 package io.kestrel.sequencer;
 
+import io.kestrel.model.Amounts;
 import io.kestrel.model.AppendResult.BrokenLimit;
 import io.kestrel.model.AppendResult.BrokenRule;
+import io.kestrel.model.AppendResult.MissingAmount;
 import io.kestrel.model.AppendResult.Reason;
+import io.kestrel.model.Int128;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
@@ -13,8 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A balance that an append would change, under one of its limits or under a rule. The index and the window each give a part. */
 abstract sealed class Balance extends RunningCount {
-    /** What the append's own events add. Never zero. */
+    /** What the append's own events add, if it counts them. */
     int change;
+
+    /** Null if it counts. */
+    @Nullable
+    SummedTag summed;
+
+    private long afterAppend;
 
     private long atTip;
 
@@ -24,13 +33,50 @@ abstract sealed class Balance extends RunningCount {
 
     @Override
     void add(History history, long after) {
-        value += in(history, after);
+        if (summed == null) {
+            value += in(history, after);
+            return;
+        }
+        Int128 sum = new Int128(high, value).plus(summed.in(history, after));
+        high = sum.high();
+        value = sum.low();
+    }
+
+    /** No position decides a balance. */
+    @Override
+    final long second() {
+        return high;
+    }
+
+    @Override
+    final void adopt(long position, long itsValue, long itsSecond) {
+        super.adopt(position, itsValue, 0);
+        high = itsSecond;
+    }
+
+    /** As in a swap. What an append leaves as it was passes, and needs no look-up. */
+    final boolean isLeftAsItWas() {
+        return summed == null ? change == 0 : summed.change.signum() == 0 && !summed.lacksAnAmount;
     }
 
     /** Adds what the window holds beyond the index, which makes it the balance of every event that will precede the append. */
     final boolean allowsAtTip(Window window) {
+        if (summed != null) return allowsSum(summed, window);
         atTip = value + (mayHaveMoved(window) ? in(window, through()) : 0);
+        afterAppend = atTip + change;
         return Limit.allows(atTip, change, atMost());
+    }
+
+    private boolean allowsSum(SummedTag sum, Window window) {
+        Int128 before = new Int128(high, value).plus(sum.in(window, through()));
+        atTip = before.saturated();
+        afterAppend = before.plus(sum.change).saturated();
+        return !sum.lacksAnAmount && (sum.change.signum() > 0 ? afterAppend <= atMost() : afterAppend >= 0);
+    }
+
+    /** With the append's own events. Like {@link #atTip}, it is the nearest long. */
+    final long afterAppend() {
+        return afterAppend;
     }
 
     final long atTip() {
@@ -46,7 +92,7 @@ abstract sealed class Balance extends RunningCount {
     abstract Reason broken(long balance);
 
     static final class OfRule extends Balance {
-        private record Question(String tag, List<String> taken, List<String> returned) {}
+        private record Question(String tag, List<String> taken, List<String> returned, boolean sums) {}
 
         final Rule rule;
         final String tag;
@@ -60,11 +106,13 @@ abstract sealed class Balance extends RunningCount {
             this.rule = rule;
             this.tag = tag;
             this.tagHash = tagHash;
+            if (rule.sum())
+                summed = new SummedTag(tag, rule.taken(), rule.returned().isEmpty() ? null : rule.returned());
         }
 
         @Override
         Object question() {
-            return new Question(tag, rule.taken(), rule.returned());
+            return new Question(tag, rule.taken(), rule.returned(), rule.sum());
         }
 
         /** The types are the rule's own. */
@@ -90,6 +138,7 @@ abstract sealed class Balance extends RunningCount {
 
         @Override
         Reason broken(long balance) {
+            if (summed != null && summed.lacksAnAmount) return new MissingAmount(rule.name(), tag);
             return new BrokenRule(rule.name(), tag, balance, rule.atMost());
         }
     }
@@ -100,11 +149,26 @@ abstract sealed class Balance extends RunningCount {
         private final int place;
         private @Nullable Limit decoded;
 
-        OfLimit(FlatGroup group, int number, int place) {
+        OfLimit(FlatGroup group, int member, int number, int place) {
             this.group = group;
             this.number = number;
             this.place = place;
             this.change = group.change(place);
+            if (group.sums(place)) summed = summedTag(member);
+        }
+
+        private SummedTag summedTag(int member) {
+            int tag = group.tag(group.firstItem(group.taken(place)), 0);
+            int returned = group.returned(place);
+            var sum = new SummedTag(
+                    group.text(tag),
+                    Amounts.typesOf(limit().taken()),
+                    group.hasItems(returned) ? Amounts.typesOf(limit().returned()) : null);
+            for (int event = group.firstEvent(member); event < group.endOfEvents(member); event = group.next(event)) {
+                if (group.anyItemMatches(group.taken(place), event)) sum.addOwn(1, group.amount(event, tag));
+                if (group.anyItemMatches(returned, event)) sum.addOwn(-1, group.amount(event, tag));
+            }
+            return sum;
         }
 
         Limit limit() {
@@ -114,8 +178,10 @@ abstract sealed class Balance extends RunningCount {
 
         @Override
         void add(History history, long after) {
-            long summarized = after == 0 ? history.balanceBySummary(group, place) : History.UNSUMMARIZED;
-            value += summarized == History.UNSUMMARIZED ? in(history, after) : summarized;
+            long summarized =
+                    after == 0 && summed == null ? history.balanceBySummary(group, place) : History.UNSUMMARIZED;
+            if (summarized == History.UNSUMMARIZED) super.add(history, after);
+            else value += summarized;
         }
 
         @Override

@@ -26,7 +26,8 @@ final class Balances {
         for (int number = 0, at = group.firstLimit(member);
                 at < group.endOfLimits(member);
                 number++, at = group.end(at)) {
-            if (group.change(at) != 0) all.add(new Balance.OfLimit(group, number, at));
+            var balance = new Balance.OfLimit(group, member, number, at);
+            if (!balance.isLeftAsItWas()) all.add(balance);
         }
         ofLimits = all.size();
         derive(rules);
@@ -70,13 +71,15 @@ final class Balances {
                 List<Rule> covering = rules.covering(tag);
                 for (int r = 0; r < covering.size(); r++) {
                     int change = covering.get(r).change(type);
-                    if (change != 0) balanceOf(covering.get(r), tag, group.hash(group.tag(event, t))).change += change;
+                    if (change == 0) continue;
+                    Balance balance = balanceOf(covering.get(r), tag, group.hash(group.tag(event, t)));
+                    if (balance.summed == null) balance.change += change;
+                    else balance.summed.addOwn(change, group.amount(group.tag(event, t)));
                 }
             }
         }
         byTag = null;
-        // As in a swap: what an append leaves as it was needs no count.
-        all.removeIf(balance -> balance.change == 0);
+        all.removeIf(Balance::isLeftAsItWas);
     }
 
     private Balance balanceOf(Rule rule, String tag, int tagHash) {

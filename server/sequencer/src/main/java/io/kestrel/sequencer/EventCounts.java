@@ -1,5 +1,6 @@
 package io.kestrel.sequencer;
 
+import io.kestrel.model.Int128;
 import io.kestrel.model.Query;
 import java.util.List;
 
@@ -9,4 +10,7 @@ public interface EventCounts {
 
     /** The events with this tag and a type in {@code taken}, less those with one in {@code returned}. */
     long balance(String tag, List<String> taken, List<String> returned, long after);
+
+    /** The amounts that events of these types, or of any if none is listed, give the tag. */
+    Int128 sum(String tag, List<String> types, long after);
 }

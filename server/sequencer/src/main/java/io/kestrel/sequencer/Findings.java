@@ -21,7 +21,7 @@ public final class Findings {
     /** With more, deriving the balances again after a change of the rules would hold up the serial step. */
     private static final int MOST_TAGS_DERIVED_SERIALLY = 256;
 
-    /** A value, and the position that decided it. */
+    /** A value, and the position that decided it or the upper half of a sum. */
     private static final int COUNT_BYTES = 2 * Long.BYTES;
 
     private final FlatGroup group;
@@ -112,7 +112,8 @@ public final class Findings {
     public byte[] countsToBytes() {
         List<RunningCount> counts = isDoomed() ? tallies() : counts();
         ByteBuffer out = ByteBuffer.allocate(COUNT_BYTES * counts.size());
-        for (int i = 0; i < counts.size(); i++) out.putLong(counts.get(i).value).putLong(counts.get(i).decidedAt);
+        for (int i = 0; i < counts.size(); i++)
+            out.putLong(counts.get(i).value).putLong(counts.get(i).second());
         return out.array();
     }
 

@@ -163,8 +163,7 @@ public final class Sequencer {
             return balance.broken(balance.atTip());
         }
         for (int i = 0; i < balances.size(); i++) {
-            if (balances.get(i) instanceof Balance.OfRule passed)
-                activity.record(passed, passed.atTip() + passed.change, false);
+            if (balances.get(i) instanceof Balance.OfRule passed) activity.record(passed, passed.afterAppend(), false);
         }
         return null;
     }

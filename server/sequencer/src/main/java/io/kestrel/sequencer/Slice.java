@@ -3,7 +3,9 @@ package io.kestrel.sequencer;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.Int128;
 import io.kestrel.model.Position;
+import io.kestrel.model.PrefixSums;
 import io.kestrel.sequencer.flat.FlatGroup;
 import io.kestrel.sequencer.flat.NameHash;
 import java.util.Arrays;
@@ -32,6 +34,9 @@ final class Slice {
     /** In the names of {@link WindowSize}: an answer, its reason and an entry in a map. */
     private static final int CLOSED_KEY_WEIGHT = 2;
 
+    /** The same for the first amount of a tag and type: their texts, a map and two entries. */
+    private static final int SUMS_WEIGHT = 5;
+
     private static final int BYTES_A_NAME = 64;
 
     /** A balance of up to this many events is found by looking at them. */
@@ -46,6 +51,10 @@ final class Slice {
 
     private final Postings everything = new Postings(this::typeAt);
     private final Map<String, Asked> asked = new HashMap<>();
+
+    /** By tag, and then by type. */
+    private final Map<String, Map<String, PrefixSums>> amounts = new HashMap<>();
+
     private int[] typeEntries = new int[16];
     private final BitSet appendStarts = new BitSet();
     private int events;
@@ -90,12 +99,31 @@ final class Slice {
             for (int number = 0; number < group.tags(event); number++) {
                 int tag = group.tag(event, number);
                 chains.link(copy(group, tag), group.hash(tag), events - 1);
+                if (group.amount(tag) != FlatGroup.NO_AMOUNT)
+                    addAmount(group.text(tag), typeAt(events - 1), group.amount(tag));
             }
         }
 
         int key = group.key(member);
         chains.link(copy(group, key), group.hash(key), ~(events - 1));
         return new Committed(Position.of(from), Position.of(last()), false);
+    }
+
+    private void addAmount(String tag, String type, long amount) {
+        Map<String, PrefixSums> byType = amounts.computeIfAbsent(tag, _ -> HashMap.newHashMap(1));
+        names += byType.containsKey(type) ? 1 : SUMS_WEIGHT + weightOf(tag.length() + type.length());
+        byType.computeIfAbsent(type, _ -> new PrefixSums()).add(last(), amount);
+    }
+
+    /** See {@link EventCounts#sum}. */
+    Int128 sum(String tag, List<String> types, long after) {
+        Map<String, PrefixSums> byType = amounts.get(tag);
+        Int128 sum = Int128.ZERO;
+        if (byType == null) return sum;
+        for (String type : types.isEmpty() ? byType.keySet() : types) {
+            if (byType.get(type) instanceof PrefixSums ofType) sum = sum.plus(ofType.sum(after, last()));
+        }
+        return sum;
     }
 
     private int copy(FlatGroup group, int name) {

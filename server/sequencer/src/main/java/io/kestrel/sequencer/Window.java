@@ -3,6 +3,7 @@ package io.kestrel.sequencer;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.Int128;
 import io.kestrel.model.Query;
 import io.kestrel.sequencer.flat.FlatGroup;
 import io.kestrel.sequencer.flat.NameHash;
@@ -128,6 +129,14 @@ final class Window implements EventCounts {
             if (slices.get(i).mayHaveTag(hash, after)) balance += slices.get(i).balance(tag, taken, returned, after);
         }
         return balance;
+    }
+
+    @Override
+    public Int128 sum(String tag, List<String> types, long after) {
+        Int128 sum = Int128.ZERO;
+        for (int i = slices.size() - 1; i >= 0 && slices.get(i).last() > after; i--)
+            sum = sum.plus(slices.get(i).sum(tag, types, after));
+        return sum;
     }
 
     /** False only if no event after {@code after} matches. That is the usual case, and it takes only hashes to tell. */

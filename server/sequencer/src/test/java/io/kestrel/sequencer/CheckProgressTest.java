@@ -15,6 +15,7 @@ import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
+import io.kestrel.model.Int128;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -228,6 +229,11 @@ class CheckProgressTest {
         @Override
         public History through(long position) {
             return new Hurried(history.through(position), positionsLeft, costOfAsking);
+        }
+
+        @Override
+        public Int128 sum(String tag, List<String> types, long after) {
+            return walking(after).sum(tag, types, after);
         }
 
         @Override

@@ -5,6 +5,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Event;
+import io.kestrel.model.Int128;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
@@ -79,6 +80,14 @@ public final class PlainLog {
                         .mapToObj(position -> event(position).type())
                         .mapToLong(type -> (taken.contains(type) ? 1 : 0) - (returned.contains(type) ? 1 : 0))
                         .sum();
+            }
+
+            @Override
+            public Int128 sum(String tag, List<String> types, long after) {
+                return matches(Query.of(new Query.Item(types, List.of(tag))), after, head)
+                        .mapToObj(
+                                position -> Int128.of(event(position).amounts().getOrDefault(tag, 0L)))
+                        .reduce(Int128.ZERO, Int128::plus);
             }
 
             @Override

@@ -1,6 +1,7 @@
 package io.kestrel.sequencer;
 
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Int128;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,11 @@ final class RecordingIndex implements History {
     @Override
     public long balance(String tag, List<String> taken, List<String> returned, long after) {
         return ask("balance of " + tag + " after " + after).balance(tag, taken, returned, after);
+    }
+
+    @Override
+    public Int128 sum(String tag, List<String> types, long after) {
+        return ask("sum of " + tag + " after " + after).sum(tag, types, after);
     }
 
     @Override

@@ -36,6 +36,9 @@ public interface IndexView {
     /** The events after {@code after} with this tag and a type in {@code taken}, less those with one in {@code returned}. It walks none of them. */
     long balance(String tag, List<String> taken, List<String> returned, long after);
 
+    /** The amounts that the range's events of these types, or of any if none is listed, give the tag. It costs what a count does. */
+    AmountSum sum(String tag, List<String> types, long after, long through);
+
     /** Fills {@code into} with the whole history of the tag with this name in UTF-8, as of exactly {@link #head()}. */
     TagSummary.Outcome summarize(byte[] tag, int offset, int length, TagSummary into);
 

@@ -52,6 +52,11 @@ public final class ContentDigest {
         return join(term, (position << TypeCodes.BITS) | typeCode);
     }
 
+    /** What a posting's amount adds to {@link #ofPosting}: nothing if it has none. */
+    public static long ofAmount(long term, long position, long amount) {
+        return amount == PostingRun.NO_AMOUNT ? 0 : join(join(~term, position), amount);
+    }
+
     public static long ofKey(long key, long firstPosition, long lastPosition) {
         return join(join(key, firstPosition), lastPosition);
     }

@@ -1,6 +1,5 @@
 package io.kestrel.index.encoding;
 
-import io.kestrel.index.api.DamagedIndexException;
 import java.util.Arrays;
 
 /** For each type code among some postings of one tag: how many there are, and the last one's position. It is reused, by one thread. */
@@ -9,18 +8,20 @@ public final class TypeCounts {
 
     private static final int FLAG_BITS = 2;
     private static final int HAS_SECOND = 1;
-    /** Kept free for a sum of 128 bits. A row without it will have a sum of zero, so stored rows stay right. */
+
     private static final int HAS_SUM = 2;
 
     private int[] codes = new int[USUAL_TYPES];
     private long[] counts = new long[USUAL_TYPES];
     private long[] lasts = new long[USUAL_TYPES];
     private int size;
+    private TypeSums sums = TypeSums.NONE;
     // The two last postings. Each is a position above a type code, or 0.
     private long newest;
     private long second;
 
     public void clear() {
+        sums = TypeSums.NONE;
         size = 0;
         newest = 0;
         second = 0;
@@ -41,6 +42,15 @@ public final class TypeCounts {
 
     public long last(int row) {
         return lasts[row];
+    }
+
+    public TypeSums sums() {
+        return sums;
+    }
+
+    /** Takes in the amounts of postings that it has counted. */
+    public void add(TypeSums more) {
+        sums = sums.plus(more);
     }
 
     /** The last position of any type, or 0. */
@@ -87,12 +97,14 @@ public final class TypeCounts {
 
     public void add(TypeCounts other) {
         for (int row = 0; row < other.size; row++) add(other.codes[row], other.counts[row], other.lasts[row]);
+        add(other.sums);
         if (other.second != 0) mention(other.secondCode(), other.second());
     }
 
     /** Takes in the run's postings from one index up to another. */
     public void add(PostingRun run, int from, int to) {
         for (int i = from; i < to; i++) add(run.typeCode(i), 1, run.position(i));
+        sums = sums.plus(run, from, to);
     }
 
     /**
@@ -106,10 +118,11 @@ public final class TypeCounts {
             // Of another type, it would be that type's last.
             boolean hasSecond = second != 0 && codes[row] == newestCode() && codes[row] == secondCode();
             long step = lasts[row] - (row == 0 ? 0 : lasts[row - 1]);
-            out.add((codes[row] << FLAG_BITS) | (hasSecond ? HAS_SECOND : 0))
+            out.add((codes[row] << FLAG_BITS) | (hasSecond ? HAS_SECOND : 0) | (sums.has(codes[row]) ? HAS_SUM : 0))
                     .add(counts[row])
                     .add(row == 0 ? step : (step << 1) ^ (step >> 63));
             if (hasSecond) out.add(newest() - second());
+            if (sums.has(codes[row])) sums.write(codes[row], out);
         }
     }
 
@@ -117,17 +130,18 @@ public final class TypeCounts {
     public void addFrom(Varints.Reader in) {
         for (long last = 0; in.hasNext(); ) {
             int head = (int) in.next();
-            if ((head & HAS_SUM) != 0) throw new DamagedIndexException("a tag's summary has a sum of amounts");
             long count = in.next();
             long step = in.next();
             last += last == 0 ? step : (step >>> 1) ^ -(step & 1);
             add(head >>> FLAG_BITS, count, last);
             if ((head & HAS_SECOND) != 0) mention(head >>> FLAG_BITS, last - in.next());
+            if ((head & HAS_SUM) != 0) sums = sums.plus(head >>> FLAG_BITS, in);
         }
     }
 
     public boolean sameAs(TypeCounts other) {
         return second == other.second
+                && sums.sameAs(other.sums)
                 && Arrays.equals(codes, 0, size, other.codes, 0, other.size)
                 && Arrays.equals(counts, 0, size, other.counts, 0, size)
                 && Arrays.equals(lasts, 0, size, other.lasts, 0, size);

@@ -16,16 +16,7 @@ public final class ValueReader {
 
     /** What a value of postings with no header adds to the {@link ContentDigest}. */
     public long digestOfAddition(ReusedBytes term) {
-        long name = ContentDigest.ofBytes(term.array(), 0, term.length());
-        long sum = 0;
-        long position = 0;
-        for (in.over(bytes); in.hasNext(); ) {
-            position = PostingBlock.nextPosition(in, position);
-            // As a reader would unpack it, also if the code is too large.
-            long posting = (position << TypeCodes.BITS) | in.next();
-            sum += ContentDigest.ofPosting(name, posting >>> TypeCodes.BITS, (int) posting & TypeCodes.MAX);
-        }
-        return sum;
+        return PostingBlock.digestOfAddition(ContentDigest.ofBytes(term.array(), 0, term.length()), in.over(bytes));
     }
 
     /** For the value of a key. */

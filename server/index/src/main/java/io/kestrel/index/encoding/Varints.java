@@ -88,6 +88,10 @@ public final class Varints {
             return hasNext() && bytes[at] == 0;
         }
 
+        int bytesLeft() {
+            return end - at;
+        }
+
         public int position() {
             return at;
         }

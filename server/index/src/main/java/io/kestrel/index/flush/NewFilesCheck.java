@@ -124,8 +124,7 @@ final class NewFilesCheck {
     /** Every block takes away its start, and a sealed one adds its end. So the counts cancel out if they follow each other. */
     private static long ofBlock(long term, PostingBlock block) {
         long sum = -block.digestOfStart(term);
-        for (int i = 0; i < block.size(); i++)
-            sum += ContentDigest.ofPosting(term, block.position(i), block.typeCode(i));
+        for (int i = 0; i < block.size(); i++) sum += block.digest(term, i);
         return sum;
     }
 

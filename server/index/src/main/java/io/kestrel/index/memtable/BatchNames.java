@@ -91,6 +91,16 @@ public final class BatchNames implements Batch.Visitor {
         term(Name.TAG, position, text, offset, length);
     }
 
+    @Override
+    public void amount(long position, byte[] text, int offset, int length, long amount) {
+        // The tag must have its number, and the event's type its code.
+        drainTerms();
+        byte[] spelled = new byte[length + 1];
+        Name.spell(Name.TAG, text, offset, length, spelled, 0);
+        if (memtable != null) memtable.addAmount(new Name(spelled), latestCode, position, amount);
+        drained(terms, ContentDigest.ofAmount(ContentDigest.ofBytes(spelled), position, amount));
+    }
+
     private void term(byte kind, long position, byte[] text, int offset, int length) {
         if (terms.isFull()) drainTerms();
         positions[terms.size()] = position;

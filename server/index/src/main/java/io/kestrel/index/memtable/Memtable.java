@@ -14,6 +14,7 @@ import io.kestrel.index.encoding.ReusedBytes;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.encoding.TypeFilter;
+import io.kestrel.index.encoding.TypeSums;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.model.AppendResult.Declined;
 import java.lang.invoke.MethodHandles;
@@ -39,6 +40,7 @@ public final class Memtable {
     public final RowChanges rows = new RowChanges();
 
     private final PostingLists postings;
+    private final AmountLists amounts = new AmountLists();
     private final RunningCounts runningCounts = new RunningCounts();
     private final ListCounts listCounts = new ListCounts();
     /** For each key, the distances from {@link #after} to its first and last events. For a closed one, the complement of its place in {@link #closedKeys}. */
@@ -100,6 +102,11 @@ public final class Memtable {
         postings.append(terms.add(name, offset, length, hash), MemtableRun.posting(position - after, typeCode));
     }
 
+    /** For a posting that it has. */
+    void addAmount(Name tag, int typeCode, long position, long amount) {
+        amounts.add(terms.find(tag), typeCode, position, amount);
+    }
+
     void addKeys(NameGroup names, long[] firsts, long[] lasts) {
         touched = keys.guessAll(names);
         keys.addAll(names);
@@ -146,10 +153,8 @@ public final class Memtable {
         long sum = terms.errorOfOrder() + rows.digestOfArrays();
         for (int number = 0; number < terms.size(); number++) {
             long term = terms.digest(number);
-            long list = postings.list(number);
-            int[] all = postings.array(list);
-            for (int at = PostingLists.start(list), end = at + PostingLists.size(list); at < end; at++)
-                sum += ContentDigest.ofPosting(term, after + (all[at] >>> TypeCodes.BITS), all[at] & TypeCodes.MAX);
+            MemtableRun run = run(number, Long.MAX_VALUE);
+            for (int i = 0; i < run.size(); i++) sum += run.digest(term, i);
         }
         for (int number = 0; number < keys.size(); number++) sum += digestOfKey(number);
         return sum;
@@ -167,7 +172,13 @@ public final class Memtable {
     /** The postings of the term with this number, which may be absent. The caller knows where this part ends. */
     public MemtableRun run(int termNumber, long through) {
         long list = postings.list(termNumber);
-        return new MemtableRun(after, through, postings.array(list), PostingLists.start(list), PostingLists.size(list));
+        return new MemtableRun(
+                after,
+                through,
+                postings.array(list),
+                PostingLists.start(list),
+                PostingLists.size(list),
+                amounts.of(termNumber));
     }
 
     /** Loads these terms into the processor's cache, so that their misses overlap. The caller must use the result. */
@@ -189,6 +200,7 @@ public final class Memtable {
 
     /** Writes the term's postings as {@link PostingBlock#encodeAddition} would. */
     public Varints.Writer writePostings(int termNumber, Varints.Writer out) {
+        if (amounts.of(termNumber) != null) return PostingBlock.writeAddition(run(termNumber, Long.MAX_VALUE), out);
         long list = postings.list(termNumber);
         int[] all = postings.array(list);
         long previous = 0;
@@ -232,6 +244,17 @@ public final class Memtable {
                 into, number, postings.array(list), PostingLists.start(list), PostingLists.size(list), after, through);
     }
 
+    /** All of the term's postings, with their amounts. Once the memtable is immutable. */
+    public void addSummary(int number, TypeCounts into) {
+        addCounts(number, Long.MAX_VALUE, into);
+        into.add(sums(number, after, Long.MAX_VALUE));
+    }
+
+    /** The amounts in a range of the tag with this number, which may be absent. */
+    public TypeSums sums(int number, long sumAfter, long through) {
+        return amounts.sums(number, sumAfter, through);
+    }
+
     public @Nullable KeyState lookUp(byte[] key, int length, long hash) {
         if (KeyNames.time(key, 0) > newestKeyTime) return null;
         return keyState(keys.lookUp(key, 0, length, hash));
@@ -248,6 +271,7 @@ public final class Memtable {
     public long usedBytes() {
         return terms.usedBytes()
                 + postings.usedBytes(terms.size())
+                + amounts.heapBytes()
                 + keys.usedBytes()
                 + (long) keys.size() * Long.BYTES
                 + rows.heapBytes()
@@ -257,6 +281,7 @@ public final class Memtable {
     long heapBytes() {
         return terms.heapBytes()
                 + postings.heapBytes()
+                + amounts.heapBytes()
                 + keys.heapBytes()
                 + (long) keyRanges.length * Long.BYTES
                 + rows.heapBytes()

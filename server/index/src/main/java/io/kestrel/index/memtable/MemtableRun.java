@@ -2,9 +2,12 @@ package io.kestrel.index.memtable;
 
 import io.kestrel.index.encoding.PostingRun;
 import io.kestrel.index.encoding.TypeCodes;
+import org.jspecify.annotations.Nullable;
 
 /** A name's postings in one {@link Memtable}. Each is an int: the distance from {@code after}, then the type code. */
-public record MemtableRun(long after, long through, int[] pool, int start, int size) implements PostingRun {
+public record MemtableRun(
+        long after, long through, int[] pool, int start, int size, AmountLists.@Nullable OfTag amounts)
+        implements PostingRun {
     /** The most events that one memtable can hold. */
     static final int MAX_DISTANCE = (1 << (Integer.SIZE - TypeCodes.BITS)) - 1;
 
@@ -20,6 +23,16 @@ public record MemtableRun(long after, long through, int[] pool, int start, int s
     @Override
     public int typeCode(int index) {
         return pool[start + index] & TypeCodes.MAX;
+    }
+
+    @Override
+    public boolean hasAmounts() {
+        return amounts != null;
+    }
+
+    @Override
+    public long amount(int index) {
+        return amounts == null ? NO_AMOUNT : amounts.amountAt(position(index), typeCode(index));
     }
 
     /** How many of the postings from one index up to another have this type. */

@@ -1,5 +1,6 @@
 package io.kestrel.index.query;
 
+import io.kestrel.index.api.AmountSum;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
@@ -14,6 +15,7 @@ import io.kestrel.index.keys.KeyFilter;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.query.Cursor.Walk;
 import io.kestrel.index.tags.TagSummaries;
+import io.kestrel.model.Int128;
 import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
 import java.util.List;
@@ -85,9 +87,19 @@ public record LayeredView(
     @Override
     public long balance(String tag, List<String> taken, List<String> returned, long after) {
         if (after <= originPosition && typeCodes.isFull() && !(haveCodes(taken) && haveCodes(returned)))
-            return walkedBalance(new WalkedBalances.Question(tag, taken, returned));
+            return walkedBalance(new WalkedBalances.Question(tag, taken, returned, false))
+                    .events();
         try (QueryEvaluation evaluation = evaluation(after, head(), false)) {
             return evaluation == null ? 0 : evaluation.balance(tag, taken, returned);
+        }
+    }
+
+    @Override
+    public AmountSum sum(String tag, List<String> types, long after, long through) {
+        if (after <= originPosition && through >= head() && typeCodes.isFull() && !haveCodes(types))
+            return walkedBalance(new WalkedBalances.Question(tag, types, List.of(), true));
+        try (QueryEvaluation evaluation = evaluation(after, through, false)) {
+            return evaluation == null ? AmountSum.ZERO : evaluation.sum(tag, types);
         }
     }
 
@@ -98,26 +110,29 @@ public record LayeredView(
         return true;
     }
 
-    private long walkedBalance(WalkedBalances.Question question) {
+    private AmountSum walkedBalance(WalkedBalances.Question question) {
         WalkedBalances.Known known = walked.get(question);
         // A newer view may have left the answer. The index has reached that far, so the events between can be taken
         // off.
         if (known != null && known.through() >= head())
-            return known.balance() - walk(question, head(), known.through());
-        long balance = known == null
+            return known.balance().minus(walk(question, head(), known.through()));
+        AmountSum balance = known == null
                 ? walk(question, originPosition, head())
-                : known.balance() + walk(question, known.through(), head());
+                : known.balance().plus(walk(question, known.through(), head()));
         if (known != null || count(Query.tagged(question.tag()), 0, head()) >= WalkedBalances.LEAST_EVENTS)
             walked.put(question, new WalkedBalances.Known(head(), balance));
         return balance;
     }
 
-    private long walk(WalkedBalances.Question question, long after, long through) {
+    private AmountSum walk(WalkedBalances.Question question, long after, long through) {
         memory.requireUsable();
-        if (after == through) return 0;
+        if (after == through) return AmountSum.ZERO;
         try (var evaluation =
                 new QueryEvaluation(memory.layers(), files, summaries, typeCodes, new Walk(after, through, false))) {
-            return evaluation.balance(question.tag(), question.taken(), question.returned());
+            return question.sums()
+                    ? evaluation.sum(question.tag(), question.taken())
+                    : new AmountSum(
+                            evaluation.balance(question.tag(), question.taken(), question.returned()), Int128.ZERO);
         }
     }
 

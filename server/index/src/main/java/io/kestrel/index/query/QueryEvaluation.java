@@ -1,5 +1,6 @@
 package io.kestrel.index.query;
 
+import io.kestrel.index.api.AmountSum;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.TypeFilter;
@@ -62,6 +63,16 @@ final class QueryEvaluation implements AutoCloseable {
             return history(Name.tag(tag)).balance(plus, minus, walk.after(), walk.through());
         long back = returned.isEmpty() ? 0 : count(new Query.Item(returned, List.of(tag)));
         return count(new Query.Item(taken, List.of(tag))) - back;
+    }
+
+    AmountSum sum(String tag, List<String> types) {
+        TermHistory history = history(Name.tag(tag));
+        if (filterFor(types) instanceof TypeFilter coded) return history.sum(coded, walk.after(), walk.through());
+        Cursor cursor = cursor(new Query.Item(types, List.of(tag)));
+        AmountSum sum = AmountSum.ZERO;
+        for (long step = cursor.seek(walk.firstStep()); step != Cursor.END; step = cursor.seek(step + 1))
+            sum = sum.plus(history.sum(TypeFilter.ANY, step - 1, step));
+        return sum;
     }
 
     long[] find(Query query, int limit) {

@@ -1,5 +1,6 @@
 package io.kestrel.index.query;
 
+import io.kestrel.index.api.AmountSum;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.PostingBlock;
@@ -71,6 +72,39 @@ final class TermHistory {
             balance += memtable.count(number, plus, split, through) - memtable.count(number, minus, split, through);
         }
         return balance;
+    }
+
+    /** Like {@link #count}, for their amounts. */
+    AmountSum sum(TypeFilter types, long after, long through) {
+        AmountSum sum = AmountSum.ZERO;
+        long split = after;
+        if (after < layers.memoryStart()) {
+            sum = summarizedSum(types, after, through);
+            split = Math.max(after, summarizedThrough);
+        }
+        if (sum == null) {
+            split = Math.min(through, tail().completeThrough());
+            sum = sumInFiles(split, types).minus(sumInFiles(after, types));
+        }
+        if (split >= through) return sum;
+        for (Memtable memtable :
+                layers.memtables().subList(layers.memtableAt(split + 1), layers.memtableAt(through) + 1))
+            sum = sum.plus(
+                    memtable.sums(memtable.terms.find(term), split, through).of(types));
+        return sum;
+    }
+
+    /** The files' share, if the range has all of their postings of these types, or none. */
+    private @Nullable AmountSum summarizedSum(TypeFilter types, long after, long through) {
+        long inRange = summarizedBalance(types, TypeFilter.NONE, after, through);
+        if (inRange == 0) return AmountSum.ZERO;
+        return inRange != NOT_SHOWN && inRange == summarizedBalance(types, TypeFilter.NONE, 0, through) && probe != null
+                ? probe.found.sums().of(types)
+                : null;
+    }
+
+    private AmountSum sumInFiles(long position, TypeFilter types) {
+        return position == 0 ? AmountSum.ZERO : blockAt(position).sumThrough(position, types);
     }
 
     /** The files' share, if the summary shows it. */

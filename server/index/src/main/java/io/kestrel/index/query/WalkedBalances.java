@@ -1,5 +1,6 @@
 package io.kestrel.index.query;
 
+import io.kestrel.index.api.AmountSum;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +18,8 @@ public final class WalkedBalances {
     private static final int MOST_CHARS = 2048;
     private static final int NAME_OVERHEAD_CHARS = 48;
 
-    record Question(String tag, List<String> taken, List<String> returned) {
+    /** @param sums if not, its answer is a number of events alone */
+    record Question(String tag, List<String> taken, List<String> returned, boolean sums) {
         private long chars() {
             long chars = tag.length();
             for (String type : taken) chars += NAME_OVERHEAD_CHARS + type.length();
@@ -27,7 +29,7 @@ public final class WalkedBalances {
     }
 
     /** Over all history through a position, so it never goes out of date. */
-    record Known(long through, long balance) {}
+    record Known(long through, AmountSum balance) {}
 
     private final Map<Question, Known> answers = new ConcurrentHashMap<>();
 

@@ -45,6 +45,6 @@ final class MemtableSummaries implements Summaries {
 
     @Override
     public void addTo(TypeCounts sum) {
-        memtable.addCounts(order[index], Long.MAX_VALUE, sum);
+        memtable.addSummary(order[index], sum);
     }
 }

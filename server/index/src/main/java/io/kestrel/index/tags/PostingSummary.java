@@ -35,6 +35,7 @@ final class PostingSummary {
             }
             summary.add(tail.earlierCode(i), tail.earlierCount(i), last);
         }
+        summary.add(tail.earlierSums());
         return true;
     }
 
@@ -48,6 +49,7 @@ final class PostingSummary {
             postings = block.size();
         }
         summary.add(block, 0, postings);
+        summary.add(block.earlierSums());
         if (postings == 1 && block.after() > 0) {
             PostingBlock before = blockAt(block.after());
             summary.mention(before.typeCode(before.size() - 1), before.through());

@@ -68,7 +68,7 @@ final class SummaryCache {
             touched = sum;
             for (int i = 0; i < count; i++) {
                 if (!get(group[i]) || group[i].found.newest() > memtable.after) continue;
-                memtable.addCounts(first + i, Long.MAX_VALUE, group[i].found);
+                memtable.addSummary(first + i, group[i].found);
                 offer(group[i], frozen.through());
             }
         }

@@ -41,6 +41,9 @@ public final class Batch {
         void type(long position, byte[] bytes, int offset, int length);
 
         void tag(long position, byte[] bytes, int offset, int length);
+
+        /** Called after an event's tags, for each of them that has an amount. */
+        default void amount(long position, byte[] bytes, int offset, int length, long amount) {}
     }
 
     /** Begins with the header. */

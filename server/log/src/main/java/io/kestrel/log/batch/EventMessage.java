@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An event as the protobuf message {@code kestrel.v1.Event}, which is how the log keeps it. The <i>canonical</i> form has its
- * fields in the order of their numbers, no tag twice, and no other field twice but for the metadata.
+ * fields in the order of their numbers, no tag twice, and no other field twice but for the metadata and the amounts.
  *
  * <p>Metadata may come in any order, so equal events need not have equal bytes: compare them with {@link Event#sameAs}.
  */
@@ -31,6 +31,8 @@ public final class EventMessage {
     private static final int METADATA = 0x2a;
     private static final int NAME = 0x0a;
     private static final int VALUE = 0x12;
+    private static final int AMOUNT = 0x32;
+    private static final int NUMBER = 0x10;
     private static final int TYPICAL_FIELD_BYTES = 192;
 
     private EventMessage() {}
@@ -63,6 +65,14 @@ public final class EventMessage {
         for (String tag : event.tags()) out.text(TAG, tag);
         byte[] data = event.data().sharedArray();
         writeAfterTags(out, data, 0, data.length, event.id(), event.metadata());
+        if (!event.amounts().isEmpty())
+            new TreeMap<>(event.amounts()).forEach((tag, amount) -> {
+                int entry = out.beginMessage(AMOUNT);
+                out.text(NAME, tag);
+                out.varint(NUMBER);
+                out.varlong(amount);
+                out.endMessage(entry);
+            });
         out.endMessage(start);
     }
 
@@ -92,8 +102,13 @@ public final class EventMessage {
             metadata = new HashMap<>();
             readMetadata(bytes, in, metadata::put);
         }
+        Map<String, Long> amounts = in.hasMore() ? new HashMap<>() : Map.of();
+        while (in.lengthOf(AMOUNT) > 0) {
+            in.require(NAME);
+            amounts.put(in.text(), amountAfterItsTag(in));
+        }
         Data data = Data.wrap(Arrays.copyOfRange(bytes, dataAt, dataAt + dataBytes));
-        return new Event(type, tags, data, id.isEmpty() ? null : parseId(id), metadata);
+        return new Event(type, tags, data, id.isEmpty() ? null : parseId(id), metadata, amounts);
     }
 
     /** Gives the fields that come between {@code begin} and {@code end}. */
@@ -110,6 +125,8 @@ public final class EventMessage {
         String id = in.skipIf(ID) ? in.text() : "";
         if (!id.isEmpty()) record.id(parseId(id));
         if (in.hasMore()) readMetadata(bytes, in, record::metadata);
+        // A record has no place for amounts.
+        in.requireEnd();
     }
 
     /** @param in over one message */
@@ -120,6 +137,18 @@ public final class EventMessage {
             int tagBytes = in.varint();
             visitor.tag(position, bytes, in.take(tagBytes), tagBytes);
         }
+        in.take(in.lengthOf(DATA));
+        in.take(in.lengthOf(ID));
+        while (in.skipIf(METADATA)) in.take(in.varint());
+        while (in.lengthOf(AMOUNT) > 0) {
+            int tagBytes = in.lengthOf(NAME);
+            visitor.amount(position, bytes, in.take(tagBytes), tagBytes, amountAfterItsTag(in));
+        }
+    }
+
+    /** Some encoders leave a zero out. */
+    private static long amountAfterItsTag(FieldReader in) {
+        return in.skipIf(NUMBER) ? in.varlong() : 0;
     }
 
     private static UUID parseId(String text) {

@@ -7,6 +7,7 @@ import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.api.TagSummary;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.Int128;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.sequencer.History;
@@ -42,6 +43,11 @@ public record IndexHistory(IndexView view, long head) implements History {
     public long balance(String tag, List<String> taken, List<String> returned, long after) {
         if (head == view.head()) return view.balance(tag, taken, returned, after);
         return count(tag, taken, after) - count(tag, returned, after);
+    }
+
+    @Override
+    public Int128 sum(String tag, List<String> types, long after) {
+        return view.sum(tag, types, after, head).total();
     }
 
     private long count(String tag, List<String> types, long after) {

@@ -29,7 +29,11 @@ public final class Decoded {
     }
 
     public static Limit limit(FlatGroup group, int limit) {
-        return new Limit(query(group, group.taken(limit)), query(group, group.returned(limit)), group.atMost(limit));
+        return new Limit(
+                query(group, group.taken(limit)),
+                query(group, group.returned(limit)),
+                group.atMost(limit),
+                group.sums(limit));
     }
 
     /** Also gives an event's type and tags. */
