@@ -25,6 +25,20 @@ public record Query(List<Item> items) {
         public boolean matchesEverything() {
             return types.isEmpty() && tags.isEmpty();
         }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Item item && same(tags, item.tags) && same(types, item.types);
+        }
+
+        @Override
+        public int hashCode() {
+            int hash = types.size();
+            for (int i = 0; i < types.size(); i++)
+                hash = 31 * hash + types.get(i).hashCode();
+            for (int i = 0; i < tags.size(); i++) hash = 31 * hash + tags.get(i).hashCode();
+            return hash;
+        }
     }
 
     public Query {
@@ -69,5 +83,26 @@ public record Query(List<Item> items) {
             if (item.matchesEverything()) return true;
         }
         return items.isEmpty();
+    }
+
+    /** Written out, since a record's own are slow until they are optimised, and a crowd is the first to compare queries. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Query query && same(items, query.items);
+    }
+
+    @Override
+    public int hashCode() {
+        int hash = 0;
+        for (int i = 0; i < items.size(); i++) hash = 31 * hash + items.get(i).hashCode();
+        return hash;
+    }
+
+    private static boolean same(List<?> one, List<?> other) {
+        if (one.size() != other.size()) return false;
+        for (int i = 0; i < one.size(); i++) {
+            if (!one.get(i).equals(other.get(i))) return false;
+        }
+        return true;
     }
 }

@@ -69,4 +69,20 @@ public record Selection(Query query, Position after, Position before, Mode mode,
     public Selection limit(long most) {
         return new Selection(query, after, before, mode, most);
     }
+
+    /** Written out for the same reason as {@link Query#equals}. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Selection that
+                && mode == that.mode
+                && limit == that.limit
+                && after.value() == that.after.value()
+                && before.value() == that.before.value()
+                && query.equals(that.query);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * query.hashCode() + Long.hashCode(31 * after.value() + before.value() + limit);
+    }
 }

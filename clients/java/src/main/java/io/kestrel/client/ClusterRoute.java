@@ -65,7 +65,7 @@ final class ClusterRoute extends Route implements Store {
         this.limit = new ConcurrencyLimit(shedsExcess, System::nanoTime);
         this.members = new Members(this, seeds.addresses(), zone);
         this.discovery = new Discovery(this, members, seeds, history);
-        this.decider = new Decider(this, loop::later);
+        this.decider = new Decider(this, loop::later, loop::inATurnOfItsOwn);
     }
 
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */

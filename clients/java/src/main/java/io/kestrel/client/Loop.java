@@ -7,6 +7,7 @@ import io.kestrel.protocol.direct.RequestsMessage;
 import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -53,6 +54,7 @@ final class Loop implements Executor {
     private final Runnable admitInbox = this::admitInbox;
     private final List<Exchange> unflushed = new ArrayList<>();
     private final Runnable flush = this::flush;
+    private final Queue<Runnable> longTasks = new ArrayDeque<>();
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private @Nullable Future<?> ticker;
     private long ticks;
@@ -102,6 +104,23 @@ final class Loop implements Executor {
         } catch (RejectedExecutionException closed) {
             return false;
         }
+    }
+
+    /** For a long task, on this thread. The sockets are read and written before each. */
+    void inATurnOfItsOwn(Runnable task) {
+        if (longTasks.isEmpty()) scheduleLongTask();
+        longTasks.add(task);
+    }
+
+    /** Unlike a plain task, a scheduled one waits for the next turn. */
+    private void scheduleLongTask() {
+        eventLoop.schedule(this::runLongTask, 0, TimeUnit.NANOSECONDS);
+    }
+
+    private void runLongTask() {
+        Runnable task = longTasks.remove();
+        if (!longTasks.isEmpty()) scheduleLongTask();
+        task.run();
     }
 
     /** Gives a new call or decision to its client, from any thread, and returns {@code answer}. */

@@ -16,10 +16,14 @@ public final class Decider {
     final Store store;
     final Executor loop;
 
+    /** The same thread, for the rounds of a crowd. It serves its other calls between any two of them. */
+    final Executor yielding;
+
     /** The lane whose decisions both read and change each of these. */
     final Map<Fact.Subject, Lane> writers = new HashMap<>();
 
-    public Decider(Store store, Executor loop) {
+    public Decider(Store store, Executor loop, Executor yielding) {
+        this.yielding = yielding;
         this.store = store;
         this.loop = loop;
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupDraft implements Facts {
     private final Readings readings;
+    private final boolean wantsMissed;
     private final List<Append> members = new ArrayList<>(1);
     private long dataBytes;
 
@@ -35,7 +36,8 @@ final class GroupDraft implements Facts {
     /** The clauses that earlier members would break. They are checked once, before them all. */
     private @Nullable Set<Clause> shared;
 
-    GroupDraft(Readings readings) {
+    GroupDraft(Readings readings, boolean wantsMissed) {
+        this.wantsMissed = wantsMissed;
         this.readings = readings;
     }
 
@@ -77,7 +79,7 @@ final class GroupDraft implements Facts {
     }
 
     /** Makes the last verdict a member, on the condition that its facts stay true. */
-    void add(List<Event> events, String key) {
+    void add(List<Event> events, String key, boolean keyIsNew) {
         Decision<?> decision = Objects.requireNonNull(current);
         List<Limit> limits = decision.limits(this);
         Clause[] clauses = new Clause[decision.facts.size()];
@@ -89,8 +91,9 @@ final class GroupDraft implements Facts {
             if (shared == null) shared = new LinkedHashSet<>();
             shared.add(clauses[i]);
         }
-        boolean wantsMissed = members.isEmpty() && clauses.length > 0;
-        members.add(new Append(events, Condition.of(clauses), limits, key, wantsMissed, false));
+        boolean isFirst = members.isEmpty();
+        members.add(
+                new Append(events, Condition.of(clauses), limits, key, isFirst && wantsMissed, isFirst && keyIsNew));
         for (int i = 0; i < events.size(); i++)
             dataBytes += events.get(i).data().size();
     }
@@ -99,9 +102,9 @@ final class GroupDraft implements Facts {
         return dataBytes;
     }
 
-    /** @param firstKeyIsNew nobody has seen the first member's key */
-    Group build(boolean firstKeyIsNew) {
-        if (members.size() == 1) return Group.of(members.get(0).withNeverSent(firstKeyIsNew));
+    Group build() {
+        // Only a lone append may say that its key is new.
+        if (members.size() > 1) members.set(0, members.get(0).withNeverSent(false));
         if (shared == null) return new Group(Condition.NONE, members);
         List<Append> trimmed = new ArrayList<>(members.size());
         for (Append member : members) {

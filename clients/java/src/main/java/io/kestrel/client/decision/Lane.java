@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,14 @@ final class Lane {
 
     /** Rounds start small. Hundreds of clients may have the same crowd, and all their first groups but one will lose. */
     private static final int ROUND_GROWTH = 6;
+
+    /** A Conflict that takes this long was held until its turn. The next round will probably win, so it should be worth a commit. */
+    private static final long HELD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final int LEAST_IN_A_TURN = 64;
+
+    /** Rounds that only say no need no commit, so they can be short enough not to hold up the loop's other calls. */
+    private static final int MOST_NOES = 16;
 
     private final Decider decider;
     private final List<PendingDecision<?>> queue = new ArrayList<>(1);
@@ -123,7 +132,7 @@ final class Lane {
 
     /** Never recursive, and with no stack of callers' callbacks beneath it. */
     private void endRound() {
-        if (!isOver()) decider.loop.execute(this::startRound);
+        if (!isOver()) (queue.size() == 1 ? decider.loop : decider.yielding).execute(this::startRound);
     }
 
     private List<PendingDecision<?>> oldest() {
@@ -132,6 +141,7 @@ final class Lane {
         Set<String> keys = new HashSet<>();
         int items = 0;
         int names = 0;
+        int most = expectsNo ? Math.min(roundSize, MOST_NOES) : roundSize;
         for (PendingDecision<?> call : queue) {
             items += 2 * call.decision.limitCount();
             for (Fact<?> fact : call.decision.facts) {
@@ -141,7 +151,7 @@ final class Lane {
                     names += item.types().size() + item.tags().size();
             }
             boolean fits = items <= MOST_QUERY_ITEMS && names <= MOST_QUERY_NAMES;
-            if (!round.isEmpty() && (!fits || round.size() == roundSize || call.alone)) break;
+            if (!round.isEmpty() && (!fits || round.size() == most || call.alone)) break;
             if (call.decision.key == null || keys.add(call.decision.key)) round.add(call);
         }
         return round;
@@ -152,6 +162,11 @@ final class Lane {
         decider.store.read(read, lastDeadline(round), new Receiver<>() {
             @Override
             public void onAnswer(ReadResult result) {
+                if (round.size() == 1) decideOn(result);
+                else decider.yielding.execute(() -> decideOn(result));
+            }
+
+            private void decideOn(ReadResult result) {
                 try {
                     readings = Readings.of(selections, result);
                     decideAndAppend(round, fresh ? result.head() : null);
@@ -173,7 +188,7 @@ final class Lane {
 
     /** @param freshHead set if every reading comes from one fresh read, begun after all of these calls */
     private void decideAndAppend(List<PendingDecision<?>> round, @Nullable Position freshHead) {
-        GroupDraft draft = new GroupDraft(readings);
+        GroupDraft draft = new GroupDraft(readings, wantsMissed(round));
         List<PendingDecision<?>> members = new ArrayList<>(round.size());
         for (int i = 0; i < round.size() && draft.dataBytes() <= MOST_DATA_BYTES; i++) {
             PendingDecision<?> call = round.get(i);
@@ -190,18 +205,30 @@ final class Lane {
             endRound();
             return;
         }
-        Group group = draft.build(!members.get(0).keyIsKnown);
+        Group group = draft.build();
         for (int i = 0; i < members.size(); i++) {
             members.get(i).keyIsKnown = true;
             members.get(i).appending = true;
         }
+        long sentNanos = System.nanoTime();
         decider.store.append(group, false, lastDeadline(members), answers -> {
             try {
+                if (lostAClause(answers.get(0)) && System.nanoTime() - sentNanos > HELD_NANOS)
+                    roundSize = Math.max(roundSize, LEAST_IN_A_TURN);
                 settle(group, members, answers, freshHead != null);
             } catch (Throwable bug) {
                 fail(bug);
             }
         });
+    }
+
+    /** Counts and types are cheaper to read again than their events are to fetch, unless the same round keeps losing, and has to be quick. */
+    private boolean wantsMissed(List<PendingDecision<?>> round) {
+        return readings.holdEvents() || (lostLastRound && round.size() == queue.size());
+    }
+
+    private static boolean lostAClause(AppendResult answer) {
+        return answer instanceof Conflict conflict && conflict.cause() instanceof BrokenClause;
     }
 
     /** Returns whether the call became a member of the group. */
@@ -211,7 +238,7 @@ final class Lane {
         try {
             Verdict<R> verdict = draft.verdictOf(call.decision);
             if (verdict instanceof Verdict.Yes<R> yes) {
-                draft.add(yes.events(), call.key());
+                draft.add(yes.events(), call.key(), !call.keyIsKnown);
                 return true;
             }
             ending = head -> call.onNo(((Verdict.No<R>) verdict).reason(), head);
@@ -265,8 +292,8 @@ final class Lane {
             call.appending = false;
             // Every later member falls with one that is Declined, and each of them may be Declined in turn.
             if (answer instanceof Declined) roundSize = 1;
-            if (answer instanceof Conflict conflict) {
-                lostToARival |= conflict.cause() instanceof BrokenClause;
+            if (answer instanceof Conflict) {
+                lostToARival |= lostAClause(answer);
                 if (lostToARival) call.conflicts++;
                 call.needsFreshRead = !caughtUp;
             } else if (answer instanceof Invalid invalid

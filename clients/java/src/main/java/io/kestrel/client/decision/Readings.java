@@ -45,6 +45,13 @@ final class Readings {
         return true;
     }
 
+    boolean holdEvents() {
+        for (int i = 0; i < selections.size(); i++) {
+            if (selections.get(i).mode().returnsEvents()) return true;
+        }
+        return false;
+    }
+
     Reading get(Selection selection) {
         int index = indexOf(selection);
         if (index < 0) throw new IllegalStateException("a selection was not read");

@@ -36,7 +36,7 @@ final class Replay {
         store.read(new Read(then, Consistency.atLeast(earlier.last())), call.deadlineNanos, found);
         return found.thenApply(result -> {
             List<StoredEvent> committed = result.matches().get(now.size()).events();
-            Verdict<R> verdict = new GroupDraft(Readings.of(now, result)).verdictOf(call.decision);
+            Verdict<R> verdict = new GroupDraft(Readings.of(now, result), false).verdictOf(call.decision);
             return verdict instanceof Verdict.Yes<R> yes && same(yes.events(), committed)
                     ? new Outcome.Accepted<>(new Committed(earlier.first(), earlier.last(), true), call.conflicts)
                     : new Outcome.KeyReused<>(committed, call.conflicts);

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a failure of the lane itself does to the decisions in it. */
 class LaneTest implements Store {
-    private final Decider decider = new Decider(this, Runnable::run);
+    private final Decider decider = new Decider(this, Runnable::run, Runnable::run);
     private final CompletableFuture<List<AppendResult>> answers = new CompletableFuture<>();
 
     @Test
