@@ -15,13 +15,16 @@ import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compresses large frames. Those carry the log to a node that is behind, which the link then holds back more than the
- * cores do, and commits share that link. Frames of the usual size are left alone, so that no commit waits for this.
+ * Compresses frames that cross a network. Large ones carry files to a node that is behind, which the link then holds back more than
+ * the cores do. Smaller requests are mostly bundles of appends, all of which share the leader's link.
  *
  * <pre>type (1) | payload length (4) | payload CRC-32C (4) | the payload as an LZ4 block</pre>
  */
 final class FrameCompression {
     static final int LEAST_BYTES = 128 << 10;
+
+    /** A few appends, which take a few microseconds. A request with a tail carries batches, and those are compressed already. */
+    static final int LEAST_REQUEST_BYTES = 2 << 10;
     /** Either end holds a frame twice while it works on it. */
     static final int MOST_BYTES = 8 << 20;
 
@@ -42,7 +45,8 @@ final class FrameCompression {
         Deque<CompletableFuture<Frame>> packing = new ArrayDeque<>(AT_ONCE);
         for (Frame next = first; next != null; next = more.get()) {
             Frame frame = next;
-            if (packing.isEmpty() && !isOfSize(frame)) frame.writeTo(out);
+            if (packing.isEmpty() && frame.sizeBytes() < LEAST_BYTES)
+                pack(frame).writeTo(out);
             else packing.add(CompletableFuture.supplyAsync(() -> pack(frame)));
             if (packing.size() == AT_ONCE) packing.remove().join().writeTo(out);
         }
@@ -51,7 +55,9 @@ final class FrameCompression {
 
     private static boolean isOfSize(Frame frame) {
         int bytes = frame.sizeBytes() - Frame.HEADER_BYTES;
-        return bytes >= LEAST_BYTES
+        boolean isPlainRequest =
+                frame.type() == Frame.Type.REQUEST && frame.tail().isEmpty();
+        return bytes >= (isPlainRequest ? LEAST_REQUEST_BYTES : LEAST_BYTES)
                 && bytes <= MOST_BYTES
                 && frame.tail().stream().noneMatch(ByteBuffer::isDirect);
     }

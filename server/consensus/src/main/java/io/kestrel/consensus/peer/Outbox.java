@@ -41,7 +41,7 @@ final class Outbox {
     /**
      * Until now, frames have only queued.
      *
-     * @param packs whether large frames are {@linkplain FrameCompression compressed}
+     * @param packs whether frames are {@linkplain FrameCompression compressed}
      */
     void open(PeerSocket socket, boolean packs, Runnable onFailure) {
         output = new Output(new SendBuffer(socket), packs, onFailure);
@@ -84,7 +84,8 @@ final class Outbox {
         Output to = Objects.requireNonNull(output);
         orFail(to, () -> {
             for (int write = 0; write < MOST_WRITES_BY_A_SENDER; write++) {
-                while (take(to.buffer.room()) instanceof Frame frame) frame.writeTo(to.buffer);
+                while (take(to.buffer.room()) instanceof Frame frame)
+                    (to.packs ? FrameCompression.pack(frame) : frame).writeTo(to.buffer);
                 if (!to.buffer.flushWithoutWaiting()) break;
                 if (endTurnIfEmpty()) return;
             }

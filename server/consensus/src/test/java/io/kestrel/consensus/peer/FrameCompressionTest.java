@@ -14,6 +14,7 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FrameCompressionTest {
     private static final int ECHO = 20;
@@ -31,15 +34,17 @@ class FrameCompressionTest {
 
     private final AtomicLong sentByCaller = new AtomicLong();
 
-    @Test
-    void aLargeCallCrossesTheNetworkInFewerBytesAndArrivesWhole() {
+    @ParameterizedTest
+    @ValueSource(ints = {10_000, 200_000})
+    void aLargeCallCrossesTheNetworkInFewerBytesAndArrivesWhole(int bytes) {
+        byte[] text = Arrays.copyOf(TEXT, bytes);
         try (PeerNetwork a = open("a");
                 PeerNetwork b = open("b")) {
             b.serve(ECHO, CompletableFuture::completedFuture);
 
-            assertThat(result(a.call(b.self().peerAddress(), ECHO, TEXT, Eventually.LIMIT)))
-                    .isEqualTo(TEXT);
-            assertThat(sentByCaller.get()).isBetween(1000L, TEXT.length / 2L);
+            assertThat(result(a.call(b.self().peerAddress(), ECHO, text, Eventually.LIMIT)))
+                    .isEqualTo(text);
+            assertThat(sentByCaller.get()).isBetween(1000L, bytes / 2L);
         }
     }
 
@@ -63,7 +68,7 @@ class FrameCompressionTest {
         byte[] noise = new byte[FrameCompression.LEAST_BYTES];
         new SplittableRandom(1).nextBytes(noise);
 
-        for (byte[] payload : new byte[][] {noise, new byte[FrameCompression.LEAST_BYTES - 1]}) {
+        for (byte[] payload : new byte[][] {noise, new byte[FrameCompression.LEAST_REQUEST_BYTES - 1]}) {
             var frame = new Frame(Frame.Type.REQUEST, ECHO, 1, payload);
             assertThat(FrameCompression.pack(frame)).isSameAs(frame);
         }
