@@ -97,13 +97,14 @@ export class Kestrel {
     events: model.NewEvent | readonly model.NewEvent[],
     options: model.AppendOptions = {},
   ): Promise<model.AppendResult> {
-    encode.checkFields("options", options, [...CALL, "condition", "limits", "key"]);
+    encode.checkFields("options", options, [...CALL, "condition", "limits", "notAfter", "key"]);
     const { condition = [], limits, key = encode.newKey() } = options;
     const request = {
       key: encode.key(key),
       events: encode.listOf(events).map(encode.event),
       condition: encode.listOf(condition).map(encode.clause),
       limits: encode.limits(limits),
+      notAfterMillis: encode.notAfter(options.notAfter),
     };
     return append(this.#cluster, request, this.#deadline(options));
   }
@@ -146,6 +147,13 @@ export class Kestrel {
     const selection = encode.counting(encode.selection(query, encode.checkFields("options", options, COUNT)));
     const { head, matches } = await read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options));
     return { count: Number(matches[0]!.count), head: Number(head) };
+  }
+
+  /** The sum of the amounts that the matches give the query's one tag. It may be too large for a number. */
+  async sum(query: model.Query, options: model.CountOptions = {}): Promise<{ sum: bigint; head: number }> {
+    const selection = encode.summing(encode.selection(query, encode.checkFields("options", options, COUNT)));
+    const { head, matches } = await read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options));
+    return { sum: BigInt(matches[0]!.sum), head: Number(head) };
   }
 
   /** A read of any length, as of one head, fetched as it is iterated. The timeout bounds the wait for each page. */

@@ -3,6 +3,7 @@ import * as wire from "./generated/kestrel/v1/store_pb.js";
 import type { Committed, Declined, InvalidCode, StoredEvent } from "./model.js";
 
 const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
+const UNBOUNDED = 2n ** 63n - 1n;
 
 class ReceivedEvent implements StoredEvent {
   readonly position: number;
@@ -12,6 +13,9 @@ class ReceivedEvent implements StoredEvent {
   readonly data: Uint8Array;
   readonly id?: string;
   readonly metadata: Record<string, string>;
+  readonly amounts: Record<string, number>;
+  // It depends on the query, so it stays out of comparisons and copies.
+  readonly #lastOfAppend: boolean;
 
   constructor(stored: wire.StoredEvent) {
     const event = stored.event!;
@@ -22,6 +26,12 @@ class ReceivedEvent implements StoredEvent {
     this.data = event.data;
     this.id = event.id || undefined;
     this.metadata = event.metadata;
+    this.amounts = Object.fromEntries(Object.entries(event.amounts).map(([tag, amount]) => [tag, Number(amount)]));
+    this.#lastOfAppend = !stored.appendContinues;
+  }
+
+  get lastOfAppend(): boolean {
+    return this.#lastOfAppend;
   }
 
   text(): string {
@@ -47,12 +57,17 @@ export function declined(key: string, answer: wire.Declined): Declined {
     key,
     tag: answer.tag,
     balance: Number(answer.balance),
-    atMost: Number(answer.atMost),
+    atMost: answer.atMost === UNBOUNDED ? Infinity : Number(answer.atMost),
     position: Number(answer.position),
     duplicate: answer.duplicate,
   };
   if (answer.reason.case === "limit") return { ...common, by: "limit", limit: answer.reason.value };
-  if (answer.reason.case === "rule") return { ...common, by: "rule", rule: answer.reason.value };
+  if (answer.reason.case === "rule")
+    return { ...common, by: answer.missingAmount ? "missingAmount" : "rule", rule: answer.reason.value };
+  if (answer.reason.case === "pastDeadline") {
+    const notAfter = new Date(Number(answer.reason.value.notAfterMillis));
+    return { ...common, by: "deadline", notAfter, timestamp: new Date(Number(answer.reason.value.timestampMillis)) };
+  }
   return { ...common, by: "abandoned" };
 }
 

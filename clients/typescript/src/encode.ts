@@ -2,6 +2,7 @@
 // caller passes is checked here, and a mistake is a TypeError before anything is sent.
 import { create } from "@bufbuild/protobuf";
 import { randomUUID } from "node:crypto";
+import { isDate } from "node:util/types";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { showsAllItHolds, wholeJson } from "./json.js";
 import type { Clause, Limit, NewEvent, Query, ReadOptions } from "./model.js";
@@ -63,15 +64,28 @@ function metadata(value: Readonly<Record<string, string>>): Record<string, strin
   return Object.fromEntries(Object.entries(value).map((entry) => texts("metadata", entry)));
 }
 
+function amounts(value: Readonly<Record<string, number>>): Record<string, bigint> {
+  if (!showsAllItHolds(value)) throw new TypeError("amounts must be a plain object");
+  const entries = Object.entries(value).map(([tag, amount]) => [text("a tag", tag), wholeNumber("an amount", amount)]);
+  return Object.fromEntries(entries);
+}
+
+export function notAfter(value: Date | undefined): bigint | undefined {
+  if (value === undefined) return undefined;
+  if (!isDate(value) || Number.isNaN(value.getTime())) throw new TypeError("notAfter must be a valid Date");
+  return BigInt(value.getTime());
+}
+
 /** The result shares nothing with its argument, so a resend is the same whatever the caller changes meanwhile. */
 export function event(value: NewEvent): wire.Event {
-  checkFields("an event", value, ["type", "tags", "data", "id", "metadata"]);
+  checkFields("an event", value, ["type", "tags", "data", "id", "metadata", "amounts"]);
   return create(wire.EventSchema, {
     type: text("type", value.type),
     tags: texts("tags", value.tags),
     data: data(value.data),
     id: text("id", value.id ?? "").toLowerCase(),
     metadata: metadata(value.metadata ?? {}),
+    amounts: value.amounts === undefined ? undefined : amounts(value.amounts),
   });
 }
 
@@ -99,11 +113,13 @@ export function limits(values: readonly Limit[] = []): wire.Limit[] {
 }
 
 function limit(value: Limit): wire.Limit {
-  const { taken, returned = [], atMost } = checkFields("a limit", value, ["taken", "returned", "atMost"]);
+  const { taken, returned = [], atMost, sum } = checkFields("a limit", value, ["taken", "returned", "atMost", "sum"]);
+  if (sum !== undefined && typeof sum !== "boolean") throw new TypeError("sum must be true or false");
   return create(wire.LimitSchema, {
     taken: query(taken),
     returned: query(returned),
     atMost: wholeNumber("atMost", atMost),
+    sum,
   });
 }
 
@@ -119,6 +135,10 @@ export function selection(value: Query, { after = 0, before, limit, backwards }:
 
 export function newest(selection: wire.Selection): wire.Selection {
   return { ...selection, mode: wire.Selection_Mode.NEWEST };
+}
+
+export function summing(selection: wire.Selection): wire.Selection {
+  return { ...selection, mode: wire.Selection_Mode.SUM };
 }
 
 export function counting(selection: wire.Selection): wire.Selection {

@@ -43,6 +43,11 @@ export class Fact<T> {
     return new Fact(encode.counting(encode.selection(query)), ({ count }) => Number(count));
   }
 
+  /** The sum of the amounts that the matches give the query's one tag. It reads none of them. */
+  static sum(query: Query): Fact<bigint> {
+    return new Fact(encode.summing(encode.selection(query)), ({ sum }) => BigInt(sum));
+  }
+
   /** Every matching event, oldest first. */
   static events(query: Query): Fact<StoredEvent[]> {
     return new Fact(encode.selection(query), ({ events }) => events.map(decode.event));

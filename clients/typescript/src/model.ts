@@ -7,6 +7,8 @@ export interface NewEvent {
   /** A UUID. */
   id?: string;
   metadata?: Readonly<Record<string, string>>;
+  /** For some of its tags, a whole number that limits, rules and reads can sum. */
+  amounts?: Readonly<Record<string, number>>;
 }
 
 /** A committed event. */
@@ -18,6 +20,9 @@ export interface StoredEvent {
   data: Uint8Array;
   id?: string;
   metadata: Record<string, string>;
+  amounts: Record<string, number>;
+  /** No later event of its append matches the query that found it. */
+  readonly lastOfAppend: boolean;
   /** The data as UTF-8. */
   text(): string;
   /** The data as JSON. Nothing checks that it is a `T`. */
@@ -45,6 +50,8 @@ export interface Limit {
   taken: Query;
   returned?: Query;
   atMost: number;
+  /** Adds up the events' amounts in place of counting them. Both queries must then name one and the same tag. */
+  sum?: boolean;
 }
 
 /** Synced to disk on a majority. After a resend, even a call's own commit may be marked `duplicate`. */
@@ -64,16 +71,23 @@ export interface Conflict {
   position: number;
 }
 
-/** A limit, a rule or `abandon` has closed the key. Trying again takes a new one. */
+/** A limit, a rule, a deadline or `abandon` has closed the key. Trying again takes a new one. */
 export type Declined = {
   kind: "declined";
   key: string;
   tag: string;
   balance: number;
+  /** Infinity for a rule with no upper bound. */
   atMost: number;
   position: number;
   duplicate: boolean;
-} & ({ by: "limit"; limit: number } | { by: "rule"; rule: string } | { by: "abandoned" });
+} & (
+  | { by: "limit"; limit: number }
+  | { by: "rule"; rule: string }
+  | { by: "missingAmount"; rule: string }
+  | { by: "deadline"; notAfter: Date; timestamp: Date }
+  | { by: "abandoned" }
+);
 
 /** Nothing that this call sent was applied, or ever will be. It says nothing of other calls with the same key. */
 export interface Refused {
@@ -134,6 +148,8 @@ export interface CallOptions {
 export interface AppendOptions extends CallOptions {
   condition?: Clause | readonly Clause[];
   limits?: readonly Limit[];
+  /** It is declined if its timestamp would be later. */
+  notAfter?: Date;
   /** Applied at most once for the life of the log. The client makes one if it is absent. */
   key?: string;
 }

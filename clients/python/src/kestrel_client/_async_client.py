@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing, closing
+from datetime import datetime
 from typing import Any, Self
 from uuid import UUID
 
@@ -30,6 +31,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         *,
         condition: Iterable[Clause] = (),
         limits: Iterable[Limit] = (),
+        not_after: datetime | None = None,
         key: str | None = None,
         timeout: float | None = None,
     ) -> Committed:
@@ -37,7 +39,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
 
         See `Client.append`.
         """
-        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key))
+        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after)
         return await self._run(_calls.settle(self._cluster, request, self._budget(timeout)))
 
     async def decide(
@@ -46,6 +48,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         logic: Logic,
         *,
         limits: Limits = (),
+        not_after: datetime | None = None,
         key: str | None = None,
         timeout: float | None = None,
     ) -> Committed:
@@ -53,7 +56,8 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
 
         See `Client.decide`.
         """
-        return await self._run(_decide.decide(self._cluster, facts, logic, limits, key, self._budget(timeout)))
+        budget = self._budget(timeout)
+        return await self._run(_decide.decide(self._cluster, facts, logic, limits, key, budget, not_after))
 
     async def abandon(self, key: str, *, timeout: float | None = None) -> Committed | None:
         """Cancels an `Unknown`. Returns None if nothing ever will commit with this key, or else what has."""
@@ -87,6 +91,10 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
     async def count(self, query: Query, *, timeout: float | None = None) -> int:
         """How many events match, by a fresh read."""
         return await self._run(_calls.count(self._cluster, query, self._budget(timeout)))
+
+    async def sum(self, query: Query, *, timeout: float | None = None) -> int:
+        """The sum of the amounts that the matches give the query's one tag, by a fresh read."""
+        return await self._run(_calls.sum_amounts(self._cluster, query, self._budget(timeout)))
 
     async def subscribe(
         self, query: Query = _EVERYTHING, *, after: int = 0, history: UUID | str | None = None

@@ -113,6 +113,11 @@ def count(cluster: Cluster, query: Query, budget: Budget) -> Steps[int]:
     return result.matches[0].count
 
 
+def sum_amounts(cluster: Cluster, query: Query, budget: Budget) -> Steps[int]:
+    result = yield from select(cluster, [pb.Selection(query=_wire.query(query), mode=pb.Selection.SUM)], None, budget)
+    return int(result.matches[0].sum or 0)
+
+
 def select(
     cluster: Cluster, selections: Sequence[pb.Selection], at_least: int | None, budget: Budget
 ) -> Steps[pb.ReadResult]:

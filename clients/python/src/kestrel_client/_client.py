@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Generator, Iterable
 from contextlib import closing
+from datetime import datetime
 from typing import Any, Self
 from uuid import UUID
 
@@ -33,14 +34,16 @@ class Client(BaseClient[grpc.Channel]):
         *,
         condition: Iterable[Clause] = (),
         limits: Iterable[Limit] = (),
+        not_after: datetime | None = None,
         key: str | None = None,
         timeout: float | None = None,
     ) -> Committed:
         """Appends all of the events or none, at most once for the key. Without a key it makes one.
 
-        Raises `Conflict` if the condition does not hold, and `Declined` if a limit or a rule would be broken.
+        Raises `Conflict` if the condition does not hold, and `Declined` if a limit or a rule would be broken, or if
+        its timestamp would be later than `not_after`.
         """
-        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key))
+        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after)
         return self._run(_calls.settle(self._cluster, request, self._budget(timeout)))
 
     def decide(
@@ -49,6 +52,7 @@ class Client(BaseClient[grpc.Channel]):
         logic: Logic,
         *,
         limits: Limits = (),
+        not_after: datetime | None = None,
         key: str | None = None,
         timeout: float | None = None,
     ) -> Committed:
@@ -59,7 +63,7 @@ class Client(BaseClient[grpc.Channel]):
         nothing ever will. If the key has committed already, the decision is made again on the facts as they were then.
         That returns a `duplicate` if it gives the same events, and otherwise raises `KeyReused`.
         """
-        return self._run(_decide.decide(self._cluster, facts, logic, limits, key, self._budget(timeout)))
+        return self._run(_decide.decide(self._cluster, facts, logic, limits, key, self._budget(timeout), not_after))
 
     def abandon(self, key: str, *, timeout: float | None = None) -> Committed | None:
         """Cancels an `Unknown`. Returns None if nothing ever will commit with this key, or else what has."""
@@ -94,6 +98,10 @@ class Client(BaseClient[grpc.Channel]):
     def count(self, query: Query, *, timeout: float | None = None) -> int:
         """How many events match, by a fresh read."""
         return self._run(_calls.count(self._cluster, query, self._budget(timeout)))
+
+    def sum(self, query: Query, *, timeout: float | None = None) -> int:
+        """The sum of the amounts that the matches give the query's one tag, by a fresh read."""
+        return self._run(_calls.sum_amounts(self._cluster, query, self._budget(timeout)))
 
     def subscribe(
         self, query: Query = _EVERYTHING, *, after: int = 0, history: UUID | str | None = None

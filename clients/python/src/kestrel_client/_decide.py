@@ -1,6 +1,7 @@
 """Reads facts, runs the application's logic, and appends on the condition that the facts still hold."""
 
 from collections.abc import Iterable
+from datetime import datetime
 from typing import Any
 
 from . import _calls, _wire
@@ -16,7 +17,13 @@ _TRACE_CONTEXT = ("traceparent", "tracestate", "baggage")
 
 
 def decide(
-    cluster: Cluster, given: Iterable[Fact[Any]], logic: Logic, limits: Limits, own_key: str | None, budget: Budget
+    cluster: Cluster,
+    given: Iterable[Fact[Any]],
+    logic: Logic,
+    limits: Limits,
+    own_key: str | None,
+    budget: Budget,
+    not_after: datetime | None = None,
 ) -> Steps[Committed]:
     key = _wire.key(own_key)
     facts = list(given)
@@ -31,7 +38,7 @@ def decide(
         try:
             values = Facts(dict(zip(facts, found.matches, strict=True)))
             events = _wire.listed(logic(values))
-            request = _wire.append(events, condition, limits(values) if callable(limits) else limits, key)
+            request = _wire.append(events, condition, limits(values) if callable(limits) else limits, key, not_after)
         except Rejected:
             # Each attempt with a key of our own has had a Conflict, after which no copy of it can commit.
             # A caller's key may be on its way from an earlier call, or have committed already.
@@ -96,4 +103,4 @@ def _committed_by_this_decision(
 
 def _content(event: Event) -> tuple[object, ...]:
     metadata = {name: value for name, value in event.metadata.items() if name.lower() not in _TRACE_CONTEXT}
-    return event.type, set(event.tags), event.data, event.id, metadata
+    return event.type, set(event.tags), event.data, event.id, metadata, event.amounts

@@ -1,6 +1,7 @@
 """Every answer but Committed is an exception, so that none can be mistaken for a success."""
 
 from dataclasses import dataclass
+from datetime import datetime
 
 
 class KestrelError(Exception):
@@ -20,25 +21,33 @@ class Conflict(KestrelError):
 
 @dataclass(eq=False)
 class Declined(KestrelError):
-    """It would break a `limit`, counted from 0, or a `rule`. With neither, its key was abandoned.
+    """It would break a `limit`, counted from 0, or a `rule`, or it came after `not_after`. Else its key was abandoned.
 
     This is final for the key. Whatever is sent with it later is Declined as a `duplicate`, with this same reason.
+    `at_most` is None for a rule with no upper bound. `missing_amount` says that an event lacks one that the rule sums.
     """
 
     limit: int | None
     rule: str | None
     tag: str
     balance: int
-    at_most: int
+    at_most: int | None
     position: int
     duplicate: bool
+    missing_amount: bool = False
+    not_after: datetime | None = None
 
     def __str__(self) -> str:
+        if self.not_after is not None:
+            return f"its deadline was {self.not_after.isoformat()}"
+        if self.missing_amount:
+            return f"rule {self.rule!r} sums amounts, and an event has none for {self.tag}"
         if self.limit is None and self.rule is None:
             return f"the key was abandoned at position {self.position}"
         cause = f"limit {self.limit}" if self.rule is None else f"rule {self.rule!r}"
         subject = f"the balance of {self.tag}" if self.tag else "its balance"
-        return f"{cause} keeps {subject} between 0 and {self.at_most}, and it was {self.balance}"
+        bounds = "at 0 or more" if self.at_most is None else f"between 0 and {self.at_most}"
+        return f"{cause} keeps {subject} {bounds}, and it was {self.balance}"
 
 
 class Rejected(KestrelError):

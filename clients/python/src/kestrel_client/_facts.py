@@ -40,6 +40,11 @@ class Fact(Generic[T]):
         return Fact(pb.Selection(query=_wire.query(query), mode=pb.Selection.COUNT), lambda found: found.count)
 
     @staticmethod
+    def sum(query: Query) -> Fact[int]:
+        """The sum of the amounts that the matches give the query's one tag. It reads none of them."""
+        return Fact(pb.Selection(query=_wire.query(query), mode=pb.Selection.SUM), lambda found: int(found.sum or 0))
+
+    @staticmethod
     def latest(query: Query) -> Fact[Event | None]:
         """The newest matching event. It costs the same however long the history is."""
         newest = pb.Selection(query=_wire.query(query), mode=pb.Selection.BACKWARDS, limit=1)

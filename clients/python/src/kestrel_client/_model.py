@@ -44,6 +44,17 @@ def _metadata(metadata: object) -> dict[str, str]:
     return dict(entries)
 
 
+def _amounts(amounts: object) -> dict[str, int]:
+    if not isinstance(amounts, Mapping):
+        raise TypeError(f"amounts must be a mapping, and not {type(amounts).__name__}")
+    for amount in amounts.values():
+        if not isinstance(amount, int) or isinstance(amount, bool):
+            raise TypeError(f"an amount must be an int, and not {type(amount).__name__}; give money in cents")
+        if not 0 <= amount < 2**53:
+            raise ValueError(f"an amount must be from 0 to 2**53 - 1, and not {amount}")
+    return {text("a tag in amounts", tag): amount for tag, amount in amounts.items()}
+
+
 def _names(names: str | Iterable[str]) -> tuple[str, ...]:
     if isinstance(names, Mapping):
         raise TypeError('give strings such as "seat:A1", and not a mapping, whose values would be dropped')
@@ -54,13 +65,17 @@ def _names(names: str | Iterable[str]) -> tuple[str, ...]:
 
 @dataclass(frozen=True, init=False)
 class Event:
-    """Something that happened. Text given as `data` is stored as UTF-8."""
+    """Something that happened. Text given as `data` is stored as UTF-8.
+
+    `amounts` gives some of its tags a whole number, which limits, rules and reads can sum.
+    """
 
     type: str
     tags: tuple[str, ...]
     data: bytes
     id: UUID | None
     metadata: Mapping[str, str] = field(hash=False)
+    amounts: Mapping[str, int] = field(hash=False)
 
     def __init__(
         self,
@@ -70,6 +85,7 @@ class Event:
         *,
         id: UUID | str | None = None,
         metadata: Mapping[str, str] | None = None,
+        amounts: Mapping[str, int] | None = None,
     ) -> None:
         vars(self).update(
             type=text("type", type),
@@ -77,16 +93,21 @@ class Event:
             data=_data(data),
             id=id if id is None or isinstance(id, UUID) else UUID(text("id", id)),
             metadata={} if metadata is None else _metadata(metadata),
+            amounts={} if amounts is None else _amounts(amounts),
         )
 
 
 @dataclass(frozen=True)
 class StoredEvent:
-    """An event in the log. Positions count from 1, with no gaps."""
+    """An event in the log. Positions count from 1, with no gaps.
+
+    It is `last_of_append` if no later event of its append matches the query that found it.
+    """
 
     position: int
     timestamp: datetime
     event: Event
+    last_of_append: bool = field(default=True, compare=False)
 
 
 @dataclass(frozen=True)
@@ -140,11 +161,15 @@ class Clause:
 
 @dataclass(frozen=True)
 class Limit:
-    """Keeps a balance between zero and `at_most`: the events that match `taken`, less those that match `returned`."""
+    """Keeps a balance between zero and `at_most`: the events that match `taken`, less those that match `returned`.
+
+    With `sum` it adds up their amounts, and both queries must name one and the same tag.
+    """
 
     taken: Query
     returned: Query | None = None
     at_most: int = field(kw_only=True)
+    sum: bool = field(default=False, kw_only=True)
 
 
 @dataclass(frozen=True)

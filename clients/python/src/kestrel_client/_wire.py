@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
-from uuid import UUID
 
 from ._errors import Declined, Invalid, KeyReused
 from ._model import Clause, Committed, Event, Limit, Newest, Query, StoredEvent, new_key, text
@@ -10,6 +9,8 @@ from ._proto import store_pb2 as pb
 
 MAX_MESSAGE_BYTES = 32 << 20
 _EPOCH = datetime.fromtimestamp(0, UTC)
+_MILLISECOND = timedelta(milliseconds=1)
+_UNBOUNDED = 2**63 - 1
 
 
 def key(given: str | None) -> str:
@@ -28,19 +29,33 @@ def clause(clause: Clause) -> pb.Clause:
 
 
 def append(
-    events: Event | Iterable[Event], condition: Iterable[pb.Clause], limits: Iterable[Limit], key: str
+    events: Event | Iterable[Event],
+    condition: Iterable[pb.Clause],
+    limits: Iterable[Limit],
+    key: str,
+    not_after: datetime | None = None,
 ) -> pb.Append:
     """Never marks it `never_sent`, so the store records every Declined, and no delayed copy can commit after one."""
-    request = pb.Append(condition=condition, key=key)
+    request = pb.Append(condition=condition, key=key, not_after_millis=_millis(not_after))
     for e in listed(events):
-        request.events.add(type=e.type, tags=e.tags, data=e.data, id=str(e.id or ""), metadata=e.metadata)
+        added = request.events.add(type=e.type, tags=e.tags, data=e.data, id=str(e.id or ""), metadata=e.metadata)
+        if e.amounts:
+            added.amounts.update(e.amounts)
     for limit in limits:
         returned = None if limit.returned is None else query(limit.returned)
-        request.limits.add(taken=query(limit.taken), returned=returned, at_most=limit.at_most)
+        request.limits.add(taken=query(limit.taken), returned=returned, at_most=limit.at_most, sum=limit.sum)
     # gRPC itself would cut this one off, which looks like a fault of the network.
     if request.ByteSize() > MAX_MESSAGE_BYTES:
         raise Invalid("TOO_LARGE", "events", "an append may hold at most 8 MiB")
     return request
+
+
+def _millis(deadline: datetime | None) -> int | None:
+    if deadline is None:
+        return None
+    if not isinstance(deadline, datetime) or deadline.utcoffset() is None:
+        raise TypeError("not_after must be a datetime with a time zone, such as datetime.now(UTC)")
+    return (deadline - _EPOCH) // _MILLISECOND
 
 
 def listed(events: Event | Iterable[Event]) -> list[Event]:
@@ -49,8 +64,9 @@ def listed(events: Event | Iterable[Event]) -> list[Event]:
 
 def stored(stored: pb.StoredEvent) -> StoredEvent:
     e = stored.event
-    event = Event(e.type, e.tags, e.data, id=UUID(e.id) if e.id else None, metadata=e.metadata)
-    return StoredEvent(stored.position, _EPOCH + timedelta(milliseconds=stored.timestamp_millis), event)
+    event = Event(e.type, e.tags, e.data, id=e.id or None, metadata=e.metadata, amounts=e.amounts or None)
+    timestamp = _EPOCH + timedelta(milliseconds=stored.timestamp_millis)
+    return StoredEvent(stored.position, timestamp, event, not stored.append_continues)
 
 
 def newest(found: pb.Matches) -> Newest | None:
@@ -64,7 +80,12 @@ def committed(answer: pb.Committed) -> Committed:
 def declined(answer: pb.Declined) -> Declined:
     limit = answer.limit if answer.HasField("limit") else None
     rule = answer.rule if answer.HasField("rule") else None
-    return Declined(limit, rule, answer.tag, answer.balance, answer.at_most, answer.position, answer.duplicate)
+    at_most = None if answer.at_most == _UNBOUNDED else answer.at_most
+    why = Declined(limit, rule, answer.tag, answer.balance, at_most, answer.position, answer.duplicate)
+    why.missing_amount = answer.missing_amount
+    if answer.HasField("past_deadline"):
+        why.not_after = _EPOCH + answer.past_deadline.not_after_millis * _MILLISECOND
+    return why
 
 
 def invalid(answer: pb.Invalid) -> Invalid:

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Event(_message.Message):
-    __slots__ = ("type", "tags", "data", "id", "metadata")
+    __slots__ = ("type", "tags", "data", "id", "metadata", "amounts")
     class MetadataEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -15,27 +15,38 @@ class Event(_message.Message):
         key: str
         value: str
         def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    class AmountsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     TYPE_FIELD_NUMBER: _ClassVar[int]
     TAGS_FIELD_NUMBER: _ClassVar[int]
     DATA_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     METADATA_FIELD_NUMBER: _ClassVar[int]
+    AMOUNTS_FIELD_NUMBER: _ClassVar[int]
     type: str
     tags: _containers.RepeatedScalarFieldContainer[str]
     data: bytes
     id: str
     metadata: _containers.ScalarMap[str, str]
-    def __init__(self, type: _Optional[str] = ..., tags: _Optional[_Iterable[str]] = ..., data: _Optional[bytes] = ..., id: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
+    amounts: _containers.ScalarMap[str, int]
+    def __init__(self, type: _Optional[str] = ..., tags: _Optional[_Iterable[str]] = ..., data: _Optional[bytes] = ..., id: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ..., amounts: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class StoredEvent(_message.Message):
-    __slots__ = ("position", "timestamp_millis", "event")
+    __slots__ = ("position", "timestamp_millis", "event", "append_continues")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_MILLIS_FIELD_NUMBER: _ClassVar[int]
     EVENT_FIELD_NUMBER: _ClassVar[int]
+    APPEND_CONTINUES_FIELD_NUMBER: _ClassVar[int]
     position: int
     timestamp_millis: int
     event: Event
-    def __init__(self, position: _Optional[int] = ..., timestamp_millis: _Optional[int] = ..., event: _Optional[_Union[Event, _Mapping]] = ...) -> None: ...
+    append_continues: bool
+    def __init__(self, position: _Optional[int] = ..., timestamp_millis: _Optional[int] = ..., event: _Optional[_Union[Event, _Mapping]] = ..., append_continues: bool = ...) -> None: ...
 
 class EventBlock(_message.Message):
     __slots__ = ("first_position", "count", "skipped", "timestamp_millis", "plain_bytes", "content")
@@ -54,12 +65,14 @@ class EventBlock(_message.Message):
     def __init__(self, first_position: _Optional[int] = ..., count: _Optional[int] = ..., skipped: _Optional[int] = ..., timestamp_millis: _Optional[int] = ..., plain_bytes: _Optional[int] = ..., content: _Optional[bytes] = ...) -> None: ...
 
 class BlockContent(_message.Message):
-    __slots__ = ("events", "timestamps_millis")
+    __slots__ = ("events", "timestamps_millis", "events_to_come")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMPS_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    EVENTS_TO_COME_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[Event]
     timestamps_millis: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., timestamps_millis: _Optional[_Iterable[int]] = ...) -> None: ...
+    events_to_come: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., timestamps_millis: _Optional[_Iterable[int]] = ..., events_to_come: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Query(_message.Message):
     __slots__ = ("items",)
@@ -86,30 +99,46 @@ class Clause(_message.Message):
     def __init__(self, query: _Optional[_Union[Query, _Mapping]] = ..., after: _Optional[int] = ..., tolerate: _Optional[int] = ...) -> None: ...
 
 class Limit(_message.Message):
-    __slots__ = ("taken", "returned", "at_most")
+    __slots__ = ("taken", "returned", "at_most", "sum")
     TAKEN_FIELD_NUMBER: _ClassVar[int]
     RETURNED_FIELD_NUMBER: _ClassVar[int]
     AT_MOST_FIELD_NUMBER: _ClassVar[int]
+    SUM_FIELD_NUMBER: _ClassVar[int]
     taken: Query
     returned: Query
     at_most: int
-    def __init__(self, taken: _Optional[_Union[Query, _Mapping]] = ..., returned: _Optional[_Union[Query, _Mapping]] = ..., at_most: _Optional[int] = ...) -> None: ...
+    sum: bool
+    def __init__(self, taken: _Optional[_Union[Query, _Mapping]] = ..., returned: _Optional[_Union[Query, _Mapping]] = ..., at_most: _Optional[int] = ..., sum: bool = ...) -> None: ...
 
 class Append(_message.Message):
-    __slots__ = ("events", "condition", "key", "wants_missed", "limits", "never_sent")
+    __slots__ = ("events", "condition", "key", "wants_missed", "limits", "never_sent", "not_after_millis", "follow_up")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     WANTS_MISSED_FIELD_NUMBER: _ClassVar[int]
     LIMITS_FIELD_NUMBER: _ClassVar[int]
     NEVER_SENT_FIELD_NUMBER: _ClassVar[int]
+    NOT_AFTER_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    FOLLOW_UP_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[Event]
     condition: _containers.RepeatedCompositeFieldContainer[Clause]
     key: str
     wants_missed: bool
     limits: _containers.RepeatedCompositeFieldContainer[Limit]
     never_sent: bool
-    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., condition: _Optional[_Iterable[_Union[Clause, _Mapping]]] = ..., key: _Optional[str] = ..., wants_missed: bool = ..., limits: _Optional[_Iterable[_Union[Limit, _Mapping]]] = ..., never_sent: bool = ...) -> None: ...
+    not_after_millis: int
+    follow_up: FollowUp
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., condition: _Optional[_Iterable[_Union[Clause, _Mapping]]] = ..., key: _Optional[str] = ..., wants_missed: bool = ..., limits: _Optional[_Iterable[_Union[Limit, _Mapping]]] = ..., never_sent: bool = ..., not_after_millis: _Optional[int] = ..., follow_up: _Optional[_Union[FollowUp, _Mapping]] = ...) -> None: ...
+
+class FollowUp(_message.Message):
+    __slots__ = ("events", "unless", "after_millis")
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    UNLESS_FIELD_NUMBER: _ClassVar[int]
+    AFTER_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[Event]
+    unless: Query
+    after_millis: int
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., unless: _Optional[_Union[Query, _Mapping]] = ..., after_millis: _Optional[int] = ...) -> None: ...
 
 class Abandon(_message.Message):
     __slots__ = ("key",)
@@ -188,24 +217,36 @@ class Missed(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., head: _Optional[int] = ..., truncated: bool = ...) -> None: ...
 
 class Declined(_message.Message):
-    __slots__ = ("limit", "rule", "abandoned", "tag", "balance", "at_most", "position", "duplicate")
+    __slots__ = ("limit", "rule", "abandoned", "past_deadline", "tag", "balance", "at_most", "position", "duplicate", "missing_amount")
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     RULE_FIELD_NUMBER: _ClassVar[int]
     ABANDONED_FIELD_NUMBER: _ClassVar[int]
+    PAST_DEADLINE_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     BALANCE_FIELD_NUMBER: _ClassVar[int]
     AT_MOST_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     DUPLICATE_FIELD_NUMBER: _ClassVar[int]
+    MISSING_AMOUNT_FIELD_NUMBER: _ClassVar[int]
     limit: int
     rule: str
     abandoned: bool
+    past_deadline: PastDeadline
     tag: str
     balance: int
     at_most: int
     position: int
     duplicate: bool
-    def __init__(self, limit: _Optional[int] = ..., rule: _Optional[str] = ..., abandoned: bool = ..., tag: _Optional[str] = ..., balance: _Optional[int] = ..., at_most: _Optional[int] = ..., position: _Optional[int] = ..., duplicate: bool = ...) -> None: ...
+    missing_amount: bool
+    def __init__(self, limit: _Optional[int] = ..., rule: _Optional[str] = ..., abandoned: bool = ..., past_deadline: _Optional[_Union[PastDeadline, _Mapping]] = ..., tag: _Optional[str] = ..., balance: _Optional[int] = ..., at_most: _Optional[int] = ..., position: _Optional[int] = ..., duplicate: bool = ..., missing_amount: bool = ...) -> None: ...
+
+class PastDeadline(_message.Message):
+    __slots__ = ("not_after_millis", "timestamp_millis")
+    NOT_AFTER_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    not_after_millis: int
+    timestamp_millis: int
+    def __init__(self, not_after_millis: _Optional[int] = ..., timestamp_millis: _Optional[int] = ...) -> None: ...
 
 class Refused(_message.Message):
     __slots__ = ("reason", "retry_after_millis")
@@ -255,10 +296,12 @@ class Selection(_message.Message):
         BACKWARDS: _ClassVar[Selection.Mode]
         COUNT: _ClassVar[Selection.Mode]
         NEWEST: _ClassVar[Selection.Mode]
+        SUM: _ClassVar[Selection.Mode]
     FORWARDS: Selection.Mode
     BACKWARDS: Selection.Mode
     COUNT: Selection.Mode
     NEWEST: Selection.Mode
+    SUM: Selection.Mode
     QUERY_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     BEFORE_FIELD_NUMBER: _ClassVar[int]
@@ -288,18 +331,20 @@ class ReadResult(_message.Message):
     def __init__(self, head: _Optional[int] = ..., matches: _Optional[_Iterable[_Union[Matches, _Mapping]]] = ...) -> None: ...
 
 class Matches(_message.Message):
-    __slots__ = ("events", "count", "truncated", "newest", "blocks")
+    __slots__ = ("events", "count", "truncated", "newest", "blocks", "sum")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     TRUNCATED_FIELD_NUMBER: _ClassVar[int]
     NEWEST_FIELD_NUMBER: _ClassVar[int]
     BLOCKS_FIELD_NUMBER: _ClassVar[int]
+    SUM_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[StoredEvent]
     count: int
     truncated: bool
     newest: Newest
     blocks: _containers.RepeatedCompositeFieldContainer[EventBlock]
-    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., count: _Optional[int] = ..., truncated: bool = ..., newest: _Optional[_Union[Newest, _Mapping]] = ..., blocks: _Optional[_Iterable[_Union[EventBlock, _Mapping]]] = ...) -> None: ...
+    sum: str
+    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., count: _Optional[int] = ..., truncated: bool = ..., newest: _Optional[_Union[Newest, _Mapping]] = ..., blocks: _Optional[_Iterable[_Union[EventBlock, _Mapping]]] = ..., sum: _Optional[str] = ...) -> None: ...
 
 class Newest(_message.Message):
     __slots__ = ("position", "type")
@@ -372,20 +417,22 @@ class Delivery(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., through: _Optional[int] = ..., history: _Optional[str] = ..., blocks: _Optional[_Iterable[_Union[EventBlock, _Mapping]]] = ...) -> None: ...
 
 class Rule(_message.Message):
-    __slots__ = ("name", "tag", "tag_prefix", "taken", "returned", "at_most")
+    __slots__ = ("name", "tag", "tag_prefix", "taken", "returned", "at_most", "sum")
     NAME_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     TAG_PREFIX_FIELD_NUMBER: _ClassVar[int]
     TAKEN_FIELD_NUMBER: _ClassVar[int]
     RETURNED_FIELD_NUMBER: _ClassVar[int]
     AT_MOST_FIELD_NUMBER: _ClassVar[int]
+    SUM_FIELD_NUMBER: _ClassVar[int]
     name: str
     tag: str
     tag_prefix: str
     taken: _containers.RepeatedScalarFieldContainer[str]
     returned: _containers.RepeatedScalarFieldContainer[str]
     at_most: int
-    def __init__(self, name: _Optional[str] = ..., tag: _Optional[str] = ..., tag_prefix: _Optional[str] = ..., taken: _Optional[_Iterable[str]] = ..., returned: _Optional[_Iterable[str]] = ..., at_most: _Optional[int] = ...) -> None: ...
+    sum: bool
+    def __init__(self, name: _Optional[str] = ..., tag: _Optional[str] = ..., tag_prefix: _Optional[str] = ..., taken: _Optional[_Iterable[str]] = ..., returned: _Optional[_Iterable[str]] = ..., at_most: _Optional[int] = ..., sum: bool = ...) -> None: ...
 
 class ListRulesRequest(_message.Message):
     __slots__ = ("after", "at_least")
