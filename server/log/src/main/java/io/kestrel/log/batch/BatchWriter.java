@@ -5,9 +5,27 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.log.batch.previous.RecordLayout;
 import io.kestrel.log.field.EventHeader;
 import io.kestrel.log.field.FieldWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /** Gathers appends and control records into batches, one after another. One thread uses it, and makes no object for an append. */
 public final class BatchWriter {
+    /**
+     * A smaller batch is stored plain. A frame costs 5 µs however short it is, and such batches end up smaller if their segment is
+     * compressed later, as a whole.
+     */
+    private static final int LEAST_COMPRESSED_BYTES = 2 << 10;
+
+    /** The events before those in {@link #events}. */
+    private final List<BlockPacker> packers = new ArrayList<>();
+
+    private int packersBytes;
+    private int packersEvents;
+
+    /** Whether the last batch was of a format that has blocks. */
+    private boolean packsAhead;
+
     private final FieldWriter events;
     private final PrivateSection.Writer privateSection = new PrivateSection.Writer();
     private int eventCount;
@@ -22,7 +40,7 @@ public final class BatchWriter {
     }
 
     BatchWriter(int expectedBytes) {
-        events = new FieldWriter(expectedBytes);
+        events = new FieldWriter(Math.min(expectedBytes, BlockPacker.PART_BYTES));
     }
 
     /** The key is UTF-8. The events are {@code (0x0A length Event)*}, valid and {@linkplain EventMessage canonical}. */
@@ -58,8 +76,18 @@ public final class BatchWriter {
             int from = in.take(0);
             in.take(left == 1 ? at + length - from : in.lengthOf(EventMessage.EVENT));
             events.raw(source, from, in.take(0) - from);
+            eventCount++;
+            if (events.size() < BlockPacker.PART_BYTES) continue;
+
+            cut(true);
+            if (packsAhead) packers.getLast().start();
         }
-        eventCount += count;
+    }
+
+    private void cut(boolean compresses) {
+        packersBytes += events.size();
+        packers.add(new BlockPacker(events.take(), eventCount - packersEvents, compresses));
+        packersEvents = eventCount;
     }
 
     /** Either all of a batch's events have a timestamp of their own, or none has. */
@@ -70,7 +98,7 @@ public final class BatchWriter {
 
     /** What {@link Batch#plainBytes} would be if it were sealed now. */
     public int sizeBytes() {
-        return Batch.HEADER_BYTES + events.size() + privateSection.sizeBytes();
+        return Batch.HEADER_BYTES + packersBytes + events.size() + privateSection.sizeBytes();
     }
 
     public int eventCount() {
@@ -94,34 +122,45 @@ public final class BatchWriter {
         // See ChainHead.isBefore for why a batch with no events must be later.
         long timestamp = Math.max(timestampMillis, previous.timestampMillis() + (eventCount == 0 ? 1 : 0));
         int count = eventCount;
-        byte[] plain = events.take();
-        byte[] section = privateSection.take();
-        eventCount = 0;
+        int plainBytes = sizeBytes();
+        boolean compresses = plainBytes - Batch.HEADER_BYTES >= LEAST_COMPRESSED_BYTES;
+        if (eventCount > packersEvents) cut(compresses);
+        packers.add(new BlockPacker(privateSection.take(), 0, compresses));
+        List<BlockPacker> parts = List.copyOf(packers);
+        packers.clear();
+        eventCount = packersEvents = packersBytes = 0;
 
-        if (format < EntryFormat.COMPRESSED_BATCHES) {
-            var all = new EventBlock(ByteRange.of(plain), previous.position() + 1, count, timestamp);
-            return sealAsRecords(all, ByteRange.of(section), previous, term, timestamp);
-        }
+        packsAhead = format >= EntryFormat.COMPRESSED_BATCHES;
+        if (!packsAhead) return sealAsRecords(parts, count, plainBytes, previous, term, timestamp);
+
         byte[] header = new byte[Batch.HEADER_BYTES];
-        Batch.writeHeader(header, EntryFormat.COMPRESSED_BATCHES, count, previous, term, timestamp, plain, section);
-        return new Batch(header, () -> {
-            byte[] packed = BlockPacker.pack(header, plain, count, section, timestamp);
-            return new BlockBody(packed, previous.position() + 1, count, timestamp).madeFrom(plain, section);
-        });
+        byte[][] plain = new byte[parts.size()][];
+        Arrays.setAll(plain, part -> parts.get(part).plain);
+        Batch.writeHeader(header, EntryFormat.COMPRESSED_BATCHES, count, previous, term, timestamp, plain);
+        return new Batch(
+                header,
+                () -> new BlockBody(
+                                BlockPacker.join(header, parts, timestamp), previous.position() + 1, count, timestamp)
+                        .madeFrom(parts));
     }
 
     private static Batch sealAsRecords(
-            EventBlock events, ByteRange section, ChainHead previous, long term, long timestamp) {
-        int count = (int) (events.lastPosition() - previous.position());
-        var out = new FieldWriter(Batch.HEADER_BYTES + events.plain().to() + section.to() + count * EventHeader.BYTES);
+            List<BlockPacker> parts, int count, int plainBytes, ChainHead previous, long term, long timestamp) {
+        ByteRange section = ByteRange.of(parts.getLast().plain);
+        var out = new FieldWriter(plainBytes + count * EventHeader.BYTES);
         out.skip(Batch.HEADER_BYTES);
+
         var layout = new RecordLayout(out);
-        var keys = new PrivateSection.Keys(section, events.firstPosition());
-        for (long position = events.firstPosition(); events.holds(position); position++) {
-            layout.begin(position, timestamp);
-            keys.visitAt(position, layout::key);
-            EventMessage.copyTo(layout, events.array(), events.offset(position), events.length(position));
-            layout.end();
+        long position = previous.position() + 1;
+        var keys = new PrivateSection.Keys(section, position);
+        for (BlockPacker part : parts.subList(0, parts.size() - 1)) {
+            var events = new EventBlock(ByteRange.of(part.plain), position, part.eventCount, timestamp);
+            for (; events.holds(position); position++) {
+                layout.begin(position, timestamp);
+                keys.visitAt(position, layout::key);
+                EventMessage.copyTo(layout, events.array(), events.offset(position), events.length(position));
+                layout.end();
+            }
         }
         ByteRange records = PrivateSection.controlRecords(section);
         out.raw(records.array(), records.from(), records.to() - records.from());

@@ -1,7 +1,5 @@
 package io.kestrel.log.batch;
 
-import static io.kestrel.model.Invariants.check;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -69,25 +67,20 @@ final class BlockBody implements BatchBody {
                 + eventCount * 2 * Integer.BYTES;
     }
 
-    /**
-     * Holds the blocks against what they were packed from, and keeps that to spare unpacking them. Followers acknowledge an entry
-     * before they unpack it, so this is what keeps an unreadable one from being committed.
-     */
-    BlockBody madeFrom(byte[] events, byte[] section) {
-        int from = 0;
-        for (int number = 0; number < blocks.size(); number++) {
-            StoredBlock block = blocks.get(number);
-            var plain = new ByteRange(events, from, from + block.plainBytes());
-            check(block.holds(plain), "a block does not hold the events that it was made from");
-            if (keepsACopy)
-                unpacked[number] =
-                        new EventBlock(plain, block.firstPosition(), block.eventCount(), block.timestampMillis());
-            from = plain.to();
+    /** Keeps what the blocks were packed from, to spare unpacking them. */
+    BlockBody madeFrom(List<BlockPacker> parts) {
+        int number = 0;
+        for (BlockPacker part : parts.subList(0, parts.size() - 1)) {
+            for (int from = 0; from < part.plain.length; number++) {
+                StoredBlock block = blocks.get(number);
+                var plain = new ByteRange(part.plain, from, from + block.plainBytes());
+                if (keepsACopy)
+                    unpacked[number] =
+                            new EventBlock(plain, block.firstPosition(), block.eventCount(), block.timestampMillis());
+                from = plain.to();
+            }
         }
-        check(
-                from == events.length && privateBlock.holds(ByteRange.of(section)),
-                "a batch lacks some of what it was made from");
-        if (privateBlock.isCompressed()) privateSection = ByteRange.of(section);
+        if (privateBlock.isCompressed()) privateSection = ByteRange.of(parts.getLast().plain);
         return this;
     }
 

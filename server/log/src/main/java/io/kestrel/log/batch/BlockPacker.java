@@ -1,71 +1,89 @@
 package io.kestrel.log.batch;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.log.compress.ZstdFrames;
 import io.kestrel.log.field.FieldWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
 
-/** Cuts a sealed batch's plain bytes into blocks, and compresses each. */
+/**
+ * Cuts a part of a batch's plain bytes into blocks, and compresses each. That needs neither positions nor a timestamp, so most of a
+ * batch is packed while the rest still gathers.
+ */
 final class BlockPacker {
     /** One old event costs this much decompression. See journal/format-4.md for the sizes that were tried. */
     private static final int BLOCK_BYTES = 12 << 10;
-    /**
-     * A smaller batch is stored plain. A frame costs 5 µs however short it is, and such batches end up smaller if their segment is
-     * compressed later, as a whole.
-     */
-    private static final int LEAST_COMPRESSED_BYTES = 2 << 10;
-    /** Beyond this, room is made at once for bytes that do not shrink, since growing would hold them twice. */
-    private static final int LARGE_BYTES = 1 << 20;
+
+    /** A part ends with the event that takes it to this size, and so mostly has four blocks. Less would not pay for a hand-over. */
+    static final int PART_BYTES = 4 * BLOCK_BYTES - (1 << 10);
+
     /** What typical events shrink by at least. */
     private static final int LIKELY_RATIO = 3;
 
-    /** One thread packs about 250,000 appends a second. Smaller shares wait longer for a thread than they save: see journal/fronts.md. */
-    private static final int SHARE_BYTES = 160 << 10;
+    /** Events as an {@link EventBlock} has them, or the private section. */
+    final byte[] plain;
 
-    private static final int MOST_SHARES = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    final int eventCount;
 
-    private record Cut(byte[] plain, int from, int to, long position, int eventCount) {}
+    private final boolean compresses;
+    private boolean hasStarted;
+    private @Nullable FieldWriter blocks;
 
-    private final List<Cut> cuts = new ArrayList<>();
-    private final int plainBytes;
-    private final long timestampMillis;
-    private long position;
-
-    private BlockPacker(long firstPosition, int plainBytes, long timestampMillis) {
-        this.position = firstPosition;
-        this.plainBytes = plainBytes;
-        this.timestampMillis = timestampMillis;
+    BlockPacker(byte[] plain, int eventCount, boolean compresses) {
+        this.plain = plain;
+        this.eventCount = eventCount;
+        this.compresses = compresses;
     }
 
-    /** @param events as an {@link EventBlock} has them */
-    static byte[] pack(byte[] header, byte[] events, int eventCount, byte[] privateSection, long timestampMillis) {
-        var packer =
-                new BlockPacker(Batch.firstPositionIn(header), events.length + privateSection.length, timestampMillis);
-        if (eventCount > 0) packer.cutEvents(events, eventCount);
-        packer.cut(privateSection, 0, privateSection.length, 0);
+    /** Has another thread pack it, if one is free in time. */
+    void start() {
+        if (!hasStarted) ForkJoinPool.commonPool().execute(this::blocks);
+        hasStarted = true;
+    }
 
-        List<FieldWriter> shares = packer.packInShares();
-        byte[] packed = Arrays.copyOf(
-                header,
-                header.length + shares.stream().mapToInt(FieldWriter::size).sum());
+    /** The whole batch. Its last part is the private section. */
+    static byte[] join(byte[] header, List<BlockPacker> parts, long timestampMillis) {
+        for (int i = 0; i < parts.size() - 2; i++) parts.get(i).start();
+        int bytes = header.length;
+        // From the back, since other threads have begun at the front.
+        for (BlockPacker part : parts.reversed()) bytes += part.blocks().size();
+
+        byte[] packed = Arrays.copyOf(header, bytes);
         int at = header.length;
-        for (FieldWriter share : shares) {
-            System.arraycopy(share.array(), 0, packed, at, share.size());
-            at += share.size();
+        for (BlockPacker part : parts) {
+            System.arraycopy(part.blocks().array(), 0, packed, at, part.blocks().size());
+            at += part.blocks().size();
         }
+        StoredBlock.stampAll(packed, header.length, Batch.firstPositionIn(header), timestampMillis);
         return packed;
     }
 
-    private void cutEvents(byte[] events, int eventCount) {
+    synchronized FieldWriter blocks() {
+        if (blocks != null) return blocks;
+
+        // Growing would hold a large event twice.
+        var out = new FieldWriter(
+                plain.length > 2 * PART_BYTES
+                        ? plain.length + (1 << 10)
+                        : StoredBlock.HEADER_BYTES + plain.length / (compresses ? LIKELY_RATIO : 1));
+        if (eventCount == 0) pack(0, plain.length, 0, out);
+        else packEvents(out);
+        blocks = verified(out);
+        return out;
+    }
+
+    private void packEvents(FieldWriter out) {
         // Blocks of even size: a short last one would compress badly.
-        int blocks =
-                Math.max(Math.ceilDiv(eventCount, StoredBlock.MOST_EVENTS), Math.ceilDiv(events.length, BLOCK_BYTES));
-        int evenBytes = Math.ceilDiv(events.length, blocks);
-        var in = new FieldReader(events);
-        for (int from = 0, to = 0; from < events.length; from = to) {
-            in.moveTo(from, events.length);
+        int blockCount =
+                Math.max(Math.ceilDiv(eventCount, StoredBlock.MOST_EVENTS), Math.ceilDiv(plain.length, BLOCK_BYTES));
+        int evenBytes = Math.ceilDiv(plain.length, blockCount);
+
+        var in = new FieldReader(plain);
+        for (int from = 0, to = 0; from < plain.length; from = to) {
+            in.moveTo(from, plain.length);
             int count = 0;
             for (; in.hasMore() && count < StoredBlock.MOST_EVENTS && to - from < evenBytes; count++) {
                 int end = skipEvent(in);
@@ -73,39 +91,31 @@ final class BlockPacker {
                 if (count > 0 && end - to > BLOCK_BYTES) break;
                 to = end;
             }
-            cut(events, from, to, count);
+            pack(from, to, count, out);
         }
     }
 
-    private void cut(byte[] plain, int from, int to, int eventCount) {
-        cuts.add(new Cut(plain, from, to, position, eventCount));
-        position += eventCount;
+    private void pack(int from, int to, int count, FieldWriter out) {
+        int length = to - from;
+        int at = StoredBlock.begin(out);
+        boolean mayCompress = compresses && length <= StoredBlock.MOST_COMPRESSED_BYTES;
+        if (!mayCompress || !ZstdFrames.compressIfSmaller(plain, from, length, out::raw)) out.raw(plain, from, length);
+        StoredBlock.finish(out, at, length, count);
     }
 
-    private List<FieldWriter> packInShares() {
-        int shares = Math.clamp(plainBytes / SHARE_BYTES, 1, MOST_SHARES);
-        if (shares == 1) return List.of(pack(cuts));
-        return IntStream.range(0, shares)
-                .parallel()
-                .mapToObj(share -> pack(cuts.subList(share * cuts.size() / shares, (share + 1) * cuts.size() / shares)))
-                .toList();
-    }
-
-    private FieldWriter pack(List<Cut> share) {
-        int bytes = 0;
-        for (Cut cut : share) bytes += cut.to - cut.from;
-        var out = new FieldWriter(
-                share.size() * StoredBlock.HEADER_BYTES + (plainBytes > LARGE_BYTES ? bytes : bytes / LIKELY_RATIO));
-
-        for (Cut cut : share) {
-            int length = cut.to - cut.from;
-            int at = StoredBlock.begin(out);
-            boolean mayCompress = plainBytes >= LEAST_COMPRESSED_BYTES && length <= StoredBlock.MOST_COMPRESSED_BYTES;
-            if (!mayCompress || !ZstdFrames.compressIfSmaller(cut.plain, cut.from, length, out::raw))
-                out.raw(cut.plain, cut.from, length);
-            StoredBlock.finish(out, at, length, cut.position, cut.eventCount, timestampMillis);
+    /** Followers acknowledge an entry before they unpack it, so this is what keeps an unreadable one from being committed. */
+    FieldWriter verified(FieldWriter packed) {
+        int from = 0;
+        for (int at = 0; at < packed.size(); ) {
+            var block = new StoredBlock(packed.array(), at);
+            check(
+                    block.holds(new ByteRange(plain, from, from + block.plainBytes())),
+                    "a block does not hold what it was made from");
+            from += block.plainBytes();
+            at = block.offset() + block.length();
         }
-        return out;
+        check(from == plain.length, "a batch lacks some of what it was made from");
+        return packed;
     }
 
     /** Returns where it ends. */

@@ -1,5 +1,7 @@
 package io.kestrel.log.batch;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.log.compress.ZstdFrames;
 import io.kestrel.log.field.FieldWriter;
 import io.kestrel.log.io.Bytes;
@@ -45,15 +47,29 @@ public final class StoredBlock {
         return out.skip(HEADER_BYTES);
     }
 
-    static void finish(
-            FieldWriter out, int at, int plainBytes, long firstPosition, int eventCount, long timestampMillis) {
+    /** It has neither a position nor a timestamp until {@link #stampAll}. */
+    static StoredBlock finish(FieldWriter out, int at, int plainBytes, int eventCount) {
         byte[] bytes = out.array();
         Bytes.putInt(bytes, at, (out.size() - at) | IS_BLOCK);
-        Bytes.putLong(bytes, at + TIMESTAMP, timestampMillis);
-        Bytes.putLong(bytes, at + FIRST_POSITION, firstPosition);
         Bytes.putInt(bytes, at + EVENT_COUNT, eventCount);
         Bytes.putInt(bytes, at + PLAIN_BYTES, plainBytes);
-        Bytes.putInt(bytes, at + CHECKSUM, Bytes.checksum(bytes, at + TIMESTAMP, out.size()));
+        var block = new StoredBlock(bytes, at);
+        Bytes.putInt(bytes, at + CHECKSUM, block.computeChecksum());
+        return block;
+    }
+
+    /** Gives the blocks from there to the array's end their places in the log. */
+    static void stampAll(byte[] bytes, int from, long firstPosition, long timestampMillis) {
+        long position = firstPosition;
+        for (int at = from; at < bytes.length; ) {
+            var block = new StoredBlock(bytes, at);
+            check(block.hasItsChecksum(), "a block has changed since it was packed");
+            Bytes.putLong(bytes, at + TIMESTAMP, timestampMillis);
+            Bytes.putLong(bytes, at + FIRST_POSITION, position);
+            Bytes.putInt(bytes, at + CHECKSUM, block.computeChecksum());
+            position += block.eventCount();
+            at = block.offset() + block.length();
+        }
     }
 
     /** Whether a whole block with possible sizes starts there. It does not look at the checksum. */
@@ -108,7 +124,11 @@ public final class StoredBlock {
     }
 
     boolean hasItsChecksum() {
-        return StoredUnit.checksum(array, at) == Bytes.checksum(array, at + TIMESTAMP, offset() + length());
+        return StoredUnit.checksum(array, at) == computeChecksum();
+    }
+
+    private int computeChecksum() {
+        return Bytes.checksum(array, at + TIMESTAMP, offset() + length());
     }
 
     boolean holds(ByteRange plain) {
