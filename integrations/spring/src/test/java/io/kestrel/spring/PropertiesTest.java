@@ -86,6 +86,16 @@ class PropertiesTest {
     }
 
     @Test
+    void theZoneReachesTheClient() {
+        application
+                .withPropertyValues("kestrel.zone=")
+                .run(context -> assertThat(context).hasNotFailed());
+        application
+                .withPropertyValues("kestrel.zone=eu west")
+                .run(context -> assertThat(context).getFailure().rootCause().hasMessageContaining("a zone's name"));
+    }
+
+    @Test
     void aViewWithoutADatabaseStopsTheStart() {
         application
                 .withBean(View.class, () -> View.named("seats", Query.ALL).onEvent((_, _) -> {}))

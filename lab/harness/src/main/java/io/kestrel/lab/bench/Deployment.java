@@ -3,7 +3,6 @@ package io.kestrel.lab.bench;
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.ClusterOptions;
-import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeHttp;
@@ -71,6 +70,9 @@ public final class Deployment implements AutoCloseable {
                 .jvmFlags(_ -> votersHere == 0 ? List.of() : options.nodeJvmFlags(votersHere))
                 .customise(spec -> doors.get(spec.id()) instanceof Doors own ? reachableAt(own, spec) : spec)
                 .customise(spec -> spec.plusArguments(options.nodeArguments().toArray(String[]::new)))
+                .customise(spec -> machines.zone(machines.machineOfVoter(spec.number() - 1))
+                        .map(zone -> spec.plusArguments("--zone", zone))
+                        .orElse(spec))
                 .customise(customiser);
         return new Deployment(LocalCluster.prepare(cluster), machines, doors);
     }
@@ -93,6 +95,13 @@ public final class Deployment implements AutoCloseable {
 
     public int machineOf(LocalNode node) {
         return machines.machineOfVoter(node.spec().number() - 1);
+    }
+
+    /** Itself included. */
+    public List<LocalNode> inZoneOf(LocalNode node) {
+        return cluster.voters().stream()
+                .filter(other -> machines.zone(machineOf(other)).equals(machines.zone(machineOf(node))))
+                .toList();
     }
 
     public String grpcAddress(LocalNode node) {
@@ -178,10 +187,10 @@ public final class Deployment implements AutoCloseable {
         Map<String, Doors> doors = new LinkedHashMap<>();
         for (int voter = 0; voter < voters; voter++) {
             int machine = machines.machineOfVoter(voter);
-            Supplier<String> address = () -> machines.host(machine) + ":" + FreePorts.claim();
-            doors.put(
-                    "n" + (voter + 1),
-                    machines.on(machine, () -> new Doors(address.get(), address.get(), address.get()), Doors.class));
+            int first = 3 * voter;
+            Supplier<Doors> own = () -> new Doors(
+                    machines.ownAddress(first), machines.ownAddress(first + 1), machines.ownAddress(first + 2));
+            doors.put("n" + (voter + 1), machines.on(machine, own, Doors.class));
         }
         String founders = doors.entrySet().stream()
                 .map(voter -> voter.getKey() + "=" + voter.getValue().peer)

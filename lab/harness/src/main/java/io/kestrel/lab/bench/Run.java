@@ -21,8 +21,10 @@ import java.util.function.Consumer;
 /** One run of one scenario: its options, its report, its progress lines and its temporary folder. */
 public final class Run implements AutoCloseable {
     private static final int PROGRESS_EVERY_SECONDS = Integer.getInteger("kestrel.bench.progress", 5);
-    /** An event's tags, key, framing and index entries. */
-    private static final int OVERHEAD_BYTES = 180;
+    /** An event's tags, key and framing once compressed, its index entries, and room to compact those. */
+    private static final int OVERHEAD_BYTES = 80;
+
+    private static final int COMPRESSION_OF_DATA = 4;
 
     private final BenchOptions options;
     private final Consumer<String> progress;
@@ -78,13 +80,14 @@ public final class Run implements AutoCloseable {
         return timeline;
     }
 
+    /** Of a store that may not compress them. */
     public boolean hasDiskFor(double events, int dataBytes) {
-        return !options.connect().isEmpty() || diskBytesFor(events, dataBytes) < freeDiskBytes();
+        return hasDisk(diskBytesFor(events, dataBytes * COMPRESSION_OF_DATA));
     }
 
     /** A disk that fills up half way would waste the run, and trouble whatever else uses it. */
     public void requireDiskFor(double events, int dataBytes) {
-        if (hasDiskFor(events, dataBytes)) return;
+        if (hasDisk(diskBytesFor(events, dataBytes))) return;
         throw new ClusterException(
                 "This run needs about %.0f GB in %s, which has %.0f GB free. Use --dir, --scale or --seconds."
                         .formatted(diskBytesFor(events, dataBytes) / 1e9, options.dir(), freeDiskBytes() / 1e9));
@@ -136,8 +139,14 @@ public final class Run implements AutoCloseable {
         Folders.delete(folder);
     }
 
+    private boolean hasDisk(double bytes) {
+        return !options.connect().isEmpty() || bytes < freeDiskBytes();
+    }
+
     private double diskBytesFor(double events, int dataBytes) {
-        return events * (dataBytes + OVERHEAD_BYTES) * machines.votersHere(options.nodes());
+        return events
+                * ((double) dataBytes / COMPRESSION_OF_DATA + OVERHEAD_BYTES)
+                * machines.votersHere(options.nodes());
     }
 
     private double freeDiskBytes() {

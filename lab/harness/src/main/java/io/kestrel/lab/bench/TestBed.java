@@ -155,11 +155,13 @@ public final class TestBed implements AutoCloseable {
 
     /** With connections of its own. The caller closes it. */
     public KestrelClient newClient(Duration deadline) {
-        return KestrelClient.builder(addresses)
-                .credentials(credentials)
-                .runtime(runtime)
-                .timeout(deadline)
-                .build();
+        return clientBuilder().runtime(runtime).timeout(deadline).build();
+    }
+
+    /** For a client in this machine's zone. */
+    public KestrelClient.Builder clientBuilder() {
+        KestrelClient.Builder client = KestrelClient.builder(addresses).credentials(credentials);
+        return machines.zone(machines.own()).map(client::zone).orElse(client);
     }
 
     public List<String> addresses() {

@@ -170,7 +170,7 @@ public final class BenchCommand {
                             split = ",",
                             paramLabel = "FAULT",
                             description =
-                                    "Default: kill,pause,partition,planned,follower,rolling; with --hosts, all but partition.")
+                                    "Default: kill,pause,partition,planned,follower,rolling; with --hosts, all but partition; with --zones, zone too.")
                     @Nullable
                     List<Fault> faults,
             @Option(
@@ -182,7 +182,13 @@ public final class BenchCommand {
         if (times < 1) throw CommandFailure.invalid("--times must be 1 or more.");
         List<Fault> possible = Arrays.stream(Fault.values())
                 .filter(fault -> fault != Fault.PARTITION || !hosts.given())
+                .filter(fault -> fault != Fault.ZONE || !hosts.zones.isEmpty())
+                .filter(fault -> fault != Fault.ZONE || !hosts.zones.isEmpty())
                 .toList();
+        if (faults != null && faults.contains(Fault.ZONE) && hosts.zones.isEmpty())
+            throw CommandFailure.invalid("The fault 'zone' needs --hosts and --zones.");
+        if (faults != null && faults.contains(Fault.ZONE) && hosts.zones.isEmpty())
+            throw CommandFailure.invalid("The fault 'zone' needs --hosts and --zones.");
         if (faults != null && !possible.containsAll(faults))
             throw CommandFailure.invalid(
                     "The fault 'partition' needs all processes on one machine. Leave it out, or --hosts.");

@@ -3,6 +3,7 @@ package io.kestrel.lab.cli.bench;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.hosts.Machines;
+import io.kestrel.model.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,9 +49,17 @@ final class HostsOptions {
     Integer voterHosts;
 
     @Option(
+            names = "--zones",
+            split = ",",
+            paramLabel = "ZONE",
+            description = "The zone of each of --hosts, which its voters and servers name. Default: none.")
+    List<String> zones = new ArrayList<>();
+
+    @Option(
             names = "--base-port",
             paramLabel = "PORT",
-            description = "Where the first machine waits for the others. Default: 10000.")
+            description =
+                    "Where the first machine waits for the others. Each voter has three of the next ports. Default: 10000.")
     int basePort = 10_000;
 
     boolean given() {
@@ -60,8 +69,8 @@ final class HostsOptions {
     /** Returns once all have come. */
     Machines meet(BenchOptions options, Consumer<String> progress) {
         if (!given()) {
-            if (host != 0 || voterHosts != null)
-                throw CommandFailure.invalid("--host and --voter-hosts go with --hosts.");
+            if (host != 0 || voterHosts != null || !zones.isEmpty())
+                throw CommandFailure.invalid("--host, --voter-hosts and --zones go with --hosts.");
             return Machines.alone();
         }
         int forVoters = Objects.requireNonNullElse(voterHosts, options.nodes());
@@ -75,7 +84,9 @@ final class HostsOptions {
             throw CommandFailure.invalid("--hosts names more machines for the load than there are --servers.");
         if (host < 0 || host >= hosts.size())
             throw CommandFailure.invalid("--host must be this machine's place in --hosts, counting from 0.");
-        if (basePort < 1 || basePort > 65_535) throw CommandFailure.invalid("--base-port must be from 1 to 65535.");
+        if (basePort < 1 || basePort > 65_500) throw CommandFailure.invalid("--base-port must be from 1 to 65500.");
+        if (!zones.isEmpty() && (zones.size() != hosts.size() || !zones.stream().allMatch(Member::isName)))
+            throw CommandFailure.invalid("--zones must give each of --hosts a name of " + Member.NAME_RULE + ".");
         if (options.secure() || !options.connect().isEmpty())
             throw CommandFailure.invalid(
                     "--hosts starts a cluster of its own, with no TLS. Leave out --secure and --connect.");
@@ -83,7 +94,7 @@ final class HostsOptions {
             throw CommandFailure.invalid("With --hosts, give every machine the same --seed.");
         progress.accept(
                 "Waiting for all %d machines, at port %d of %s".formatted(hosts.size(), basePort, hosts.getFirst()));
-        return new Machines(hosts, forVoters, host, basePort, commonOptions());
+        return new Machines(hosts, zones, forVoters, host, basePort, commonOptions());
     }
 
     private String commonOptions() {

@@ -23,8 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The scenarios that take {@code --hosts}, with a process for each of four machines: two for the voters, two for the load. */
 @Tag("slow")
 class BenchHostsTest {
-    private static final int MACHINES = 4;
-    private static final String HOSTS = " --hosts 127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1 --voter-hosts 2";
+    private int machines = 4;
 
     @TempDir
     Path folder;
@@ -70,6 +69,17 @@ class BenchHostsTest {
     }
 
     @Test
+    void theOtherZonesCarryOnWithoutTheLeaders() throws IOException {
+        machines = 5;
+        JsonNode result = bench("failover --nodes 5 --zones a,b,c,a,b --faults zone --times 1 --warm-up 1");
+
+        assertThat(result.get("longestGapMs").get("zone").asDouble()).isGreaterThan(100);
+        assertThat(result.get("survivorsPerSecond").asDouble())
+                .as("more than one machine's half of 240")
+                .isGreaterThan(150);
+    }
+
+    @Test
     @EnabledOnOs(OS.LINUX)
     void eachVotersMachineWritesTheSameAgedHistory() throws IOException {
         JsonNode result = bench("history --aged --warm-up 1 --seconds 2");
@@ -88,9 +98,9 @@ class BenchHostsTest {
 
     @Test
     void machinesWithOtherOptionsAllRefuse() throws IOException {
-        for (int host = 0; host < MACHINES; host++) start(host, "onsale --seed 1 --seconds " + (host == 2 ? 9 : 1));
+        for (int host = 0; host < machines; host++) start(host, "onsale --seed 1 --seconds " + (host == 2 ? 9 : 1));
 
-        for (int host = 0; host < MACHINES; host++) {
+        for (int host = 0; host < machines; host++) {
             assertThat(processes.get(host).onExit().join().exitValue()).isNotZero();
             assertThat(folder.resolve(host + ".err")).content().contains("different options");
         }
@@ -99,10 +109,10 @@ class BenchHostsTest {
     /** Returns the first machine's report, once every machine has given the same waits. */
     private JsonNode bench(String words) throws IOException {
         long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
-        for (int host = 0; host < MACHINES; host++) start(host, words + " --seed " + seed);
+        for (int host = 0; host < machines; host++) start(host, words + " --seed " + seed);
         processes.forEach(process -> process.onExit().join());
         var output = new StringBuilder();
-        for (int host = 0; host < MACHINES; host++)
+        for (int host = 0; host < machines; host++)
             output.append(Files.readString(folder.resolve(host + ".err")))
                     .append(Files.readString(folder.resolve(host + ".json")));
         assertThat(processes).as("%s", output).allMatch(process -> process.exitValue() == 0);
@@ -110,8 +120,8 @@ class BenchHostsTest {
         JsonNode first = report(0);
         assertThat(first.get("audit").asText()).isEqualTo("ok");
         assertThat(first.get("unanswered").asInt()).as("%s", first).isZero();
-        assertThat(first.get("machines").asInt()).isEqualTo(MACHINES);
-        for (int host = 1; host < MACHINES; host++)
+        assertThat(first.get("machines").asInt()).isEqualTo(machines);
+        for (int host = 1; host < machines; host++)
             assertThat(report(host).get("p99Ms")).isNotNull().isEqualTo(first.get("p99Ms"));
         return first;
     }
@@ -125,7 +135,8 @@ class BenchHostsTest {
         command.addAll(JvmFlags.light());
         command.addAll(List.of("-cp", NodeSpec.classPath(), NodeSpec.MAIN_CLASS));
         command.addAll(
-                List.of(("bench " + words + HOSTS + " --scale 0.002 --json --base-port " + port + " --host " + host)
+                List.of(("bench " + words + " --hosts 127.0.0.1" + ",127.0.0.1".repeat(machines - 1) + " --voter-hosts "
+                                + (machines - 2) + " --scale 0.002 --json --base-port " + port + " --host " + host)
                         .split(" ")));
         processes.add(new ProcessBuilder(command)
                 .directory(

@@ -1,8 +1,10 @@
 package io.kestrel.lab.bench.hosts;
 
+import io.kestrel.cli.local.FreePorts;
 import io.kestrel.lab.bench.plan.Share;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -16,6 +18,8 @@ public final class Machines implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofHours(1);
 
     private final List<String> hosts;
+    private final List<String> zones;
+    private final int port;
     private final int voterHosts;
     private final int own;
     private final HostBarrier barrier;
@@ -23,19 +27,22 @@ public final class Machines implements AutoCloseable {
     /**
      * Returns once all have come.
      *
+     * @param zones of each machine; empty if they have none
      * @param own this machine's place in {@code hosts}
      * @param port where the first machine listens for the others
      * @param options must be the same on all
      */
-    public Machines(List<String> hosts, int voterHosts, int own, int port, String options) {
+    public Machines(List<String> hosts, List<String> zones, int voterHosts, int own, int port, String options) {
         this.hosts = List.copyOf(hosts);
+        this.zones = List.copyOf(zones);
+        this.port = port;
         this.voterHosts = voterHosts;
         this.own = own;
         barrier = new HostBarrier(hosts, port, own, options, TIMEOUT);
     }
 
     public static Machines alone() {
-        return new Machines(List.of("127.0.0.1"), 1, 0, 0, "");
+        return new Machines(List.of("127.0.0.1"), List.of(), 1, 0, 0, "");
     }
 
     public boolean areSeveral() {
@@ -48,6 +55,18 @@ public final class Machines implements AutoCloseable {
 
     public String host(int machine) {
         return hosts.get(machine);
+    }
+
+    public Optional<String> zone(int machine) {
+        return zones.isEmpty() ? Optional.empty() : Optional.of(zones.get(machine));
+    }
+
+    /**
+     * For the voters' listeners, counting from 0. They follow the port at which the machines meet, so that a firewall can
+     * let them through. On loopback, where other runs may be under way, any free port will do.
+     */
+    public String ownAddress(int listener) {
+        return host(own) + ":" + (host(own).startsWith("127.") ? FreePorts.claim() : port + 1 + listener);
     }
 
     /** Voters are dealt out in turn. The first, number 0, is on the first machine. */

@@ -34,10 +34,7 @@ final class Subscribers implements AutoCloseable {
         Share share = bed.machines().shareOfLoad();
         readersThreads = ClientRuntime.start(Math.max(1, share.of(plan.readers())));
         for (int i = 0; i < share.of(plan.readers()); i++) {
-            followEverything(KestrelClient.builder(bed.addresses())
-                    .credentials(bed.credentials())
-                    .runtime(readersThreads)
-                    .build());
+            followEverything(bed.clientBuilder().runtime(readersThreads).build());
         }
         for (int i = 0; i < plan.followers(); i++) {
             if (!share.has(i)) continue;

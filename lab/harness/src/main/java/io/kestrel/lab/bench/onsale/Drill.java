@@ -16,7 +16,10 @@ import java.util.stream.Stream;
 
 /** One kind of fault, several times over, on a running on-sale. */
 final class Drill {
-    private static final Duration OUTAGE = Duration.ofSeconds(3);
+    static final Duration OUTAGE = Duration.ofSeconds(3);
+    /** A zone stays away for this much longer, while the survivors are measured. */
+    static final Duration SURVIVAL = Duration.ofSeconds(10);
+
     private static final Duration CALM = Duration.ofSeconds(2);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -30,6 +33,7 @@ final class Drill {
     private final NodeProxies proxies;
     private final OnSale sale;
     private final double eventsPerSecond;
+    private final List<Double> survivorsPerSecond = new ArrayList<>();
     private Terms terms;
 
     Drill(Fault fault, TestBed bed, NodeProxies proxies, OnSale sale, double eventsPerSecond) {
@@ -52,8 +56,7 @@ final class Drill {
                     0, () -> victims().stream().map(LocalNode::id).toArray(String[]::new), String[].class)) {
                 LocalNode victim = voters.cluster().node(id);
                 bed.timeline().mark(fault.label() + " " + id);
-                phases.add(sale.measure(
-                        () -> terms = machines.on(voters.machineOf(victim), () -> outage(victim), Terms.class)));
+                phases.add(sale.measure(() -> outage(victim)));
             }
         }
         terms = machines.on(0, this::withNewElections, Terms.class);
@@ -65,28 +68,54 @@ final class Drill {
         return terms.withoutFault;
     }
 
+    /** Commits a second while a zone was away, in each round. */
+    List<Double> survivorsPerSecond() {
+        return survivorsPerSecond;
+    }
+
     private List<LocalNode> victims() {
         LocalNode leader = voters.cluster().node(voters.leaderStatus().node());
         List<LocalNode> followers = voters.cluster().allBut(leader);
         return switch (fault) {
-            case KILL, PAUSE, PARTITION, PLANNED -> List.of(leader);
+            case KILL, PAUSE, PARTITION, PLANNED, ZONE -> List.of(leader);
             case FOLLOWER -> List.of(followers.get(ThreadLocalRandom.current().nextInt(followers.size())));
             case ROLLING -> Stream.concat(followers.stream(), Stream.of(leader)).toList();
         };
     }
 
-    /** On the node's own machine. */
-    private Terms outage(LocalNode node) {
-        Terms before = withNewElections();
-        boolean leads = voters.leaderStatus().node().equals(node.id());
-        Runnable restore = harm(node);
+    /** Together. Each machine harms its own voters. */
+    private void outage(LocalNode victim) {
+        List<LocalNode> lost = fault == Fault.ZONE ? voters.inZoneOf(victim) : List.of(victim);
+        if (2 * lost.size() >= voters.cluster().voters().size())
+            throw new ClusterException("No majority would be left without the zone of " + victim + ". Change --zones.");
+        List<LocalNode> here = lost.stream().filter(voters::isHere).toList();
+        terms = machines.on(0, this::withNewElections, Terms.class);
+        boolean leads = machines.on(0, () -> voters.leaderStatus().node().equals(victim.id()), Boolean.class);
+
+        List<Runnable> restorations = here.stream().map(this::harm).toList();
         if (fault != Fault.ROLLING) Pacer.sleep(OUTAGE);
-        if (leads && !Pacer.await(() -> leaderTerm() > before.settled, TIMEOUT)) throw stuck("No other node took over");
-        Terms after = leads ? new Terms(leaderTerm(), before.withoutFault) : before;
-        restore.run();
-        if (!Pacer.await(() -> hasCaughtUp(node), TIMEOUT)) throw stuck(node + " did not catch up");
+        if (fault == Fault.ZONE) measureSurvivors();
+        if (leads) terms = machines.on(voters.machineOf(victim), this::awaitSuccessor, Terms.class);
+
+        restorations.forEach(Runnable::run);
+        for (LocalNode node : here) {
+            if (!Pacer.await(() -> hasCaughtUp(node), TIMEOUT)) throw stuck(node + " did not catch up");
+        }
+        machines.waitForAll();
         Pacer.sleep(CALM);
-        return after;
+    }
+
+    private void measureSurvivors() {
+        long before = sale.meter().committed();
+        long startNanos = System.nanoTime();
+        Pacer.sleep(SURVIVAL);
+        double own = (sale.meter().committed() - before) * 1e9 / (System.nanoTime() - startNanos);
+        survivorsPerSecond.add(machines.fromAll(own, Double.class).stream().reduce(0.0, Double::sum));
+    }
+
+    private Terms awaitSuccessor() {
+        if (!Pacer.await(() -> leaderTerm() > terms.settled, TIMEOUT)) throw stuck("No other node took over");
+        return new Terms(leaderTerm(), terms.withoutFault);
     }
 
     /** Returns what brings the node back. */
@@ -103,6 +132,14 @@ final class Drill {
             case PAUSE -> {
                 node.pause();
                 yield node::resume;
+            }
+            case ZONE -> {
+                node.pause();
+                yield () -> {
+                    node.kill();
+                    node.loseSeal();
+                    node.start();
+                };
             }
             case PARTITION -> proxies.cutOff(node);
         };

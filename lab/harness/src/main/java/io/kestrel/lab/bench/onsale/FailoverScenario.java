@@ -14,6 +14,8 @@ import io.kestrel.lab.bench.report.Report;
 import io.kestrel.lab.bench.report.Target;
 import io.kestrel.tickets.Checks;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,10 +56,11 @@ public final class FailoverScenario implements Scenario {
         }
         Map<Fault, List<Phase>> phases = new LinkedHashMap<>();
         long elections = 0;
+        List<Double> survivorsPerSecond = new ArrayList<>();
         for (Fault fault : faults) {
             int rounds = fault == Fault.ROLLING ? 1 : times;
-            Duration length =
-                    ROUND.multipliedBy(fault == Fault.ROLLING ? run.options().nodes() : times);
+            Duration length = (fault == Fault.ZONE ? ROUND.plus(Drill.SURVIVAL.multipliedBy(2)) : ROUND)
+                    .multipliedBy(fault == Fault.ROLLING ? run.options().nodes() : times);
             OnSalePlan plan = run.options().plan().lasting(length);
             run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), length), plan.dataBytes());
             try (var proxies = new NodeProxies();
@@ -70,6 +73,7 @@ public final class FailoverScenario implements Scenario {
                 var drill = new Drill(fault, bed, proxies, sale, plan.rate() * Mix.EVENTS_PER_APPEND);
                 phases.put(fault, drill.run(rounds));
                 elections += drill.electionsWithoutFault();
+                survivorsPerSecond.addAll(drill.survivorsPerSecond());
                 run.report().audited(sale.stopAndAudit());
                 Figures.noteFailures(run.report(), sale.meter());
             }
@@ -80,6 +84,19 @@ public final class FailoverScenario implements Scenario {
             run.say("The longest gap in each round of " + fault.label() + " (ms): " + Numbers.describe(gaps));
         }
         report(run.report().figure("checks", Figures.name(checks)), phases, elections);
+        if (phases.get(Fault.ZONE) instanceof List<Phase> rounds)
+            reportSurvivors(run, rounds, Collections.min(survivorsPerSecond));
+    }
+
+    private static void reportSurvivors(Run run, List<Phase> rounds, double perSecond) {
+        Duration until = Drill.OUTAGE.plus(Drill.SURVIVAL);
+        run.report()
+                .figure("survivorsPerSecond", perSecond)
+                .figure("survivorsP99Ms", worst(rounds, phase -> phase.bystanderP99Ms(Drill.OUTAGE, until)))
+                .target(Target.atLeast(
+                        "commits a second without a zone",
+                        perSecond,
+                        run.options().plan().rate()));
     }
 
     private static void report(Report report, Map<Fault, List<Phase>> phases, long elections) {

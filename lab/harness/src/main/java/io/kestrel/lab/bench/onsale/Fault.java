@@ -15,7 +15,9 @@ public enum Fault {
     /** SIGKILL to a follower, which is then restarted. */
     FOLLOWER(100),
     /** SIGTERM to every node in turn, each restarted and ready before the next. */
-    ROLLING(100);
+    ROLLING(100),
+    /** Every voter in the leader's zone falls silent, and later starts again with no seal, as after a power cut. */
+    ZONE(1_000);
 
     final double longestGapMs;
 
