@@ -115,6 +115,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has mended its log from its peers. If it happens again, replace its disk."
 
+      - alert: KestrelConsumerBehind
+        expr: min by (job, consumer) (kestrel_consumer_lag_seconds) > 60
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The consumer {{ $labels.consumer }} is more than a minute behind. Are its workers running?"
+
+      - alert: KestrelConsumerParked
+        expr: min by (job, consumer) (kestrel_consumer_parked_messages) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The consumer {{ $labels.consumer }} has parked messages. `kestrel consumer show` says why."
+
       - alert: KestrelViewNotRunning
         expr: max by (job, view, version) (kestrel_view_running) == 0
         for: 2m

@@ -85,6 +85,11 @@ public record Append(
         return with(extras.withFollowUp(followUp));
     }
 
+    /** Acknowledges a consumer's message too. Both commit or neither does, and it is Declined if the receipt has ended. */
+    public Append acknowledging(Receipt receipt) {
+        return with(extras.withAck(Objects.requireNonNull(receipt, "receipt")));
+    }
+
     public Append with(AppendExtras newExtras) {
         return new Append(events, condition, limits, key, wantsMissed, neverSent, newExtras);
     }

@@ -8,10 +8,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param notAfter the append is Declined if its timestamp would be later
  * @param followUp committed with the append
+ * @param ack acknowledged with the append, which is Declined if this has ended
  */
 public record AppendExtras(
-        @Nullable Instant notAfter, @Nullable FollowUp followUp) {
-    public static final AppendExtras NONE = new AppendExtras(null, null);
+        @Nullable Instant notAfter,
+        @Nullable FollowUp followUp,
+        @Nullable Receipt ack) {
+    public static final AppendExtras NONE = new AppendExtras(null, null, null);
 
     private static final Instant LATEST_DEADLINE = Instant.parse("9999-12-31T23:59:59.999999999Z");
 
@@ -27,10 +30,14 @@ public record AppendExtras(
     }
 
     public AppendExtras withNotAfter(Instant deadline) {
-        return new AppendExtras(deadline, followUp);
+        return new AppendExtras(deadline, followUp, ack);
     }
 
     public AppendExtras withFollowUp(FollowUp newFollowUp) {
-        return new AppendExtras(notAfter, newFollowUp);
+        return new AppendExtras(notAfter, newFollowUp, ack);
+    }
+
+    public AppendExtras withAck(Receipt receipt) {
+        return new AppendExtras(notAfter, followUp, receipt);
     }
 }

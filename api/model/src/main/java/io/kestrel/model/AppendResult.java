@@ -53,6 +53,9 @@ public sealed interface AppendResult {
             if (reason instanceof PastDeadline late)
                 return "its deadline was %s, and its timestamp would have been %s"
                         .formatted(late.notAfter(), late.timestamp());
+            if (reason instanceof StaleReceipt stale)
+                return "its receipt from the consumer '%s' has ended; the message is settled, or will be delivered again"
+                        .formatted(stale.consumer());
             return "the key was abandoned at position " + position;
         }
 
@@ -104,6 +107,9 @@ public sealed interface AppendResult {
 
     /** @param timestamp the one that the append would have had */
     record PastDeadline(Instant notAfter, Instant timestamp) implements Reason {}
+
+    /** The append's receipt has ended, or never was one. */
+    record StaleReceipt(String consumer) implements Reason {}
 
     /** The key was closed on request, before anything had committed with it. */
     record Abandoned() implements Reason {}

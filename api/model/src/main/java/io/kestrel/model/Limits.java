@@ -179,6 +179,8 @@ public final class Limits {
             }
         }
         if (append.extras().followUp() != null) add(append.extras().followUp());
+        if (append.extras().ack() != null)
+            ConsumerLimits.validate(append.extras().ack());
     }
 
     private void add(FollowUp followUp) {

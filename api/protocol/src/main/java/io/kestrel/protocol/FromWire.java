@@ -26,6 +26,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Receipt;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.time.Duration;
@@ -69,6 +70,11 @@ public final class FromWire {
         AppendExtras extras = AppendExtras.NONE;
         if (wire.hasNotAfterMillis()) extras = extras.withNotAfter(Instant.ofEpochMilli(wire.getNotAfterMillis()));
         if (wire.hasFollowUp()) extras = extras.withFollowUp(followUp(wire.getFollowUp()));
+        if (wire.hasAck()) {
+            requireKnownFields(wire.getAck());
+            extras = extras.withAck(
+                    new Receipt(wire.getAck().getConsumer(), wire.getAck().getReceipt()));
+        }
         return extras;
     }
 
@@ -264,6 +270,7 @@ public final class FromWire {
         AppendResult.Reason reason = switch (wire.getReasonCase()) {
             case LIMIT ->
                 new AppendResult.BrokenLimit(wire.getLimit(), wire.getTag(), wire.getBalance(), wire.getAtMost());
+            case STALE_RECEIPT -> new AppendResult.StaleReceipt(wire.getStaleReceipt());
             case PAST_DEADLINE ->
                 new AppendResult.PastDeadline(
                         Instant.ofEpochMilli(wire.getPastDeadline().getNotAfterMillis()),

@@ -17,6 +17,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Receipt;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.util.List;
@@ -75,6 +76,8 @@ public final class ToWire {
             wire.setNotAfterMillis(append.extras().notAfter().toEpochMilli());
         if (append.extras().followUp() != null)
             wire.setFollowUp(followUp(append.extras().followUp()));
+        Receipt ack = append.extras().ack();
+        if (ack != null) wire.getAckBuilder().setConsumer(ack.consumer()).setReceipt(ack.token());
         return wire.setNeverSent(append.neverSent()).build();
     }
 
@@ -231,6 +234,8 @@ public final class ToWire {
                     .setAtMost(rule.atMost());
         } else if (declined.reason() instanceof AppendResult.MissingAmount missing) {
             wire.setRule(missing.rule()).setTag(missing.tag()).setMissingAmount(true);
+        } else if (declined.reason() instanceof AppendResult.StaleReceipt stale) {
+            wire.setStaleReceipt(stale.consumer());
         } else if (declined.reason() instanceof AppendResult.PastDeadline late) {
             wire.getPastDeadlineBuilder()
                     .setNotAfterMillis(late.notAfter().toEpochMilli())

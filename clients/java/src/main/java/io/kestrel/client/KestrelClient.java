@@ -123,6 +123,11 @@ public final class KestrelClient implements AutoCloseable {
         return Loop.await(async::status);
     }
 
+    /** Durable consumers, whose work several processes share. */
+    public ConsumerClient consumers() {
+        return new ConsumerClient(route, timeout);
+    }
+
     public Admin admin() {
         return new Admin(route, timeout);
     }

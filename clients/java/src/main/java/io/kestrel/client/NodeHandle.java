@@ -86,6 +86,10 @@ public final class NodeHandle implements AutoCloseable {
         return admin(timeout).status();
     }
 
+    public ConsumerClient consumers(Duration timeout) {
+        return new ConsumerClient(route, timeout);
+    }
+
     public Admin admin(Duration timeout) {
         return new Admin(route, timeout);
     }

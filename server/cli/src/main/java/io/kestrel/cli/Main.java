@@ -13,6 +13,7 @@ import io.kestrel.cli.node.NodeCommand;
 import io.kestrel.cli.remote.AbandonCommand;
 import io.kestrel.cli.remote.AppendCommand;
 import io.kestrel.cli.remote.ConfirmClockCommand;
+import io.kestrel.cli.remote.ConsumerCommand;
 import io.kestrel.cli.remote.InitCommand;
 import io.kestrel.cli.remote.MemberCommand;
 import io.kestrel.cli.remote.ReadCommand;
@@ -74,6 +75,7 @@ public final class Main {
             TailCommand.class,
             StatusCommand.class,
             RuleCommand.class,
+            ConsumerCommand.class,
             MemberCommand.class,
             ConfirmClockCommand.class,
             VerifyCommand.class,

@@ -32,6 +32,7 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Administration.DiskSpace;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.Consumers;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
@@ -40,6 +41,7 @@ import io.kestrel.node.api.Subscription;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.sequencer.flat.FlatGroup;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -224,6 +226,14 @@ public final class MemoryStore implements EventStore, Administration {
     @Override
     public PingResponse ping() {
         return new PingResponse(SELF.id(), ready, leader.equals(SELF), 3, false, isUpgraded);
+    }
+
+    @Override
+    public Consumers consumers() {
+        return (Consumers)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Consumers.class}, (_, _, _) -> {
+                    throw new UnavailableException("this store has no consumers", Duration.ofSeconds(1));
+                });
     }
 
     @Override

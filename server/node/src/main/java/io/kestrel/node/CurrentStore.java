@@ -12,6 +12,7 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.RuleList;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.Consumers;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
@@ -66,6 +67,11 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     @Override
     public CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller) {
         return current.get().subscribe(query, after, caller);
+    }
+
+    @Override
+    public Consumers consumers() {
+        return current.get().consumers();
     }
 
     @Override

@@ -21,6 +21,9 @@ import io.kestrel.node.commit.ClusterClock;
 import io.kestrel.node.config.ArchiveOptions;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
+import io.kestrel.node.consumer.ConsumerMonitor;
+import io.kestrel.node.consumer.Dealer;
+import io.kestrel.node.consumer.NodeConsumers;
 import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.copy.FileService;
 import io.kestrel.node.copy.IncomingIndex;
@@ -209,10 +212,13 @@ final class NodeRuntime implements AutoCloseable {
         ServingWatch serving = own(new ServingWatch(state, consensus, readIndex, config.onFatal()));
         if (!follows) own(new ColdIndexWatch(state, consensus, network, config.onFatal()));
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
+        var dealing = new Dealer.Host(consensus, state, workers);
+        ConsumerMonitor consumers = own(new ConsumerMonitor(state, config.clock()::millis, workers));
         store = new NodeStore(
                 appends,
                 reads,
                 subscriptions,
+                new NodeConsumers(dealing, network, () -> appends.dealer(dealing), reads, consumers),
                 consensus,
                 new StatusReport(
                         config.id(),
@@ -222,6 +228,7 @@ final class NodeRuntime implements AutoCloseable {
                         state,
                         appends,
                         subscriptions,
+                        consumers,
                         traffic,
                         CatchUpGauge.of(state, readIndex),
                         fileCatchUp,

@@ -14,6 +14,7 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.RuleList;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.Consumers;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
@@ -35,6 +36,7 @@ record NodeStore(
         Appends appends,
         Reads reads,
         Subscriptions subscriptions,
+        Consumers consumers,
         Consensus consensus,
         StatusReport report,
         CallCounters traffic,

@@ -15,6 +15,7 @@ import io.kestrel.node.archive.ArchiveVerdict;
 import io.kestrel.node.archive.LossGuard;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.commit.ClusterClock;
+import io.kestrel.node.consumer.ConsumerMonitor;
 import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.disk.DiskUpkeep;
 import io.kestrel.node.heal.Healing;
@@ -41,6 +42,7 @@ record StatusReport(
         LocalState state,
         Appends appends,
         Subscriptions subscriptions,
+        ConsumerMonitor consumers,
         CallCounters traffic,
         CatchUpGauge catchUp,
         FileCatchUp fileCatchUp,
@@ -140,6 +142,7 @@ record StatusReport(
         if (state.indexed().current() instanceof IndexView view)
             details.put("rules", appends.ruleDetails(view.end().rules()));
         details.put("followUps", appends.followUpDetails());
+        details.put("consumers", consumers.details());
         details.put("traffic", traffic.details());
         return details;
     }

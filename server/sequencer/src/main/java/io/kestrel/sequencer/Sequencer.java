@@ -12,6 +12,7 @@ import io.kestrel.model.AppendResult.FailedMember;
 import io.kestrel.model.AppendResult.PastDeadline;
 import io.kestrel.model.AppendResult.Reason;
 import io.kestrel.model.Position;
+import io.kestrel.model.Receipt;
 import io.kestrel.model.RuleSet;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Instant;
@@ -89,6 +90,10 @@ public final class Sequencer {
     }
 
     public Verdict admit(Findings findings) {
+        return admit(findings, ReceiptJudge.NONE);
+    }
+
+    public Verdict admit(Findings findings, ReceiptJudge receipts) {
         check(canAdmit(findings), "the findings would leave something unchecked");
         check(
                 findings.asOf() <= window.tip(),
@@ -105,6 +110,10 @@ public final class Sequencer {
         boolean closesKey = false;
         long restsOn = 0;
         for (int member = 0; member < answers.length; member++) {
+            Receipt receipt = group.receipt(member);
+            Reason stale = receipt == null || receipts.holds(receipt)
+                    ? null
+                    : new AppendResult.StaleReceipt(receipt.consumer());
             if (findings.earlier(member) instanceof AppendResult indexed) {
                 answers[member] = indexed;
             } else if (recentAnswer(findings, member) instanceof AppendResult recent) {
@@ -113,10 +122,10 @@ public final class Sequencer {
                         restsOn, recent instanceof Committed done ? done.last().value() : Verdict.EVERYTHING);
             } else if (accepted < member) {
                 answers[member] = new Conflict(new FailedMember(accepted));
-            } else if (brokenClause(findings, member) instanceof BrokenClause broken) {
+            } else if (stale == null && brokenClause(findings, member) instanceof BrokenClause broken) {
                 answers[member] = new Conflict(broken);
                 restsOn = Math.max(restsOn, broken.position().value());
-            } else if (reasonToDecline(findings, member) instanceof Reason reason) {
+            } else if ((stale != null ? stale : reasonToDecline(findings, member)) instanceof Reason reason) {
                 var declined = new Declined(reason, Position.of(window.tip()), false);
                 answers[member] = declined;
                 closesKey = !group.neverSent(member);
@@ -126,6 +135,7 @@ public final class Sequencer {
                 // Record the tags now, before the batch commits. The next buyer of this seat may be in the same
                 // batch, where the index cannot see this sale.
                 answers[member] = window.add(group, member);
+                if (receipt != null) receipts.acknowledge(receipt);
                 restsOn = window.tip();
                 accepted++;
             }

@@ -69,6 +69,12 @@ final class RequestCodec {
             out.presentNumber(
                     Wire.Append.NOT_AFTER_MILLIS_FIELD_NUMBER, extras.notAfter().toEpochMilli());
         if (extras.followUp() != null) write(out, extras.followUp());
+        if (extras.ack() != null) {
+            int mark = out.begin(Wire.Append.ACK_FIELD_NUMBER);
+            out.text(Wire.Ack.CONSUMER_FIELD_NUMBER, extras.ack().consumer());
+            out.text(Wire.Ack.RECEIPT_FIELD_NUMBER, extras.ack().token());
+            out.end(mark);
+        }
     }
 
     private static void write(ProtoWriter out, FollowUp followUp) {

@@ -194,6 +194,7 @@ final class JavaRunner implements Runner {
             case AppendResult.BrokenRule _ -> "rule";
             case AppendResult.MissingAmount _ -> "missingAmount";
             case AppendResult.PastDeadline _ -> "deadline";
+            case AppendResult.StaleReceipt _ -> "staleReceipt";
             case AppendResult.Abandoned _ -> "abandoned";
         };
     }

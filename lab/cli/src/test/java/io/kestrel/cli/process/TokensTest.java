@@ -32,6 +32,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.protocol.AdminGrpc;
+import io.kestrel.protocol.ConsumersGrpc;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import java.io.IOException;
@@ -66,6 +67,7 @@ class TokensTest extends SecureProcessTest {
         List<String> methods = Stream.of(
                         StoreGrpc.getServiceDescriptor(),
                         AdminGrpc.getServiceDescriptor(),
+                        ConsumersGrpc.getServiceDescriptor(),
                         DCBGrpc.getServiceDescriptor(),
                         HealthGrpc.getServiceDescriptor(),
                         ServerReflectionGrpc.getServiceDescriptor())
@@ -83,8 +85,10 @@ class TokensTest extends SecureProcessTest {
         for (Grant grant : List.of(Grant.READ, Grant.APPEND)) {
             ManagedChannel channel = channel(secrets().secret(grant));
             for (String method : methods) {
-                boolean forAdmins = method.contains("Admin/") && !method.endsWith("/Status");
-                boolean forbidden = forAdmins || (method.matches(".*/(Append|Abandon)") && grant == Grant.READ);
+                boolean forAdmins = (method.contains("Admin/") && !method.endsWith("/Status"))
+                        || method.matches(".*Consumers/(Put|Delete|Replay|Discard)");
+                boolean forbidden =
+                        forAdmins || (method.matches(".*/(Append|Abandon|Receive|Ack|Nack)") && grant == Grant.READ);
                 Status.Code code = call(channel, method);
                 if (forbidden) assertThat(code).as("%s by %s", method, grant).isEqualTo(Status.Code.PERMISSION_DENIED);
                 else
@@ -114,13 +118,17 @@ class TokensTest extends SecureProcessTest {
                 .collect(Collectors.toCollection(ArrayList::new));
         routes.addAll(List.of(
                 "GET /dcb/read", "POST /dcb/append", "GET /v1/rules/a", "PUT /v1/rules/a", "DELETE /v1/rules/a"));
+        Stream.of("GET", "PUT", "DELETE").forEach(method -> routes.add(method + " /v1/consumers/a"));
+        Stream.of("receive", "ack", "nack", "replay", "discard")
+                .forEach(verb -> routes.add("POST /v1/consumers/a/" + verb));
+        routes.add("GET /v1/consumers/a/parked");
         assertThat(routes).contains("POST /v1/append", "GET /v1/subscribe", "POST /v1/admin/vouch");
 
         for (String route : routes) {
             assertThat(codeOf(route, null)).as(route).isEqualTo(401);
             assertThat(codeOf(route, Token.newSecret())).as(route).isEqualTo(401);
-            boolean forAdmins = route.contains("/admin/") || route.matches("(PUT|DELETE) .*");
-            boolean writes = route.matches(".*/(append|group|abandon)");
+            boolean forAdmins = route.contains("/admin/") || route.matches("(PUT|DELETE) .*|.*/(replay|discard)");
+            boolean writes = route.matches(".*/(append|group|abandon|receive|ack|nack)");
             assertThat(codeOf(route, reader) == 403)
                     .as("%s is closed to readers", route)
                     .isEqualTo(forAdmins || writes);

@@ -92,6 +92,8 @@ record AnswerReport(int exitCode, String text, ObjectNode json) {
                 json.put("rule", rule).put("tag", tag).put("missingAmount", true);
             case PastDeadline(Instant notAfter, Instant timestamp) ->
                 json.put("notAfter", notAfter.toString()).put("timestamp", timestamp.toString());
+            case AppendResult.StaleReceipt(String consumer) ->
+                json.put("consumer", consumer).put("staleReceipt", true);
             case Abandoned() -> json.put("abandoned", true);
         }
         return json.put("position", declined.position().value()).put("duplicate", declined.duplicate());

@@ -236,6 +236,12 @@ public final class Call {
         return page;
     }
 
+    /** A worker may wait for a minute, and can send any of these again. So a shutdown does not wait for them. */
+    public ConsumerCalls consumers() {
+        markAnswered();
+        return new ConsumerCalls(admission.store().consumers(), caller, this::requireOpen);
+    }
+
     public Position changeRule(Administration admin, RuleChange change) {
         Limits.validate(change);
         return admin.changeRule(change, caller).join();

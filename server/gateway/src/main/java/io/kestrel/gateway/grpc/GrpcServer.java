@@ -60,6 +60,7 @@ public final class GrpcServer implements AutoCloseable {
         List<Service> services = new ArrayList<>(List.of(
                 StoreService.bind(admission, views),
                 AdminService.bind(admission, admin),
+                ConsumerService.bind(admission),
                 HealthService.bind(admission),
                 guest));
         services.add(ReflectionService.bind(admission, services));

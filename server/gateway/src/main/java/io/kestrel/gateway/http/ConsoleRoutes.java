@@ -12,6 +12,7 @@ final class ConsoleRoutes {
             "overview",
             "rules",
             "views",
+            "consumers",
             "rates",
             "chart",
             "events",

@@ -114,13 +114,14 @@ final class FromJson {
         String key = headerKey;
         boolean wantsMissed = false;
         AppendExtras extras = AppendExtras.NONE;
-        for (String field : in.fields("events", "condition", "limits", "key", "wantsMissed", "followUp")) {
+        for (String field : in.fields("events", "condition", "limits", "key", "wantsMissed", "ack", "followUp")) {
             switch (field) {
                 case "events" -> events = in.list(Limits.EVENTS_PER_APPEND, FromJson::event);
                 case "condition" -> condition = condition(in);
                 case "limits" -> limits = in.list(Limits.QUERY_ITEMS, FromJson::limit);
                 case "key" -> key = key(in, headerKey);
                 case "followUp" -> extras = extras.withFollowUp(followUp(in));
+                case "ack" -> extras = extras.withAck(ConsumerJson.receipt(in));
                 default -> wantsMissed = in.flag();
             }
         }

@@ -145,6 +145,8 @@ final class HttpAnswers {
                 out.field("rule", rule).field("tag", tag).field("missingAmount", true);
             case PastDeadline(Instant notAfter, Instant timestamp) ->
                 out.field("notAfter", notAfter.toString()).field("timestamp", timestamp.toString());
+            case AppendResult.StaleReceipt(String consumer) ->
+                out.field("consumer", consumer).field("staleReceipt", true);
             case Abandoned() -> out.field("abandoned", true);
         }
         out.field("position", declined.position()).field("duplicate", declined.duplicate());

@@ -6,7 +6,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 
 /**
- * @param path may end in {@link #NAME}, which stands for any last segment
+ * @param path either of its last two segments may be {@link #NAME}, which stands for any
  * @param parameters the query parameters that it takes, besides the timeout
  * @param blocks whether it needs a virtual thread, for which it may have to queue behind long reads
  * @param needs what the token must grant. Unless a route says otherwise, all but a GET is for admins.

@@ -54,9 +54,15 @@ final class Router {
 
     private Map<HttpMethod, Route> routesAt(String path) {
         Map<HttpMethod, Route> exact = routes.get(path);
-        return exact != null
-                ? exact
-                : routes.getOrDefault(path.substring(0, path.lastIndexOf('/') + 1) + Route.NAME, Map.of());
+        if (exact != null) return exact;
+        int last = path.lastIndexOf('/');
+        Map<HttpMethod, Route> byName = routes.get(path.substring(0, last + 1) + Route.NAME);
+        if (byName != null) return byName;
+        return last <= 0
+                ? Map.of()
+                : routes.getOrDefault(
+                        path.substring(0, path.lastIndexOf('/', last - 1) + 1) + Route.NAME + path.substring(last),
+                        Map.of());
     }
 
     private void serve(@Nullable Route route, Request request, Permit permit, Call call, Response response) {

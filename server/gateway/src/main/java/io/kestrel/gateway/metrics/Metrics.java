@@ -47,6 +47,7 @@ public final class Metrics {
         addDiskAndHealing();
         addArchive();
         addJvm();
+        ConsumerGauge.all(() -> figures).forEach(registry.getPrometheusRegistry()::register);
         ViewGauge.all(() -> views.list(figures.status().head())).forEach(registry.getPrometheusRegistry()::register);
     }
 

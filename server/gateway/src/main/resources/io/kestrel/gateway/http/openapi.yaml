@@ -233,6 +233,144 @@ paths:
         "200": {$ref: "#/components/responses/RuleChanged"}
         "504": {$ref: "#/components/responses/RuleChangeUnknown"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/consumers:
+    get:
+      operationId: listConsumers
+      summary: All consumers and their progress, as of a fresh head
+      responses:
+        "200":
+          description: In the order of their names.
+          content: {application/json: {schema: {type: object, properties: {consumers: {type: array, items: {$ref: "#/components/schemas/Consumer"}}}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/consumers/{name}:
+    parameters: [{$ref: "#/components/parameters/ConsumerName"}]
+    get:
+      operationId: getConsumer
+      summary: One consumer and its progress
+      responses:
+        "200": {description: The consumer., content: {application/json: {schema: {$ref: "#/components/schemas/Consumer"}}}}
+        "404": {description: There is none of this name.}
+        default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: putConsumer
+      summary: Create a consumer, or change its `maxAttempts` and `ackWithinMillis`
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Consumer"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/ConsumerChanged"}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: deleteConsumer
+      summary: Delete a consumer, with its position and its parked messages
+      responses:
+        "200": {$ref: "#/components/responses/ConsumerChanged"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/consumers/{name}/receive:
+    parameters: [{$ref: "#/components/parameters/ConsumerName"}]
+    post:
+      operationId: receive
+      summary: Take messages, each of which is one append's matching events
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                max: {type: integer, minimum: 1, maximum: 10000, default: 1}
+                waitMillis: {type: integer, minimum: 0, maximum: 60000, default: 0, description: How long to wait for the first.}
+      responses:
+        "200":
+          description: About a megabyte at most, unless one message is larger.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  messages:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        receipt: {type: string}
+                        attempt: {type: integer, minimum: 1}
+                        events: {type: array, items: {$ref: "#/components/schemas/StoredEvent"}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/consumers/{name}/ack:
+    parameters: [{$ref: "#/components/parameters/ConsumerName"}]
+    post:
+      operationId: ack
+      summary: Acknowledge messages
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [receipts], properties: {receipts: {$ref: "#/components/schemas/Receipts"}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Settled"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/consumers/{name}/nack:
+    parameters: [{$ref: "#/components/parameters/ConsumerName"}]
+    post:
+      operationId: nack
+      summary: Give messages back
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [receipts]
+              properties:
+                receipts: {$ref: "#/components/schemas/Receipts"}
+                error: {type: string, description: A message that is parked for this keeps the first 500 characters.}
+                delayMillis: {type: integer, minimum: 0, maximum: 86400000, description: Before the next delivery.}
+                unhandled: {type: boolean, description: "The worker has not begun on them, so this delivery is no attempt."}
+      responses:
+        "200": {$ref: "#/components/responses/Settled"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/consumers/{name}/parked:
+    parameters: [{$ref: "#/components/parameters/ConsumerName"}]
+    get:
+      operationId: listParked
+      summary: The oldest thousand parked messages after a position
+      parameters: [{name: after, in: query, schema: {$ref: "#/components/schemas/Position"}}]
+      responses:
+        "200":
+          description: Each has the positions of its first and last events.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  parked:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        position: {$ref: "#/components/schemas/Position"}
+                        last: {$ref: "#/components/schemas/Position"}
+                        attempts: {type: integer}
+                        error: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/consumers/{name}/replay:
+    parameters: [{$ref: "#/components/parameters/ConsumerName"}]
+    post:
+      operationId: replay
+      summary: Deliver one parked message again, or without a position all
+      requestBody: {content: {application/json: {schema: {type: object, additionalProperties: false, properties: {position: {$ref: "#/components/schemas/Position"}}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Unparked"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/consumers/{name}/discard:
+    parameters: [{$ref: "#/components/parameters/ConsumerName"}]
+    post:
+      operationId: discard
+      summary: Give one parked message up for good
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [position], properties: {position: {$ref: "#/components/schemas/Position"}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Unparked"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/admin/check-rule:
     post:
       operationId: checkRule
@@ -408,11 +546,21 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    ConsumerName: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/RuleName"}}
     IdempotencyKey: {name: Idempotency-Key, in: header, description: Makes the request safe to send again. It is the same as a `key` in the body., schema: {$ref: "#/components/schemas/Name"}}
   responses:
     RuleChanged:
       description: The change holds for every append after this position.
       content: {application/json: {schema: {type: object, properties: {position: {$ref: "#/components/schemas/Position"}}}}}
+    ConsumerChanged:
+      description: "`changed` is false if all was as asked for already."
+      content: {application/json: {schema: {type: object, properties: {changed: {type: boolean}}}}}
+    Settled:
+      description: It has committed. The `stale` receipts had ended, and did nothing.
+      content: {application/json: {schema: {type: object, properties: {stale: {$ref: "#/components/schemas/Receipts"}}}}}
+    Unparked:
+      description: How many parked messages that concerns.
+      content: {application/json: {schema: {type: object, properties: {messages: {type: integer, format: int64}}}}}
     RuleChangeUnknown:
       description: It may or may not take effect. Send the same request with the returned key as its Idempotency-Key.
       content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
@@ -477,6 +625,22 @@ components:
         taken: {$ref: "#/components/schemas/Query"}
         returned: {$ref: "#/components/schemas/Query"}
         atMost: {type: integer, format: int64, minimum: 0}
+    Receipts: {type: array, maxItems: 10000, items: {type: string}}
+    Consumer:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {$ref: "#/components/schemas/RuleName"}
+        query: {$ref: "#/components/schemas/Query"}
+        after: {$ref: "#/components/schemas/Position"}
+        orderBy: {type: string, description: A message waits for earlier ones on each of its tags that begin with this.}
+        maxAttempts: {type: integer, minimum: 1, maximum: 1000000, default: 5}
+        ackWithinMillis: {type: integer, minimum: 10, maximum: 86400000, default: 30000}
+        strict: {type: boolean, description: Whether a parked message goes on holding up the later ones on its tags.}
+        position: {type: integer, format: int64, readOnly: true, description: Every message through here is settled.}
+        lagEvents: {type: integer, format: int64, readOnly: true, description: How many matching events are left.}
+        lagMillis: {type: integer, format: int64, readOnly: true, description: The age of the oldest of those.}
+        parked: {type: integer, format: int64, readOnly: true}
     RuleName: {type: string, maxLength: 128, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]*$"}
     Rule:
       description: A limit that the store applies to every append. Each tag that it covers has a balance of its own.
@@ -498,6 +662,8 @@ components:
         limit: {type: integer, description: Counted from 0.}
         rule: {$ref: "#/components/schemas/RuleName"}
         abandoned: {type: boolean}
+        staleReceipt: {type: boolean, description: "The receipt in `ack` had ended."}
+        consumer: {$ref: "#/components/schemas/RuleName"}
         tag: {type: string, description: "For a limit, the first tag that every item of `taken` has, or empty."}
         balance: {type: integer, format: int64, description: "At `position`, without the declined events."}
         atMost: {type: integer, format: int64}
@@ -512,6 +678,12 @@ components:
         condition: {$ref: "#/components/schemas/Condition"}
         limits: {type: array, items: {$ref: "#/components/schemas/Limit"}}
         key: {$ref: "#/components/schemas/Name"}
+        ack:
+          description: Acknowledges a consumer's message. Both commit or neither does.
+          type: object
+          additionalProperties: false
+          required: [consumer, receipt]
+          properties: {consumer: {$ref: "#/components/schemas/RuleName"}, receipt: {type: string}}
         wantsMissed: {type: boolean, description: Whether a conflict should carry the events that caused it.}
         followUp: {$ref: "#/components/schemas/FollowUp"}
     FollowUp:
@@ -652,5 +824,5 @@ components:
           type: array
           items:
             type: object
-            properties: {id: {type: string}, peer: {type: string}, grpc: {type: string}, http: {type: string}, voter: {type: boolean}}
+            properties: {id: {type: string}, peer: {type: string}, grpc: {type: string}, http: {type: string}, voter: {type: boolean}, zone: {type: string}}
         details: {type: object}

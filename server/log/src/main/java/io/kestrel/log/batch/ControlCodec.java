@@ -7,6 +7,7 @@ import io.kestrel.log.batch.ControlRecord.RuleAdded;
 import io.kestrel.log.batch.ControlRecord.RuleRemoved;
 import io.kestrel.log.batch.ControlRecord.TimeAdvanced;
 import io.kestrel.log.field.FieldWriter;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Abandoned;
 import io.kestrel.model.AppendResult.BrokenLimit;
 import io.kestrel.model.AppendResult.BrokenRule;
@@ -33,6 +34,7 @@ import java.util.function.Consumer;
  * record = 1 key position:8 reason | 2 name tag flags atMost:8 takenCount type* returnedCount type* | 3 name
  *        | 4 due position outcome text | 5 due position dueAgain | 6 | 8 rowKey value | 9 rowKey
  * reason = 0 | 1 limit tag balance:8 atMost:8 | 2 rule tag balance:8 atMost:8 | 3 rule tag | 4 notAfter:8 timestamp:8
+ *        | 8 consumer
  * </pre>
  */
 public final class ControlCodec {
@@ -54,6 +56,8 @@ public final class ControlCodec {
 
     private static final int RULE_IS_ON_PREFIX = 1;
     private static final int RULE_SUMS = 2;
+
+    private static final int STALE_RECEIPT = 8;
 
     private static final int TYPICAL_BYTES = 112;
 
@@ -181,6 +185,10 @@ public final class ControlCodec {
                 out.text(rule);
                 out.text(tag);
             }
+            case AppendResult.StaleReceipt(String consumer) -> {
+                out.varint(STALE_RECEIPT);
+                out.text(consumer);
+            }
             case PastDeadline(Instant notAfter, Instant timestamp) -> {
                 out.varint(PAST_DEADLINE);
                 out.fixedLong(notAfter.toEpochMilli());
@@ -238,6 +246,7 @@ public final class ControlCodec {
             case BROKEN_LIMIT -> new BrokenLimit(in.varint(), in.text(), in.fixedLong(), in.fixedLong());
             case BROKEN_RULE -> new BrokenRule(in.text(), in.text(), in.fixedLong(), in.fixedLong());
             case MISSING_AMOUNT -> new MissingAmount(in.text(), in.text());
+            case STALE_RECEIPT -> new AppendResult.StaleReceipt(in.text());
             case PAST_DEADLINE ->
                 new PastDeadline(Instant.ofEpochMilli(in.fixedLong()), Instant.ofEpochMilli(in.fixedLong()));
             default -> throw new MalformedBatchException("a key was closed for no known reason");

@@ -61,6 +61,8 @@ public interface EventStore {
     /** Completes once this node has reached {@code after}. The caller's deadline bounds only that wait. */
     CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller);
 
+    Consumers consumers();
+
     /** Where callers charge what their requests hold. The node charges here what its peers forward. */
     MemoryAccount memory();
 

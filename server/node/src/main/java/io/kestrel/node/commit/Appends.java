@@ -15,6 +15,7 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.consumer.Dealer;
 import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.followup.FollowUpTimer;
 import io.kestrel.node.previous.SingleCalls;
@@ -98,6 +99,8 @@ public final class Appends implements AutoCloseable {
                 consensus, network, commitLoop.epochs()::current, state.indexed(), workers.resolves(), auditIndex);
         this.followUps = new FollowUpTimer(state, this::followUpStep, clock::millis, commitLoop::signal, workers);
 
+        state.indexed().onAdvance(() -> withDealer(Dealer::onIndexed));
+
         var callers = new RemoteCallers(network, memory, workers.deadlines());
         var receipts = new Receipts(network, workers.deadlines(), workers.verdicts());
         var intake = new Intake(network, callers, receipts, spotChecks, workers);
@@ -173,6 +176,18 @@ public final class Appends implements AutoCloseable {
         return followUps.details();
     }
 
+    /** This epoch's, which is made when it is first asked for. Null unless this node leads. */
+    public @Nullable Dealer dealer(Dealer.Host host) {
+        return commitLoop.epochs().current() instanceof Epoch epoch
+                ? epoch.dealer(() -> new Dealer(host, host.state().applied().head(), commitLoop::signal))
+                : null;
+    }
+
+    private void withDealer(Consumer<Dealer> action) {
+        if (commitLoop.epochs().current() instanceof Epoch epoch && epoch.dealer() instanceof Dealer dealer)
+            action.accept(dealer);
+    }
+
     public List<String> warnings() {
         return spotChecks.fenced().stream()
                 .map(front -> "The index of " + front
@@ -237,6 +252,7 @@ public final class Appends implements AutoCloseable {
     @Override
     public void close() {
         followUps.close();
+        withDealer(Dealer::end);
         uplink.close();
         commitLoop.close();
         turns.close();

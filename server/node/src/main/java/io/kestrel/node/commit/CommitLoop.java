@@ -16,6 +16,7 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleSet;
+import io.kestrel.node.consumer.Dealer;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Deadlines;
@@ -183,6 +184,7 @@ final class CommitLoop implements AutoCloseable {
     }
 
     void onBatch(ChainHead head) {
+        if (epochs.current() instanceof Epoch epoch && epoch.dealer() instanceof Dealer dealer) dealer.onApplied(head);
         epochs.onBatch(head);
         if (pipelineFull) loop.wake();
     }
@@ -190,7 +192,7 @@ final class CommitLoop implements AutoCloseable {
     private long turn() {
         while (inbox.peek() instanceof PendingAppend oldest && oldest.isAnswered()) take();
         Epoch epoch = epochs.current();
-        if (inbox.isEmpty() && (epoch == null || !epoch.followUps.hasWork(epoch.tip))) return Loop.UNTIL_SIGNALLED;
+        if (inbox.isEmpty() && (epoch == null || !epoch.hasWork())) return Loop.UNTIL_SIGNALLED;
 
         if (epoch == null) return epochs.takesAppends() ? STALLED_NANOS : refuseOldest();
         if (!clock.hasBeenCompared()) return STALLED_NANOS;
@@ -239,6 +241,7 @@ final class CommitLoop implements AutoCloseable {
         }
         if (epoch.followUps.takesPartInRound(epoch.tip))
             epoch.followUps.endRound(epoch.tip, draftMillis(epoch), sequencer, view, draft);
+        if (epoch.dealer() instanceof Dealer dealer) dealer.addChangesTo(draft);
         sequencerRules = sequencer.rules();
         // A batch costs the same hand-overs and syncs whatever its size, so under load the next one gathers.
         dueNanos = System.nanoTime()
@@ -264,6 +267,8 @@ final class CommitLoop implements AutoCloseable {
             pending.giveUp(Unavailable.notReady());
         } else if (pending.letGo()) {
             if (pending.group.hasExtras()) sequencer.stampWith(draftMillis(epoch));
+            if (epoch.dealer() instanceof Dealer dealer && pending.group.hasReceipts())
+                return dealer.withReceipts(receipts -> sequencer.admit(pending.findings(), receipts));
             return isOneRuleTooMany(sequencer, pending) ? TOO_MANY_RULES : sequencer.admit(pending.findings());
         }
         return null;
@@ -333,6 +338,7 @@ final class CommitLoop implements AutoCloseable {
         int plainBytes = draft.sizeBytes();
         Batch batch = draft.seal(epoch.tip, epoch.term, draftMillis(epoch), consensus.writableFormat());
         epoch.moveTo(batch.head(), sequencer);
+        if (epoch.dealer() instanceof Dealer dealer) dealer.onSealed(batch.head());
         check(
                 epoch.tip.position() == sequencer.tip(),
                 "sealed through %d but sequenced through %d",

@@ -4,6 +4,7 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.RuleSet;
+import io.kestrel.node.consumer.Dealer;
 import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.sequencer.RuleActivity;
@@ -13,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ final class Epoch {
 
     private @Nullable Sequencer sequencer;
     private volatile boolean ended;
+    private volatile @Nullable Dealer dealer;
 
     Epoch(long term, ChainHead applied, Answers answers) {
         this.term = term;
@@ -45,8 +48,26 @@ final class Epoch {
     }
 
     /** No later than when a batch that is not the next of its own is applied, and before a confirmation can cover that batch. */
-    void end() {
+    synchronized void end() {
         ended = true;
+        if (dealer instanceof Dealer running) running.end();
+    }
+
+    /** Null until a call about consumers has come. */
+    @Nullable
+    Dealer dealer() {
+        return dealer;
+    }
+
+    /** Null if it ended before it had one. */
+    synchronized @Nullable Dealer dealer(Supplier<Dealer> ifNone) {
+        if (dealer == null && !ended) dealer = ifNone.get();
+        return dealer;
+    }
+
+    /** Whether a batch is wanted although no append waits. */
+    boolean hasWork() {
+        return followUps.hasWork(tip) || (dealer instanceof Dealer running && running.hasChanges());
     }
 
     boolean hasEnded() {

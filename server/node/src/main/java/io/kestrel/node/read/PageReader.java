@@ -17,6 +17,7 @@ import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.state.AppendEnds;
 import io.kestrel.node.state.AppliedLog;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -176,6 +177,18 @@ public final class PageReader {
                 events.set(i, new StoredEvent(stored.position(), stored.timestampMillis(), stored.event(), false));
         }
         return events;
+    }
+
+    /** All of them, whatever the budget. Each array has one append's matches. */
+    List<StoredEvent> appends(List<long[]> matches) {
+        long[] positions = matches.stream().flatMapToLong(Arrays::stream).toArray();
+        var events = new EventPack.Builder();
+        events.expect(positions.length, bytesLeft);
+        for (long[] own : matches) {
+            for (int i = 0; i < own.length; i++)
+                events.add(blockFor(positions, events.size()), own[i], i == own.length - 1);
+        }
+        return events.build();
     }
 
     private boolean matchesLaterInAppend(Query query, EventBlock holding, long position, long searchedThrough) {

@@ -17,6 +17,7 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleViolations;
 import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.state.AppliedLog;
@@ -182,6 +183,16 @@ public final class Reads {
         return inPool(Consistency.FRESH, caller, view -> RuleReads.check(view, rule, afterTag));
     }
 
+    /** The events at these committed positions, one append's after another's. */
+    public CompletableFuture<List<StoredEvent>> appends(List<long[]> positions, Caller caller) {
+        long furthest =
+                positions.stream().mapToLong(own -> own[own.length - 1]).max().orElse(0);
+        return inPool(
+                Consistency.atLeast(Position.of(furthest)),
+                caller,
+                view -> new PageReader(view, applied, ANSWER_BYTES).appends(positions));
+    }
+
     public CompletableFuture<Snapshot> snapshot(Consistency consistency, Caller caller) {
         return reach(consistency, caller).thenApply(view -> new LogSnapshot(view, applied, pool, failures));
     }
@@ -199,7 +210,7 @@ public final class Reads {
     }
 
     /** Takes the view only when the work begins: the newer a decision's head, the fewer its conflicts. */
-    private <T> CompletableFuture<T> inPool(Consistency consistency, Caller caller, Function<IndexView, T> answer) {
+    public <T> CompletableFuture<T> inPool(Consistency consistency, Caller caller, Function<IndexView, T> answer) {
         return reach(consistency, caller)
                 .thenCompose(_ -> pool.submit(caller, () -> answer.apply(readiness.require())));
     }

@@ -2,6 +2,7 @@ package io.kestrel.sequencer.flat;
 
 import io.kestrel.model.Group;
 import io.kestrel.model.Query;
+import io.kestrel.model.Receipt;
 import io.kestrel.protocol.direct.GroupBytes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * group  = clause* member* placeOfMember*
  * member = key eventsAt eventsLength eventCount flags firstClause firstLimit end notAfter:2 followUp:2 event* clause* limit*
+ *          [consumer:name receipt:name]
  * clause = end after:2 tolerate:2 query
  * limit  = end atMost:2 sums change taken:query returned:query
  * query  = end item*
@@ -55,6 +57,7 @@ public final class FlatGroup {
     static final int WANTS_MISSED = 1;
     static final int NEVER_SENT = 2;
     static final int HAS_EXTRAS = 4;
+    static final int HAS_RECEIPT = 64;
 
     /** Up to this many names and numbers, a second copy of its queries is small beside the rest of a request. */
     private static final int MOST_DECODED_AFRESH = 256;
@@ -245,7 +248,23 @@ public final class FlatGroup {
     }
 
     public int endOfLimits(int member) {
-        return layout[place(member) + END];
+        return layout[place(member) + END] - (hasReceipt(member) ? 2 * NAME : 0);
+    }
+
+    /** Null if the member acknowledges nothing. */
+    public @Nullable Receipt receipt(int member) {
+        return hasReceipt(member) ? new Receipt(text(endOfLimits(member)), text(endOfLimits(member) + NAME)) : null;
+    }
+
+    public boolean hasReceipts() {
+        for (int member = 0; member < members; member++) {
+            if (hasReceipt(member)) return true;
+        }
+        return false;
+    }
+
+    private boolean hasReceipt(int member) {
+        return (layout[place(member) + FLAGS] & HAS_RECEIPT) != 0;
     }
 
     /** Of a clause, a limit or a query. The next one begins there. */

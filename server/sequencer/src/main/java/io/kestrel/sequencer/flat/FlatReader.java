@@ -4,9 +4,13 @@ import static io.kestrel.sequencer.flat.FlatGroup.NAME;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.kestrel.model.AppendExtras;
+import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.FollowUp;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Receipt;
 import io.kestrel.protocol.Wire;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +118,7 @@ final class FlatReader {
 
         if (deadline(member)) flags |= FlatGroup.HAS_EXTRAS;
         if (followUp(member)) flags |= FlatGroup.HAS_EXTRAS;
+        if (receipt()) flags |= FlatGroup.HAS_EXTRAS | FlatGroup.HAS_RECEIPT;
         layout[member + FlatGroup.FLAGS] = flags;
         layout[member + FlatGroup.END] = size;
         leave(outerEnd);
@@ -126,6 +131,27 @@ final class FlatReader {
         require(!isPresent || AppendExtras.isDeadline(millis));
         put(member + FlatGroup.NOT_AFTER, millis);
         return isPresent;
+    }
+
+    /** Returns whether there is one. Its consumer and its token are the member's last two names. */
+    private boolean receipt() {
+        if (!has(Wire.Append.ACK_FIELD_NUMBER)) return false;
+        int outerEnd = enter();
+        String consumer = receiptPart(Wire.Ack.CONSUMER_FIELD_NUMBER);
+        try {
+            ConsumerLimits.validate(new Receipt(consumer, receiptPart(Wire.Ack.RECEIPT_FIELD_NUMBER)));
+        } catch (InvalidRequestException _) {
+            throw new Unusual();
+        }
+        leave(outerEnd);
+        return true;
+    }
+
+    private String receiptPart(int field) {
+        require(has(field));
+        int name = take(NAME);
+        name(name);
+        return new String(bytes, layout[name], layout[name + 1], StandardCharsets.UTF_8);
     }
 
     /** Returns whether there is one. Its parts are laid out only while they are checked. */

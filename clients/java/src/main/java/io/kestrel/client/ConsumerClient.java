@@ -1,0 +1,232 @@
+package io.kestrel.client;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.MethodDescriptor;
+import io.kestrel.model.Causes;
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.ConsumerLimits;
+import io.kestrel.model.ConsumerMessage;
+import io.kestrel.model.ConsumerStatus;
+import io.kestrel.model.Nack;
+import io.kestrel.model.ParkedMessage;
+import io.kestrel.model.Position;
+import io.kestrel.model.Receipt;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.protocol.ConsumerWire;
+import io.kestrel.protocol.ConsumersGrpc;
+import io.kestrel.protocol.ConsumersWire;
+import io.kestrel.protocol.direct.MessagesCodec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/**
+ * Defines consumers and works for them. Each call blocks, and is sent again, to other nodes if need be, until the client's timeout. It
+ * then throws {@link UnavailableException}, and may have taken effect. A bad one throws {@link InvalidRequestException}.
+ */
+public final class ConsumerClient {
+    private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Every node refuses during a change of leader, which is no reason to send the client's other calls elsewhere too. */
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
+    private final Route route;
+    private final Duration timeout;
+
+    ConsumerClient(Route route, Duration timeout) {
+        this.route = route;
+        this.timeout = timeout;
+    }
+
+    /** Creates a consumer, unless it exists. Only its {@code maxAttempts} and {@code ackWithin} can change. It takes an admin's token. */
+    public void put(ConsumerDefinition consumer) {
+        ConsumerLimits.validate(consumer);
+        ask(ConsumersGrpc.getPutMethod(), ConsumerWire.toWire(consumer));
+    }
+
+    /** Forgets its position and its parked messages. Returns whether the attempt that was answered found it. */
+    public boolean delete(String consumer) {
+        return ask(
+                        ConsumersGrpc.getDeleteMethod(),
+                        ConsumersWire.DeleteConsumerRequest.newBuilder()
+                                .setConsumer(consumer)
+                                .build())
+                .getChanged();
+    }
+
+    /** In the order of their names. */
+    public List<ConsumerStatus> list() {
+        return ask(ConsumersGrpc.getListMethod(), ConsumersWire.ListConsumersRequest.getDefaultInstance())
+                .getConsumersList()
+                .stream()
+                .map(ConsumerWire::fromWire)
+                .toList();
+    }
+
+    /** Handles the consumer's messages, 16 at a time, until the worker is closed. */
+    public ConsumerWorker work(String consumer, ConsumerWorker.Handler handler) {
+        return work(consumer, ConsumerWorker.DEFAULT_CONCURRENCY, handler);
+    }
+
+    /** @throws InvalidRequestException if the cluster says that there is no such consumer, or that the token may not work for it */
+    public ConsumerWorker work(String consumer, int concurrency, ConsumerWorker.Handler handler) {
+        if (concurrency < 1) throw new IllegalArgumentException("concurrency must be at least 1, not " + concurrency);
+        try {
+            new ConsumerClient(route, Duration.ofSeconds(2)).ack(consumer, List.of());
+        } catch (UnavailableException down) {
+            // The worker waits for the cluster, and logs that.
+        }
+        return ConsumerWorker.start(this, consumer, concurrency, handler);
+    }
+
+    /** Waits up to {@code wait} for the first message. Each must then be acknowledged or given back. */
+    public List<ConsumerMessage> receive(String consumer, int max, Duration wait) {
+        ConsumerLimits.validateReceive(max, wait);
+        var request = ConsumersWire.ReceiveRequest.newBuilder()
+                .setConsumer(consumer)
+                .setMax(max)
+                .setWaitMillis((int) wait.toMillis());
+        try {
+            List<ConsumerMessage> messages =
+                    MessagesCodec.read(consumer, ask(MessagesCodec.RECEIVE, request.build(), wait));
+            see(messages);
+            return messages;
+        } catch (IOException malformed) {
+            throw new UncheckedIOException(malformed);
+        }
+    }
+
+    /** So that a handler's reads include its message. */
+    private void see(List<ConsumerMessage> messages) {
+        if (messages.isEmpty()) return;
+        long furthest = messages.stream()
+                .mapToLong(message -> message.events()
+                        .get(message.events().size() - 1)
+                        .position()
+                        .value())
+                .max()
+                .orElseThrow();
+        onLoop(() -> {
+            route.see(furthest);
+            return CompletableFuture.completedFuture(furthest);
+        });
+    }
+
+    /** Returns, once the others have committed, the receipts that had ended. Those include any that an unanswered attempt has used. */
+    public List<Receipt> ack(String consumer, List<Receipt> receipts) {
+        var request =
+                ConsumersWire.AckRequest.newBuilder().setConsumer(consumer).addAllReceipts(tokens(receipts));
+        return stale(consumer, ask(ConsumersGrpc.getAckMethod(), request.build()));
+    }
+
+    /** Gives messages back, and answers as {@link #ack} does. */
+    public List<Receipt> nack(String consumer, List<Receipt> receipts, Nack nack) {
+        ConsumerLimits.validate(nack);
+        return stale(
+                consumer, ask(ConsumersGrpc.getNackMethod(), ConsumerWire.toWire(consumer, tokens(receipts), nack)));
+    }
+
+    /** The oldest thousand after a position. Only an empty list shows the end. */
+    public List<ParkedMessage> parked(String consumer, Position after) {
+        var request = ConsumersWire.ListParkedRequest.newBuilder()
+                .setConsumer(consumer)
+                .setAfter(after.value());
+        return ask(ConsumersGrpc.getListParkedMethod(), request.build()).getParkedList().stream()
+                .map(ConsumerWire::fromWire)
+                .toList();
+    }
+
+    /** Has every parked message delivered again, and returns how many there are. */
+    public long replay(String consumer) {
+        return ask(ConsumersGrpc.getReplayMethod(), unpark(consumer).build()).getMessages();
+    }
+
+    /** Returns whether a message was parked at this position. */
+    public boolean replay(String consumer, Position position) {
+        return ask(
+                                ConsumersGrpc.getReplayMethod(),
+                                unpark(consumer).setPosition(position.value()).build())
+                        .getMessages()
+                > 0;
+    }
+
+    /** Gives a parked message up for good, and returns whether there was one at this position. */
+    public boolean discard(String consumer, Position position) {
+        return ask(
+                                ConsumersGrpc.getDiscardMethod(),
+                                unpark(consumer).setPosition(position.value()).build())
+                        .getMessages()
+                > 0;
+    }
+
+    boolean isClosed() {
+        try {
+            return onLoop(() -> CompletableFuture.completedFuture(route.isClosed()));
+        } catch (UnavailableException loopHasEnded) {
+            return true;
+        }
+    }
+
+    private static ConsumersWire.UnparkRequest.Builder unpark(String consumer) {
+        return ConsumersWire.UnparkRequest.newBuilder().setConsumer(consumer);
+    }
+
+    private static List<String> tokens(List<Receipt> receipts) {
+        return receipts.stream().map(Receipt::token).toList();
+    }
+
+    private static List<Receipt> stale(String consumer, ConsumersWire.Settled answer) {
+        return answer.getStaleList().stream()
+                .map(token -> new Receipt(consumer, token))
+                .toList();
+    }
+
+    private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request) {
+        return ask(method, request, Duration.ZERO);
+    }
+
+    /** It prefers a follower, as subscriptions do, since the node that is asked reads the events. */
+    private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request, Duration wait) {
+        long beganNanos = System.nanoTime();
+        long deadlineNanos = Route.deadline(timeout.plus(wait));
+        while (true) {
+            Duration within = Duration.ofNanos(Math.min(
+                    deadlineNanos - System.nanoTime(),
+                    timeout.dividedBy(route.triesAgain() ? 3 : 1).plus(wait).toNanos()));
+            try {
+                return onLoop(() -> attempt(method, request, within, beganNanos));
+            } catch (UnavailableException e) {
+                long pauseNanos = Math.max(e.retryAfter().toNanos(), LEAST_PAUSE_NANOS);
+                if (!route.triesAgain()
+                        || isClosed()
+                        || deadlineNanos - System.nanoTime() <= pauseNanos + wait.toNanos()) throw e;
+                LockSupport.parkNanos(pauseNanos);
+            }
+        }
+    }
+
+    private <Q extends MessageLite, A> CompletableFuture<A> attempt(
+            MethodDescriptor<Q, A> method, Q request, Duration within, long beganNanos) {
+        Node node = route.nodeForFeed();
+        if (node == null) throw Failures.unavailable("no node can be reached");
+        return Unary.call(route, node, method, request, within).whenComplete((answer, failure) -> {
+            boolean unavailable = failure != null && Causes.unwrap(failure) instanceof UnavailableException;
+            if (unavailable && System.nanoTime() - beganNanos > PATIENCE_NANOS) route.avoid(node);
+        });
+    }
+
+    private <T> T onLoop(Supplier<CompletableFuture<T>> work) {
+        return Loop.await(() -> {
+            CompletableFuture<Void> turn = new CompletableFuture<>();
+            CompletableFuture<T> answer = turn.thenCompose(begun -> work.get());
+            if (!route.loop.later(() -> turn.complete(null)))
+                turn.completeExceptionally(Failures.unavailable(Route.CLOSED));
+            return answer;
+        });
+    }
+}

@@ -1,0 +1,276 @@
+package io.kestrel.client;
+
+import io.kestrel.model.ConsumerLimits;
+import io.kestrel.model.ConsumerMessage;
+import io.kestrel.model.Nack;
+import io.kestrel.model.Receipt;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Receives a consumer's messages, and hands each to a handler on one of its threads. A message is acknowledged when the handler returns.
+ * If it throws, the message is tried again after 1 s, then 4, 16 and so on, up to five minutes.
+ *
+ * <p>It takes only as many as it can begin on soon, so other workers get the rest. Its threads keep the JVM alive until it, or its
+ * client, is closed.
+ */
+public final class ConsumerWorker implements AutoCloseable {
+    public static final int DEFAULT_CONCURRENCY = 16;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ConsumerWorker.class);
+    private static final Duration POLL = Duration.ofMillis(500);
+    /** Beyond its free threads, it asks for as many messages as it has lately handled in this time. */
+    private static final long LOOK_AHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** Messages are given back if none has found a free thread for so long. */
+    private static final long LONGEST_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long LONGEST_RETRY_SECONDS = 300;
+
+    /** It is called on several threads at once, but never for two messages with an order key in common. */
+    public interface Handler {
+        void handle(ConsumerMessage message) throws Exception;
+    }
+
+    /** @param nack null to acknowledge */
+    private record Finished(Receipt receipt, @Nullable Nack nack) {}
+
+    private final ConsumerClient client;
+    private final String consumer;
+    private final int concurrency;
+    private final Handler handler;
+    private final List<Thread> threads = new ArrayList<>();
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final java.util.concurrent.locks.Condition roomMade = lock.newCondition();
+    private final java.util.concurrent.locks.Condition messageCame = lock.newCondition();
+    private final java.util.concurrent.locks.Condition messageFinished = lock.newCondition();
+    private final Queue<ConsumerMessage> waiting = new ArrayDeque<>();
+    private final List<Receipt> handled = new ArrayList<>();
+    private final Map<Nack, List<Receipt>> failed = new LinkedHashMap<>();
+    private int running;
+    private boolean receives = true;
+    private long lastStartNanos;
+    private long periodStartNanos = System.nanoTime();
+    private int handledThisPeriod;
+    private int handledLastPeriod;
+
+    private volatile boolean closed;
+    private volatile @Nullable String problem;
+
+    private ConsumerWorker(ConsumerClient client, String consumer, int concurrency, Handler handler) {
+        this.client = client;
+        this.consumer = consumer;
+        this.concurrency = concurrency;
+        this.handler = handler;
+    }
+
+    static ConsumerWorker start(ConsumerClient client, String consumer, int concurrency, Handler handler) {
+        var worker = new ConsumerWorker(client, consumer, concurrency, handler);
+        worker.addThread("receive", worker::receiveAll);
+        worker.addThread("ack", worker::reportAll);
+        for (int i = 0; i < concurrency; i++) worker.addThread(String.valueOf(i), worker::handleAll);
+        worker.threads.forEach(Thread::start);
+        return worker;
+    }
+
+    private void addThread(String role, Runnable work) {
+        var thread = new Thread(work, "kestrel-" + consumer + "-" + role);
+        thread.setDaemon(false);
+        threads.add(thread);
+    }
+
+    public String consumer() {
+        return consumer;
+    }
+
+    /** Why its last call for messages failed, if it did. It keeps trying. */
+    public Optional<String> problem() {
+        return Optional.ofNullable(problem);
+    }
+
+    /** Waits for the handlers that are running and acknowledges their messages. It gives back those that it has not begun on. */
+    @Override
+    public void close() {
+        closed = true;
+        if (threads.contains(Thread.currentThread())) return;
+        try {
+            for (Thread thread : threads) thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void receiveAll() {
+        try {
+            while (!closed) {
+                int room = locked(this::awaitRoom);
+                if (room > 0) receive(room);
+            }
+        } finally {
+            locked(() -> {
+                receives = false;
+                giveBackWaiting();
+                messageCame.signalAll();
+                return 0;
+            });
+        }
+    }
+
+    private int awaitRoom() throws InterruptedException {
+        if (room() <= 0) roomMade.awaitNanos(LOOK_AHEAD_NANOS);
+        if (running == concurrency && System.nanoTime() - lastStartNanos > LONGEST_STALL_NANOS) giveBackWaiting();
+        return Math.min(room(), ConsumerLimits.MESSAGES);
+    }
+
+    private int room() {
+        long ageNanos = System.nanoTime() - periodStartNanos;
+        if (ageNanos >= LOOK_AHEAD_NANOS) {
+            // Idle threads say nothing about how long a message takes.
+            handledLastPeriod =
+                    running < concurrency ? Math.max(handledThisPeriod, handledLastPeriod / 2) : handledThisPeriod;
+            handledThisPeriod = 0;
+            periodStartNanos += ageNanos;
+        }
+        if (handled.size() >= ConsumerLimits.MESSAGES) return 0;
+        return concurrency + Math.max(handledThisPeriod, handledLastPeriod) - running - waiting.size() - failed.size();
+    }
+
+    private void receive(int room) {
+        try {
+            List<ConsumerMessage> messages = client.receive(consumer, room, POLL);
+            if (problem != null) LOG.info("The worker of {} receives again.", consumer);
+            problem = null;
+            locked(() -> {
+                messageCame.signal();
+                return waiting.addAll(messages);
+            });
+        } catch (RuntimeException failure) {
+            if (client.isClosed()) {
+                closed = true;
+                return;
+            }
+            if (problem == null)
+                LOG.warn("The worker of {} cannot receive, and keeps trying: {}", consumer, failure.getMessage());
+            problem = String.valueOf(failure.getMessage());
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    private void giveBackWaiting() {
+        while (!waiting.isEmpty()) finish(new Finished(waiting.remove().receipt(), Nack.UNHANDLED));
+        messageFinished.signal();
+    }
+
+    private boolean finish(Finished one) {
+        return (one.nack() == null ? handled : failed.computeIfAbsent(one.nack(), nack -> new ArrayList<>()))
+                .add(one.receipt());
+    }
+
+    private void handleAll() {
+        for (Optional<ConsumerMessage> next = locked(this::take); next.isPresent(); next = locked(this::take)) {
+            long beganNanos = System.nanoTime();
+            Finished outcome = handle(next.get());
+            boolean isQuick = outcome.nack() == null && System.nanoTime() - beganNanos < LOOK_AHEAD_NANOS;
+            locked(() -> {
+                running--;
+                if (isQuick) handledThisPeriod++;
+                roomMade.signal();
+                messageFinished.signal();
+                return finish(outcome);
+            });
+        }
+    }
+
+    private Optional<ConsumerMessage> take() {
+        while (waiting.isEmpty() && receives) messageCame.awaitUninterruptibly();
+        if (waiting.isEmpty()) return Optional.empty();
+        // Each thread wakes the next, so quick handlers wake few.
+        if (waiting.size() > 1) messageCame.signal();
+        running++;
+        lastStartNanos = System.nanoTime();
+        return Optional.of(waiting.remove());
+    }
+
+    private Finished handle(ConsumerMessage message) {
+        try {
+            handler.handle(message);
+            return new Finished(message.receipt(), null);
+        } catch (Throwable failure) {
+            LOG.warn(
+                    "Attempt {} at the message of {} at position {} failed.",
+                    message.attempt(),
+                    consumer,
+                    message.position(),
+                    failure);
+            long seconds = (long) Math.min(Math.pow(4, message.attempt() - 1.0), LONGEST_RETRY_SECONDS);
+            return new Finished(message.receipt(), Nack.failed(failure.toString(), Duration.ofSeconds(seconds)));
+        } finally {
+            // Or it would fail the next message too.
+            Thread.interrupted();
+        }
+    }
+
+    /** One call is under way at a time, so a busy worker's acknowledgements gather. */
+    private void reportAll() {
+        for (var groups = locked(this::takeFinished); !groups.isEmpty(); groups = locked(this::takeFinished))
+            groups.forEach(this::report);
+    }
+
+    private Map<Optional<Nack>, List<Receipt>> takeFinished() {
+        while (handled.isEmpty() && failed.isEmpty() && (receives || running > 0))
+            messageFinished.awaitUninterruptibly();
+        Map<Optional<Nack>, List<Receipt>> groups = new LinkedHashMap<>();
+        if (!handled.isEmpty()) groups.put(Optional.empty(), takeSome(handled));
+        // Only one kind of failure at a time, since each takes a call, and acknowledgements must not wait for them all.
+        if (!failed.isEmpty()) {
+            Map.Entry<Nack, List<Receipt>> oldest = failed.entrySet().iterator().next();
+            groups.put(Optional.of(oldest.getKey()), takeSome(oldest.getValue()));
+            if (oldest.getValue().isEmpty()) failed.remove(oldest.getKey());
+        }
+        roomMade.signal();
+        return groups;
+    }
+
+    private static List<Receipt> takeSome(List<Receipt> all) {
+        List<Receipt> first = all.subList(0, Math.min(all.size(), ConsumerLimits.MESSAGES));
+        List<Receipt> taken = List.copyOf(first);
+        first.clear();
+        return taken;
+    }
+
+    private void report(Optional<Nack> nack, List<Receipt> receipts) {
+        try {
+            if (nack.isEmpty()) client.ack(consumer, receipts);
+            else client.nack(consumer, receipts, nack.get());
+        } catch (RuntimeException failure) {
+            LOG.warn("{} messages of {} may be delivered again: {}", receipts.size(), consumer, failure.getMessage());
+        }
+    }
+
+    private interface Step<T> {
+        T run() throws InterruptedException;
+    }
+
+    private <T> T locked(Step<T> step) {
+        lock.lock();
+        try {
+            return step.run();
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("a worker's own thread was interrupted", e);
+        } finally {
+            lock.unlock();
+        }
+    }
+}

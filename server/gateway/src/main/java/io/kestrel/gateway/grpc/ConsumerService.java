@@ -1,0 +1,87 @@
+package io.kestrel.gateway.grpc;
+
+import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Call;
+import io.kestrel.model.Position;
+import io.kestrel.protocol.ConsumerWire;
+import io.kestrel.protocol.ConsumersGrpc;
+import io.kestrel.protocol.ConsumersWire;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.direct.Encoded;
+import io.kestrel.protocol.direct.MessagesCodec;
+import java.time.Duration;
+import java.util.List;
+
+/** {@code kestrel.v1.Consumers}. */
+final class ConsumerService {
+    private ConsumerService() {}
+
+    static Service bind(AdmissionControl admission) {
+        return new Service(ConsumersGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
+                .unary(
+                        ConsumersGrpc.getPutMethod(),
+                        (request, call) -> changed(call.consumers().put(ConsumerWire.fromWire(request))))
+                .unary(
+                        ConsumersGrpc.getDeleteMethod(),
+                        (request, call) -> changed(call.consumers().delete(request.getConsumer())))
+                .unary(ConsumersGrpc.getListMethod(), (_, call) -> list(call))
+                .unary(MessagesCodec.RECEIVE, ConsumerService::receive)
+                .unary(
+                        ConsumersGrpc.getAckMethod(),
+                        (request, call) -> settled(
+                                call.consumers().settle(request.getConsumer(), request.getReceiptsList(), null)))
+                .unary(ConsumersGrpc.getNackMethod(), ConsumerService::nack)
+                .unary(ConsumersGrpc.getListParkedMethod(), ConsumerService::listParked)
+                .unary(ConsumersGrpc.getReplayMethod(), ConsumerService::replay)
+                .unary(
+                        ConsumersGrpc.getDiscardMethod(),
+                        (request, call) ->
+                                unparked(call.consumers().discard(request.getConsumer(), position(request))));
+    }
+
+    private static ConsumersWire.ConsumerList list(Call call) {
+        var answer = ConsumersWire.ConsumerList.newBuilder();
+        call.consumers().list().forEach(status -> answer.addConsumers(ConsumerWire.toWire(status)));
+        return answer.build();
+    }
+
+    private static Encoded receive(ConsumersWire.ReceiveRequest request, Call call) {
+        int max = request.hasMax() ? request.getMax() : 1;
+        return MessagesCodec.write(
+                call.consumers().receive(request.getConsumer(), max, Duration.ofMillis(request.getWaitMillis())));
+    }
+
+    private static ConsumersWire.Settled nack(ConsumersWire.NackRequest request, Call call) {
+        return settled(call.consumers()
+                .settle(request.getConsumer(), request.getReceiptsList(), ConsumerWire.fromWire(request)));
+    }
+
+    private static ConsumersWire.ParkedList listParked(ConsumersWire.ListParkedRequest request, Call call) {
+        var answer = ConsumersWire.ParkedList.newBuilder();
+        call.consumers()
+                .parked(request.getConsumer(), FromWire.position("after", request.getAfter()))
+                .forEach(parked -> answer.addParked(ConsumerWire.toWire(parked)));
+        return answer.build();
+    }
+
+    private static ConsumersWire.Unparked replay(ConsumersWire.UnparkRequest request, Call call) {
+        return unparked(
+                call.consumers().replay(request.getConsumer(), request.hasPosition() ? position(request) : null));
+    }
+
+    private static Position position(ConsumersWire.UnparkRequest request) {
+        return FromWire.position("position", request.getPosition());
+    }
+
+    private static ConsumersWire.ConsumerChanged changed(boolean changed) {
+        return ConsumersWire.ConsumerChanged.newBuilder().setChanged(changed).build();
+    }
+
+    private static ConsumersWire.Settled settled(List<String> stale) {
+        return ConsumersWire.Settled.newBuilder().addAllStale(stale).build();
+    }
+
+    private static ConsumersWire.Unparked unparked(long messages) {
+        return ConsumersWire.Unparked.newBuilder().setMessages(messages).build();
+    }
+}

@@ -1,0 +1,141 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.ConsumerLimits;
+import io.kestrel.model.ConsumerMessage;
+import io.kestrel.model.ConsumerStatus;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Nack;
+import io.kestrel.model.ParkedMessage;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Receipt;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** The bodies of the routes about consumers. Their limits are checked afterwards. */
+final class ConsumerJson {
+    record Receive(int max, Duration patience) {
+        static final Receive ONE_AT_ONCE = new Receive(1, Duration.ZERO);
+    }
+
+    record Settle(List<String> receipts, Nack nack) {}
+
+    private ConsumerJson() {}
+
+    static ConsumerDefinition definition(JsonIn in, String nameInUrl) {
+        Query query = Query.ALL;
+        var rest = ConsumerDefinition.of(nameInUrl, query);
+        for (String field :
+                in.fields("name", "query", "after", "orderBy", "maxAttempts", "ackWithinMillis", "strict")) {
+            switch (field) {
+                case "name" -> {
+                    if (!in.string().equals(nameInUrl))
+                        throw in.malformed("differs from the name in the URL; leave it out");
+                }
+                case "query" -> query = FromJson.query(in);
+                case "after" -> rest = rest.after(in.position());
+                case "orderBy" -> rest = rest.orderBy(in.string());
+                case "maxAttempts" -> rest = rest.maxAttempts(smallNumber(in));
+                case "ackWithinMillis" -> rest = rest.ackWithin(Duration.ofMillis(in.wholeNumber()));
+                default -> rest = rest.strict(in.flag());
+            }
+        }
+        return new ConsumerDefinition(
+                nameInUrl, query, rest.after(), rest.orderBy(), rest.maxAttempts(), rest.ackWithin(), rest.strict());
+    }
+
+    static Receive receive(JsonIn in) {
+        Receive read = Receive.ONE_AT_ONCE;
+        for (String field : in.fields("max", "waitMillis"))
+            read = field.equals("max")
+                    ? new Receive(smallNumber(in), read.patience())
+                    : new Receive(read.max(), Duration.ofMillis(in.wholeNumber()));
+        return read;
+    }
+
+    static List<String> ack(JsonIn in) {
+        return settle(in, "receipts").receipts();
+    }
+
+    static Settle nack(JsonIn in) {
+        return settle(in, "receipts", "error", "delayMillis", "unhandled");
+    }
+
+    private static Settle settle(JsonIn in, String... fields) {
+        List<String> receipts = null;
+        String error = "";
+        Duration delay = Duration.ZERO;
+        boolean failed = true;
+        for (String field : in.fields(fields)) {
+            switch (field) {
+                case "receipts" -> receipts = in.list(ConsumerLimits.MESSAGES, JsonIn::string);
+                case "error" -> error = in.string();
+                case "delayMillis" -> delay = Duration.ofMillis(in.wholeNumber());
+                default -> failed = !in.flag();
+            }
+        }
+        if (receipts == null)
+            throw InvalidRequestException.malformed("receipts", "is missing; list those of the messages");
+        return new Settle(receipts, new Nack(failed, error, delay));
+    }
+
+    /** An append's {@code ack}. */
+    static Receipt receipt(JsonIn in) {
+        String consumer = "";
+        String token = "";
+        for (String field : in.fields("consumer", "receipt")) {
+            if (field.equals("consumer")) consumer = in.string();
+            else token = in.string();
+        }
+        return new Receipt(consumer, token);
+    }
+
+    static Optional<Position> parkedPosition(JsonIn in) {
+        Position position = null;
+        for (String _ : in.fields("position")) position = in.position();
+        return Optional.ofNullable(position);
+    }
+
+    private static int smallNumber(JsonIn in) {
+        return (int) Math.min(in.wholeNumber(), Integer.MAX_VALUE);
+    }
+
+    static void write(ConsumerStatus status, JsonOut out) {
+        ConsumerDefinition consumer = status.definition();
+        out.object(() -> out.field("name", consumer.name())
+                .name("query")
+                .object(() -> write(consumer.query(), out))
+                .field("after", consumer.after())
+                .field("orderBy", consumer.orderBy())
+                .field("maxAttempts", consumer.maxAttempts())
+                .field("ackWithinMillis", consumer.ackWithin().toMillis())
+                .field("strict", consumer.strict())
+                .field("position", status.position())
+                .field("lagEvents", status.lagEvents())
+                .field("lagMillis", status.lagMillis())
+                .field("parked", status.parked()));
+    }
+
+    private static void write(Query query, JsonOut out) {
+        out.name("items")
+                .array(() -> query.items()
+                        .forEach(item -> out.object(
+                                () -> out.field("types", item.types()).field("tags", item.tags()))));
+    }
+
+    static void write(ConsumerMessage message, JsonOut out) {
+        out.object(() -> out.field("receipt", message.receipt().token())
+                .field("attempt", message.attempt())
+                .name("events")
+                .array(() -> message.events().forEach(out::event)));
+    }
+
+    static void write(ParkedMessage parked, JsonOut out) {
+        out.object(() -> out.field("position", parked.position())
+                .field("last", parked.last())
+                .field("attempts", parked.attempts())
+                .field("error", parked.error()));
+    }
+}

@@ -1,0 +1,122 @@
+package io.kestrel.gateway.http;
+
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.call.ConsumerCalls;
+import io.kestrel.model.ConsumerLimits;
+import io.kestrel.model.Position;
+import io.kestrel.model.UnavailableException;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+
+/** Defines consumers, and serves their workers. A worker changes what others get, so its token must be one that may append. */
+final class ConsumerRoutes {
+    private static final String ALL = "/v1/consumers";
+    private static final String ONE = ALL + "/" + Route.NAME;
+
+    private ConsumerRoutes() {}
+
+    static List<Route> all() {
+        return List.of(
+                Route.get(
+                        ALL,
+                        (_, call, response) ->
+                                sendList(response, "consumers", call.consumers().list(), ConsumerJson::write)),
+                Route.get(ONE, ConsumerRoutes::show),
+                Route.of(
+                        HttpMethod.PUT,
+                        ONE,
+                        changing(
+                                "changed",
+                                (request, calls) ->
+                                        calls.put(request.json(in -> ConsumerJson.definition(in, nameIn(request)))))),
+                Route.of(
+                        HttpMethod.DELETE, ONE, changing("changed", (request, calls) -> calls.delete(nameIn(request)))),
+                Route.post(ONE + "/receive", ConsumerRoutes::receive).needing(Grant.APPEND),
+                Route.post(ONE + "/ack", changing("stale", ConsumerRoutes::ack)).needing(Grant.APPEND),
+                Route.post(ONE + "/nack", changing("stale", ConsumerRoutes::nack))
+                        .needing(Grant.APPEND),
+                Route.get(ONE + "/parked", ConsumerRoutes::parked, "after"),
+                Route.post(ONE + "/replay", changing("messages", ConsumerRoutes::replay)),
+                Route.post(ONE + "/discard", changing("messages", ConsumerRoutes::discard)));
+    }
+
+    private static void show(Request request, Call call, Response response) {
+        String name = nameIn(request);
+        ConsumerLimits.validateName(name);
+        call.consumers().list().stream()
+                .filter(status -> status.definition().name().equals(name))
+                .findFirst()
+                .ifPresentOrElse(
+                        status -> response.json(out -> ConsumerJson.write(status, out)),
+                        () -> HttpAnswers.sendError(
+                                response,
+                                HttpResponseStatus.NOT_FOUND,
+                                "not_found",
+                                "there is no consumer named " + name));
+    }
+
+    private static void receive(Request request, Call call, Response response) {
+        var wanted = request.hasBody() ? request.json(ConsumerJson::receive) : ConsumerJson.Receive.ONE_AT_ONCE;
+        var messages = call.consumers().receive(nameIn(request), wanted.max(), wanted.patience());
+        sendList(response, "messages", messages, ConsumerJson::write);
+    }
+
+    private static List<String> ack(Request request, ConsumerCalls calls) {
+        return calls.settle(nameIn(request), request.json(ConsumerJson::ack), null);
+    }
+
+    private static List<String> nack(Request request, ConsumerCalls calls) {
+        ConsumerJson.Settle given = request.json(ConsumerJson::nack);
+        return calls.settle(nameIn(request), given.receipts(), given.nack());
+    }
+
+    private static void parked(Request request, Call call, Response response) {
+        Position after = Objects.requireNonNullElse(request.position("after"), Position.of(0));
+        sendList(response, "parked", call.consumers().parked(nameIn(request), after), ConsumerJson::write);
+    }
+
+    private static long replay(Request request, ConsumerCalls calls) {
+        return calls.replay(nameIn(request), positionIn(request).orElse(null));
+    }
+
+    private static long discard(Request request, ConsumerCalls calls) {
+        return calls.discard(nameIn(request), positionIn(request).orElse(Position.of(0)));
+    }
+
+    private static Optional<Position> positionIn(Request request) {
+        return request.hasBody() ? request.json(ConsumerJson::parkedPosition) : Optional.empty();
+    }
+
+    private static Route.Handler changing(String field, BiFunction<Request, ConsumerCalls, Object> change) {
+        return (request, call, response) -> {
+            Object outcome;
+            try {
+                outcome = change.apply(request, call.consumers());
+            } catch (UnavailableException unsettled) {
+                // It may have reached the log, so a 503 would promise too much.
+                HttpAnswers.sendError(
+                        response,
+                        HttpResponseStatus.GATEWAY_TIMEOUT,
+                        "unknown",
+                        unsettled.getMessage() + "; send the same request again");
+                return;
+            }
+            response.json(out -> out.object(() -> out.field(field, outcome)));
+        };
+    }
+
+    private static <T> void sendList(Response response, String field, List<T> items, BiConsumer<T, JsonOut> writer) {
+        response.json(out ->
+                out.object(() -> out.name(field).array(() -> items.forEach(item -> writer.accept(item, out)))));
+    }
+
+    private static String nameIn(Request request) {
+        return request.path().substring(ALL.length() + 1).split("/", -1)[0];
+    }
+}

@@ -1,0 +1,49 @@
+package io.kestrel.node.api;
+
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.ConsumerMessage;
+import io.kestrel.model.ConsumerStatus;
+import io.kestrel.model.Nack;
+import io.kestrel.model.ParkedMessage;
+import io.kestrel.model.Position;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's calls about consumers. They block, and are meant for a virtual thread. Requests must have passed {@code ConsumerLimits}.
+ * Each fails only with {@link InvalidRequestException}, or with {@link UnavailableException}, after which it may have taken effect.
+ */
+public interface Consumers {
+    /** Returns whether anything changed. */
+    boolean put(ConsumerDefinition consumer, Caller caller);
+
+    /** Returns whether it existed. */
+    boolean delete(String consumer, Caller caller);
+
+    /** As of a fresh head, in the order of their names. */
+    List<ConsumerStatus> list(Caller caller);
+
+    /** It waits for a fraction of a second at most, so that a caller can find out between calls whether its client is still there. */
+    List<ConsumerMessage> receive(String consumer, int max, Duration wait, Caller caller);
+
+    /**
+     * Returns the receipts that had ended.
+     *
+     * @param nack null to acknowledge
+     */
+    List<String> settle(String consumer, List<String> receipts, @Nullable Nack nack, Caller caller);
+
+    /** The oldest ones after a position, as of a fresh head. Only an empty list shows the end. */
+    List<ParkedMessage> parked(String consumer, Position after, Caller caller);
+
+    /**
+     * Returns how many messages will be delivered again.
+     *
+     * @param position null for all that are parked
+     */
+    long replay(String consumer, @Nullable Position position, Caller caller);
+
+    /** Returns 1 if that message was parked, and otherwise 0. */
+    long discard(String consumer, Position position, Caller caller);
+}

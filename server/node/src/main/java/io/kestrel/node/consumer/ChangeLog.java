@@ -1,0 +1,102 @@
+package io.kestrel.node.consumer;
+
+import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.BatchWriter;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the consumers' changes from the {@link Dealer} into batches, and on to their commit. It is used with the dealer's lock. */
+final class ChangeLog {
+    /** The changes that share one batch. */
+    private static final class Group {
+        final CompletableFuture<Void> committed = new CompletableFuture<>();
+        final List<Runnable> onCommit = new ArrayList<>();
+        /** Null until its batch is sealed. */
+        volatile @Nullable ChainHead head;
+    }
+
+    private final List<ControlRecord> records = new ArrayList<>();
+    private final Deque<Group> inFlight = new ConcurrentLinkedDeque<>();
+    private Group next = new Group();
+
+    /** Says whether the index has what was changed before it was last raised. */
+    final class Barrier {
+        private @Nullable Group awaited;
+
+        /** Only after a change. */
+        void raise() {
+            awaited = next;
+        }
+
+        boolean isPassedBy(IndexView view) {
+            return awaited == null
+                    || (awaited.head instanceof ChainHead head
+                            && !view.end().chain().isBefore(head));
+        }
+    }
+
+    void add(ControlRecord record) {
+        records.add(record);
+    }
+
+    boolean isEmpty() {
+        return records.isEmpty();
+    }
+
+    /** The action runs, with the lock, once the records that are here now have committed. */
+    void onCommit(Runnable action) {
+        next.onCommit.add(action);
+    }
+
+    CompletableFuture<Void> nextCommit() {
+        return next.committed;
+    }
+
+    CompletableFuture<Void> lastCommit() {
+        return inFlight.peekLast() instanceof Group last ? last.committed : CompletableFuture.completedFuture(null);
+    }
+
+    void moveTo(BatchWriter draft) {
+        if (records.isEmpty()) return;
+        records.forEach(draft::add);
+        records.clear();
+        inFlight.add(next);
+        next = new Group();
+    }
+
+    /** Needs no lock. */
+    void onSealed(ChainHead head) {
+        if (inFlight.peekLast() instanceof Group last && last.head == null) last.head = head;
+    }
+
+    /** Needs no lock. */
+    boolean awaits(ChainHead applied) {
+        for (Group group : inFlight) {
+            if (applied.equals(group.head)) return true;
+        }
+        return false;
+    }
+
+    /** For a head that it {@link #awaits}. A batch chains onto the earlier ones, so those have committed too. */
+    void committedThrough(ChainHead applied) {
+        while (inFlight.peek() instanceof Group oldest
+                && oldest.head instanceof ChainHead head
+                && !applied.isBefore(head)) {
+            inFlight.remove();
+            oldest.onCommit.forEach(Runnable::run);
+            oldest.onCommit.clear();
+            oldest.committed.complete(null);
+        }
+    }
+
+    void abandon(RuntimeException why) {
+        inFlight.forEach(group -> group.committed.completeExceptionally(why));
+        next.committed.completeExceptionally(why);
+    }
+}

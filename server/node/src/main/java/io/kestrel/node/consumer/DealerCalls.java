@@ -1,0 +1,119 @@
+package io.kestrel.node.consumer;
+
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.index.encoding.Varints;
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.Nack;
+import io.kestrel.node.api.Caller;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that a node makes to the leader's {@link Dealer}, as bytes. Each pair of methods here is the two ends of one. */
+final class DealerCalls {
+    /** The order is part of the peer protocol. */
+    private enum Kind {
+        PUT,
+        DELETE,
+        RECEIVE,
+        SETTLE,
+        UNPARK
+    }
+
+    private final DealerLink link;
+
+    DealerCalls(DealerLink link) {
+        this.link = link;
+    }
+
+    static CompletableFuture<Encoder> answer(Dealer dealer, Decoder in) {
+        return switch (in.choice(Kind.values())) {
+            case PUT -> dealer.put(StoredConsumer.decode(in.bytes())).thenApply(changed -> new Encoder().flag(changed));
+            case DELETE -> dealer.delete(in.text()).thenApply(existed -> new Encoder().flag(existed));
+            case RECEIVE ->
+                dealer.receive(in.text(), (int) in.number(), in.number(), in.number())
+                        .thenApply(DealerCalls::encode);
+            case SETTLE -> answerSettle(dealer, in).thenApply(stale -> new Encoder().bytes(stale.toByteArray()));
+            case UNPARK ->
+                dealer.unpark(in.text(), in.number(), in.flag()).thenApply(count -> new Encoder().number(count));
+        };
+    }
+
+    boolean put(ConsumerDefinition consumer, Caller caller) {
+        return link.call(new Encoder().choice(Kind.PUT).bytes(StoredConsumer.encode(consumer)), caller)
+                .flag();
+    }
+
+    boolean delete(String consumer, Caller caller) {
+        return link.call(new Encoder().choice(Kind.DELETE).text(consumer), caller)
+                .flag();
+    }
+
+    /** @param position zero to replay all */
+    long unpark(String consumer, long position, boolean discards, Caller caller) {
+        return link.call(
+                        new Encoder()
+                                .choice(Kind.UNPARK)
+                                .text(consumer)
+                                .number(position)
+                                .flag(discards),
+                        caller)
+                .number();
+    }
+
+    List<Dealt> receive(String consumer, int max, long mostBytes, long waitNanos, Caller caller) {
+        Decoder in = link.call(
+                new Encoder()
+                        .choice(Kind.RECEIVE)
+                        .text(consumer)
+                        .number(max)
+                        .number(mostBytes)
+                        .number(waitNanos),
+                caller);
+        List<Dealt> dealt = new ArrayList<>();
+        long serial = in.number();
+        for (var numbers = new Varints.Reader(in.bytes()); numbers.hasNext(); ) {
+            int attempt = (int) numbers.next();
+            long[] positions = new long[(int) numbers.next()];
+            for (int i = 0; i < positions.length; i++) positions[i] = numbers.next() + (i == 0 ? 0 : positions[0]);
+            dealt.add(new Dealt(positions, serial + numbers.next(), attempt));
+        }
+        return dealt;
+    }
+
+    private static Encoder encode(List<Dealt> dealt) {
+        long serial = dealt.isEmpty() ? 0 : dealt.getFirst().serial();
+        var numbers = new Varints.Writer();
+        for (Dealt one : dealt) {
+            long[] positions = one.positions();
+            numbers.add(one.attempt()).add(positions.length);
+            for (int i = 0; i < positions.length; i++) numbers.add(positions[i] - (i == 0 ? 0 : positions[0]));
+            numbers.add(one.serial() - serial);
+        }
+        return new Encoder().number(serial).bytes(numbers.take());
+    }
+
+    /** Gives the numbers, in the list, of the receipts that had ended. */
+    BitSet settle(String consumer, List<Lease> leases, @Nullable Nack nack, Caller caller) {
+        var out = new Encoder(64 + 2 * Long.BYTES * leases.size())
+                .choice(Kind.SETTLE)
+                .text(consumer)
+                .flag(nack != null);
+        if (nack != null)
+            out.flag(nack.failed()).text(nack.error()).number(nack.delay().toMillis());
+        for (Lease lease : leases) out.number(lease.position()).number(lease.serial());
+        return BitSet.valueOf(link.call(out, caller).bytes());
+    }
+
+    private static CompletableFuture<BitSet> answerSettle(Dealer dealer, Decoder in) {
+        String consumer = in.text();
+        Nack nack = in.flag() ? new Nack(in.flag(), in.text(), Duration.ofMillis(in.number())) : null;
+        List<Lease> leases = new ArrayList<>();
+        while (in.hasMore()) leases.add(new Lease(in.number(), in.number()));
+        return dealer.settle(consumer, leases, nack);
+    }
+}

@@ -1,0 +1,396 @@
+package io.kestrel.node.consumer;
+
+import static io.kestrel.model.Invariants.check;
+
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.Nack;
+import io.kestrel.model.ParkedMessage;
+import io.kestrel.model.Position;
+import io.kestrel.node.consumer.OpenMessage.State;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of one consumer's messages may go to a worker, and which receipts hold. It has no I/O, threads or clock.
+ *
+ * <p>It is given messages in the log's order, up to its <i>frontier</i>. Each of those is {@linkplain OpenMessage open}, or
+ * {@linkplain OrderKeys deferred}, or else settled. The log records the first two kinds, so an acknowledgement only removes something.
+ *
+ * <p>The next message on an order key goes out only once the settling of the last has {@linkplain #committed committed}. Otherwise a
+ * new leader could deliver the earlier one after it.
+ */
+final class Dispatcher {
+    /** More messages than this on one key are deferred. */
+    static final int LONGEST_LINE = 256;
+    /** The frontier rests while so many messages wait for a worker. */
+    private static final int READ_AHEAD = 4096;
+
+    private static final int MESSAGE_BYTES = 256;
+    /** These need no record for safety. It bounds what a new leader searches again, and the size of one batch. */
+    private static final long MOST_UNRECORDED_POSITIONS = 1 << 20;
+
+    private static final int MOST_UNRECORDED_KEYS = 1024;
+    private static final String TIMED_OUT = "it was not acknowledged in time";
+
+    private final TreeMap<Long, OpenMessage> open = new TreeMap<>();
+    private final TreeSet<OpenMessage> ready =
+            new TreeSet<>((one, other) -> Long.compare(one.position, other.position));
+    private final TreeSet<OpenMessage> timers = new TreeSet<>((one, other) -> one.dueNanos == other.dueNanos
+            ? Long.compare(one.position, other.position)
+            : Long.signum(one.dueNanos - other.dueNanos));
+    private final OrderKeys keys = new OrderKeys();
+    private ConsumerDefinition definition;
+    private long mostBytes;
+    private long lastSerial;
+
+    private long frontier;
+    private long unsettledEvents;
+    private long parked;
+    private long replayAfter;
+    private long replayThrough;
+    /** Of the open and the settling messages. */
+    private long messageBytes;
+
+    private int goingAlone;
+
+    // What the log does not know yet.
+    private final Set<Long> changedPages = new LinkedHashSet<>();
+    private final Map<Long, @Nullable ParkedMessage> changedParked = new LinkedHashMap<>();
+    private List<OpenMessage> settling = new ArrayList<>();
+    private long recordedFrontier;
+    private boolean mustRecord;
+
+    /** @param firstSerial positive, and far from that of any other dispatcher, so that their receipts differ */
+    Dispatcher(ConsumerDefinition definition, ConsumerProgress progress, long mostBytes, long firstSerial) {
+        this.definition = definition;
+        this.mostBytes = mostBytes;
+        this.lastSerial = firstSerial;
+        this.frontier = progress.frontier();
+        this.recordedFrontier = frontier;
+        this.unsettledEvents = progress.unsettledEvents();
+        this.parked = progress.parked();
+        this.replayAfter = progress.replayAfter();
+        this.replayThrough = progress.replayThrough();
+    }
+
+    /** Takes the stored open messages, in order, before anything else. */
+    void restore(MessageOutline outline, StateChanges.Entry stored) {
+        OpenMessage message = enter(outline);
+        message.failures = stored.failures();
+        if (stored.held()) move(message, State.HELD);
+        changedPages.clear();
+    }
+
+    /** Then takes the stored deferrals. */
+    void restoreDeferred(String key, long position) {
+        keys.deferFrom(key, position);
+        keys.wantRefill(key, keys.lineLength(key) == 0);
+        keys.forgetChanges();
+    }
+
+    /** @param newMostBytes it holds at most twice this, and one message */
+    void adjust(ConsumerDefinition newDefinition, long newMostBytes) {
+        definition = newDefinition;
+        mostBytes = newMostBytes;
+    }
+
+    long frontier() {
+        return frontier;
+    }
+
+    long heapBytes() {
+        return messageBytes + keys.deferredBytes();
+    }
+
+    boolean wantsMore() {
+        return ready.size() < READ_AHEAD && heapBytes() < mostBytes && goingAlone == 0;
+    }
+
+    /** Takes as many as it has room for. They are all the messages between the frontier and {@code searchedThrough}. */
+    void advance(List<MessageOutline> found, long searchedThrough) {
+        for (MessageOutline message : found) {
+            check(message.first() > frontier, "message %d is not beyond the frontier at %d", message.first(), frontier);
+            if (heapBytes() >= mostBytes || goingAlone > 0 || (message.goesAlone() && heapBytes() > 0)) return;
+            if (mustDefer(message)) {
+                for (String key : message.orderKeys()) {
+                    if (!keys.isDeferred(key)) keys.deferFrom(key, message.first());
+                }
+            } else {
+                enter(message);
+            }
+            unsettledEvents += message.positions().length;
+            frontier = message.last();
+        }
+        frontier = Math.max(frontier, searchedThrough);
+    }
+
+    private boolean mustDefer(MessageOutline message) {
+        for (String key : message.orderKeys()) {
+            if (keys.isDeferred(key) || isLong(key)) return true;
+        }
+        return false;
+    }
+
+    /** Messages that only wait get no more than half of the memory. */
+    private boolean isLong(String key) {
+        return keys.lineLength(key) >= (messageBytes < mostBytes / 2 ? LONGEST_LINE : 1);
+    }
+
+    /** A key whose deferred messages it wants now. */
+    @Nullable
+    String keyToRefill() {
+        return messageBytes < mostBytes ? keys.nextToRefill() : null;
+    }
+
+    long deferredFrom(String key) {
+        return keys.deferredFrom(key);
+    }
+
+    /** @param found all of the key's messages from where it is deferred to {@code searchedThrough} */
+    void refill(String key, List<MessageOutline> found, long searchedThrough) {
+        keys.wantRefill(key, false);
+        for (MessageOutline message : found) {
+            keys.deferFrom(key, message.first());
+            // Of a message's keys, the last to be refilled this far brings it in.
+            if (isLong(key) || !message.orderKeys().stream().allMatch(own -> keys.deferredFrom(own) == message.first()))
+                return;
+            for (String own : message.orderKeys()) keys.deferFrom(own, message.last() + 1);
+            enter(message);
+        }
+        boolean isDone = searchedThrough >= frontier;
+        keys.deferFrom(key, isDone ? 0 : searchedThrough + 1);
+        keys.wantRefill(key, !isDone);
+        // Or the status would show the key's last message as left for ever.
+        mustRecord |= isDone && found.isEmpty();
+    }
+
+    /** The oldest messages that may go out. The first may be of any size. */
+    List<Dealt> deal(int mostMessages, long mostEventBytes, long nowNanos) {
+        List<Dealt> dealt = new ArrayList<>();
+        long dueNanos = nowNanos + definition.ackWithin().toNanos();
+        for (long bytes = 0; dealt.size() < mostMessages && !ready.isEmpty(); ) {
+            OpenMessage message = ready.first();
+            bytes += message.outline.eventBytes();
+            if (bytes > mostEventBytes && !dealt.isEmpty()) break;
+            message.serial = ++lastSerial;
+            schedule(message, State.LEASED, dueNanos);
+            dealt.add(new Dealt(message.outline.positions(), message.serial, message.failures + 1));
+        }
+        return dealt;
+    }
+
+    boolean hasReady() {
+        return !ready.isEmpty();
+    }
+
+    boolean holds(Lease lease) {
+        return leased(lease) != null;
+    }
+
+    private @Nullable OpenMessage leased(Lease lease) {
+        OpenMessage message = open.get(lease.position());
+        return message != null && isCurrent(message, lease) ? message : null;
+    }
+
+    private static boolean isCurrent(OpenMessage message, Lease lease) {
+        return message.serial != OpenMessage.NO_RECEIPT && message.serial == lease.serial();
+    }
+
+    /** Returns false, and does nothing, if the receipt has ended. */
+    boolean acknowledge(Lease lease) {
+        if (!(leased(lease) instanceof OpenMessage message)) return false;
+        settle(message);
+        return true;
+    }
+
+    /** Returns false, and does nothing, if the receipt has ended. */
+    boolean giveBack(Lease lease, Nack nack, long nowNanos) {
+        if (!(leased(lease) instanceof OpenMessage message)) return false;
+        message.serial = OpenMessage.NO_RECEIPT;
+        // If its time was up, this attempt has been counted.
+        if (nack.failed() && message.state == State.LEASED && !survivesFailure(message, nack.error())) return true;
+        if (nack.delay().isZero()) move(message, State.READY);
+        else schedule(message, State.DELAYED, nowNanos + nack.delay().toNanos());
+        return true;
+    }
+
+    void onTime(long nowNanos) {
+        while (!timers.isEmpty() && nowNanos - timers.first().dueNanos >= 0) {
+            OpenMessage message = timers.first();
+            if (message.state == State.DELAYED || survivesFailure(message, TIMED_OUT)) move(message, State.READY);
+        }
+    }
+
+    /** {@link Long#MAX_VALUE} if nothing waits for a time. */
+    long nanosToNextTimer(long nowNanos) {
+        return timers.isEmpty() ? Long.MAX_VALUE : timers.first().dueNanos - nowNanos;
+    }
+
+    /** Counts a failed attempt. Returns false if that has parked the message. */
+    private boolean survivesFailure(OpenMessage message, String error) {
+        message.failures++;
+        record(message);
+        if (message.failures < definition.maxAttempts()) return true;
+        parked++;
+        changedParked.put(
+                message.position,
+                new ParkedMessage(
+                        Position.of(message.position), Position.of(message.outline.last()), message.failures, error));
+        message.serial = OpenMessage.NO_RECEIPT;
+        if (definition.strict()) move(message, State.HELD);
+        else settle(message);
+        return false;
+    }
+
+    /** Has every message that is parked now replayed, as room allows. Returns how many those are. */
+    long replayAll() {
+        replayAfter = 0;
+        replayThrough = parked == 0 ? 0 : frontier;
+        mustRecord = true;
+        return parked;
+    }
+
+    /** A strict consumer's parked messages are in memory anyway. */
+    boolean hasRoomToReplay() {
+        return definition.strict() || messageBytes < mostBytes;
+    }
+
+    boolean wantsToReplay() {
+        return replayAfter < replayThrough && hasRoomToReplay() && ready.size() < 2 * READ_AHEAD;
+    }
+
+    /** No message through here is left for {@link #replayAll}. */
+    void replayedThrough(long position) {
+        replayAfter = position;
+        mustRecord = true;
+    }
+
+    /** The caller has found that it is parked. */
+    void replay(MessageOutline outline) {
+        unpark(outline.first());
+        if (definition.strict()) {
+            OpenMessage message = held(outline.first());
+            message.failures = 0;
+            move(message, State.READY);
+            record(message);
+        } else {
+            enter(outline);
+            unsettledEvents += outline.positions().length;
+        }
+    }
+
+    /** The caller has found that it is parked. */
+    void discard(long position) {
+        unpark(position);
+        if (definition.strict()) settle(held(position));
+    }
+
+    private OpenMessage held(long position) {
+        OpenMessage message = Objects.requireNonNull(open.get(position));
+        check(message.state == State.HELD, "a strict consumer has let go of a parked message");
+        return message;
+    }
+
+    private void unpark(long position) {
+        parked--;
+        changedParked.put(position, null);
+        mustRecord = true;
+    }
+
+    boolean hasChangesToRecord() {
+        return mustRecord
+                || frontier - recordedFrontier >= MOST_UNRECORDED_POSITIONS
+                || keys.changes() >= MOST_UNRECORDED_KEYS;
+    }
+
+    ConsumerProgress progress() {
+        long firstUnsettled = Math.min(open.isEmpty() ? Long.MAX_VALUE : open.firstKey(), keys.firstDeferred());
+        return new ConsumerProgress(
+                frontier, Math.min(frontier, firstUnsettled - 1), unsettledEvents, parked, replayAfter, replayThrough);
+    }
+
+    /** Returns what {@link #committed} must be given once these changes have. */
+    List<OpenMessage> takeChanges(StateChanges sink) {
+        sink.progress(progress());
+        for (long start : changedPages) {
+            List<StateChanges.Entry> entries = new ArrayList<>();
+            for (OpenMessage message :
+                    open.subMap(start, start + StateChanges.PAGE_POSITIONS).values())
+                entries.add(new StateChanges.Entry(message.position, message.failures, message.state == State.HELD));
+            sink.page(start, entries);
+        }
+        changedPages.clear();
+        keys.takeChanges(sink);
+        changedParked.forEach(sink::parked);
+        changedParked.clear();
+        recordedFrontier = frontier;
+        mustRecord = false;
+        List<OpenMessage> taken = settling;
+        settling = new ArrayList<>();
+        return taken;
+    }
+
+    void committed(List<OpenMessage> settled) {
+        for (OpenMessage message : settled) {
+            messageBytes -= heapBytes(message.outline);
+            if (message.outline.goesAlone()) goingAlone--;
+            keys.leave(message, next -> move(next, State.READY));
+        }
+    }
+
+    private OpenMessage enter(MessageOutline outline) {
+        var message = new OpenMessage(outline);
+        check(open.put(message.position, message) == null, "a message is open twice");
+        messageBytes += heapBytes(outline);
+        if (outline.goesAlone()) goingAlone++;
+        changedPages.add(pageOf(message));
+        keys.join(message);
+        if (message.keysAwaited == 0) move(message, State.READY);
+        return message;
+    }
+
+    private void settle(OpenMessage message) {
+        move(message, State.SETTLING);
+        open.remove(message.position);
+        unsettledEvents -= message.outline.positions().length;
+        settling.add(message);
+        record(message);
+    }
+
+    private void record(OpenMessage message) {
+        changedPages.add(pageOf(message));
+        mustRecord = true;
+    }
+
+    private void schedule(OpenMessage message, State next, long dueNanos) {
+        move(message, next);
+        message.dueNanos = dueNanos;
+        timers.add(message);
+    }
+
+    private void move(OpenMessage message, State next) {
+        check(message.keysAwaited == 0, "a message would pass an earlier one on its key");
+        if (message.state == State.READY) ready.remove(message);
+        else if (message.state == State.LEASED || message.state == State.DELAYED) timers.remove(message);
+        message.state = next;
+        if (next == State.READY) ready.add(message);
+    }
+
+    private static long pageOf(OpenMessage message) {
+        return message.position - message.position % StateChanges.PAGE_POSITIONS;
+    }
+
+    private static long heapBytes(MessageOutline outline) {
+        long bytes = MESSAGE_BYTES + (long) Long.BYTES * outline.positions().length;
+        for (String key : outline.orderKeys()) bytes += OrderKeys.heapBytes(key);
+        return bytes;
+    }
+}

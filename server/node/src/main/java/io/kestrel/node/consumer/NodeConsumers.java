@@ -1,0 +1,149 @@
+package io.kestrel.node.consumer;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.ConsumerMessage;
+import io.kestrel.model.ConsumerStatus;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Nack;
+import io.kestrel.model.ParkedMessage;
+import io.kestrel.model.Position;
+import io.kestrel.model.Receipt;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.AnswerSize;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.Consumers;
+import io.kestrel.node.api.HeapLimits;
+import io.kestrel.node.read.Reads;
+import io.kestrel.node.state.Readiness;
+import io.kestrel.node.work.Unavailable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Any node's side of consumers. The leader says which positions a worker gets, and this node reads those events from its own log. */
+public final class NodeConsumers implements Consumers {
+    private static final Duration LONGEST_WAIT = Duration.ofMillis(250);
+    private static final Duration GIVE_BACK_TIMEOUT = Duration.ofSeconds(1);
+    /** Well within what a gRPC client takes by default. */
+    private static final long ANSWER_BYTES = Math.min(HeapLimits.PAGE_BYTES, 1 << 20);
+
+    private static final int PARKED_AT_ONCE = 1000;
+
+    private final DealerCalls leader;
+    private final Readiness readiness;
+    private final Reads reads;
+    private final ConsumerMonitor monitor;
+
+    /** @param ownDealer gives null unless this node leads */
+    public NodeConsumers(
+            Dealer.Host host,
+            PeerNetwork network,
+            Supplier<@Nullable Dealer> ownDealer,
+            Reads reads,
+            ConsumerMonitor monitor) {
+        this.leader = new DealerCalls(new DealerLink(host, network, ownDealer));
+        this.readiness = host.state().readiness();
+        this.reads = reads;
+        this.monitor = monitor;
+    }
+
+    @Override
+    public boolean put(ConsumerDefinition consumer, Caller caller) {
+        return leader().put(consumer, caller);
+    }
+
+    @Override
+    public boolean delete(String consumer, Caller caller) {
+        return leader().delete(consumer, caller);
+    }
+
+    @Override
+    public List<ConsumerStatus> list(Caller caller) {
+        return await(reads.inPool(Consistency.FRESH, caller, monitor::statuses));
+    }
+
+    @Override
+    public List<ConsumerMessage> receive(String consumer, int max, Duration wait, Caller caller) {
+        long waitNanos = Math.min(Math.min(wait.toNanos(), LONGEST_WAIT.toNanos()), caller.nanosLeft() / 4);
+        List<Dealt> dealt = leader().receive(consumer, max, ANSWER_BYTES, waitNanos, caller);
+        try {
+            return dealt.isEmpty() ? List.of() : fetch(consumer, dealt, caller);
+        } catch (UnavailableException failure) {
+            // Or they would wait out their time, and lose an attempt, for this node's fault.
+            List<Lease> leases = dealt.stream().map(Dealt::lease).toList();
+            leader.settle(consumer, leases, Nack.UNHANDLED, Caller.within(caller.client(), GIVE_BACK_TIMEOUT));
+            throw failure;
+        }
+    }
+
+    private List<ConsumerMessage> fetch(String consumer, List<Dealt> dealt, Caller caller) {
+        List<StoredEvent> events =
+                await(reads.appends(dealt.stream().map(Dealt::positions).toList(), caller));
+        if (!AnswerSize.tryCharge(caller.charge(), AnswerSize.of(events))) throw Unavailable.overloaded();
+        List<ConsumerMessage> messages = new ArrayList<>(dealt.size());
+        int from = 0;
+        for (Dealt one : dealt) {
+            int to = from + one.positions().length;
+            messages.add(new ConsumerMessage(
+                    new Receipt(consumer, one.lease().toReceipt()), one.attempt(), events.subList(from, to)));
+            from = to;
+        }
+        return messages;
+    }
+
+    @Override
+    public List<String> settle(String consumer, List<String> receipts, @Nullable Nack nack, Caller caller) {
+        BitSet stale =
+                leader().settle(consumer, receipts.stream().map(Lease::parse).toList(), nack, caller);
+        return stale.stream().mapToObj(receipts::get).toList();
+    }
+
+    @Override
+    public List<ParkedMessage> parked(String consumer, Position after, Caller caller) {
+        // The pool would take an Invalid for a fault of the node.
+        return await(reads.inPool(
+                        Consistency.FRESH,
+                        caller,
+                        view -> ConsumerRows.named(consumer, view)
+                                .map(found -> new ConsumerRows(found.id())
+                                        .parked(view, after.value(), view.head(), PARKED_AT_ONCE))))
+                .orElseThrow(() -> StoredConsumer.unknown(consumer));
+    }
+
+    @Override
+    public long replay(String consumer, @Nullable Position position, Caller caller) {
+        return leader().unpark(consumer, position == null ? 0 : ofMessage(position), false, caller);
+    }
+
+    @Override
+    public long discard(String consumer, Position position, Caller caller) {
+        return leader().unpark(consumer, ofMessage(position), true, caller);
+    }
+
+    private static long ofMessage(Position position) {
+        if (position.value() == 0)
+            throw InvalidRequestException.malformed("position", "is missing or 0; give that of a parked message");
+        return position.value();
+    }
+
+    private DealerCalls leader() {
+        if (!readiness.isReady()) throw readiness.refusal();
+        return leader;
+    }
+
+    private static <T> T await(CompletableFuture<T> answer) {
+        try {
+            return answer.join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.kestrel.node.consumer;
+
+import io.kestrel.model.ParkedMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes what has changed in a consumer's durable state. All that one call of {@link Dispatcher#takeChanges} gives must commit together. */
+interface StateChanges {
+    /** Open messages are stored by the page, since a worker acknowledges neighbours together. */
+    int PAGE_POSITIONS = 256;
+
+    /** @param held whether a strict consumer has parked it */
+    record Entry(long position, int failures, boolean held) {}
+
+    void progress(ConsumerProgress progress);
+
+    /** All open messages of the page that begins at this position. There may be none. */
+    void page(long start, List<Entry> open);
+
+    /** @param position zero if the key is no longer deferred */
+    void deferred(String key, long position);
+
+    /** @param message null if it is no longer parked */
+    void parked(long position, @Nullable ParkedMessage message);
+}

@@ -1,0 +1,233 @@
+package io.kestrel.node.consumer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.Nack;
+import io.kestrel.model.ParkedMessage;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** One consumer over a made-up log, with a store that commits late and leaders that die. It checks each promise as it goes. */
+final class DispatcherSimulation {
+    private static final long SECOND = 1_000_000_000;
+
+    private record Commit(List<Runnable> changes, List<OpenMessage> settled, List<Long> acknowledged) {}
+
+    final TreeMap<Long, MessageOutline> log = new TreeMap<>();
+    /** As the committed changes have it. */
+    final TreeMap<Long, ParkedMessage> parked = new TreeMap<>();
+    /** Neither acknowledged nor discarded, by what has committed. */
+    final TreeSet<Long> unacknowledged = new TreeSet<>();
+
+    private final Map<String, TreeSet<Long>> unacknowledgedByKey = new HashMap<>();
+    private final Set<Long> everParked = new HashSet<>();
+    private final TreeMap<Long, List<StateChanges.Entry>> pages = new TreeMap<>();
+    private final Map<String, Long> deferred = new TreeMap<>();
+    private final ArrayDeque<Commit> inFlight = new ArrayDeque<>();
+    private final Map<Long, Lease> newestLease = new HashMap<>();
+    private final ConsumerDefinition definition;
+    private final long mostBytes;
+    private ConsumerProgress progress = ConsumerProgress.startingAfter(0);
+    private List<Long> acknowledged = new ArrayList<>();
+    private long head;
+    private long leaders;
+    long nowNanos;
+    Dispatcher dispatcher;
+
+    DispatcherSimulation(ConsumerDefinition definition, long mostBytes) {
+        this.definition = definition;
+        this.mostBytes = mostBytes;
+        changeLeader();
+    }
+
+    long append(int events, boolean goesAlone, String... keys) {
+        long[] positions = LongStream.rangeClosed(head + 1, head + events).toArray();
+        head += events + 1;
+        log.put(positions[0], new MessageOutline(positions, List.of(keys), goesAlone, 100));
+        unacknowledged.add(positions[0]);
+        for (String key : keys)
+            unacknowledgedByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(positions[0]);
+        return positions[0];
+    }
+
+    /** What has not committed is lost. */
+    void changeLeader() {
+        inFlight.clear();
+        newestLease.clear();
+        acknowledged = new ArrayList<>();
+        dispatcher = new Dispatcher(definition, progress, mostBytes, ++leaders << 32);
+        pages.values().forEach(page -> page.forEach(entry -> dispatcher.restore(log.get(entry.position()), entry)));
+        deferred.forEach(dispatcher::restoreDeferred);
+    }
+
+    void feed(int most) {
+        if (dispatcher.keyToRefill() instanceof String key) {
+            long frontier = dispatcher.frontier();
+            var found = log.tailMap(dispatcher.deferredFrom(key)).values().stream()
+                    .takeWhile(message -> message.first() <= frontier)
+                    .filter(message -> message.orderKeys().contains(key))
+                    .limit(most)
+                    .toList();
+            dispatcher.refill(
+                    key, found, found.size() < most ? frontier : found.getLast().last());
+        }
+        if (dispatcher.wantsMore()) {
+            List<MessageOutline> found = new ArrayList<>();
+            for (var next = log.higherEntry(dispatcher.frontier());
+                    next != null && found.size() < most;
+                    next = log.higherEntry(next.getKey())) found.add(next.getValue());
+            dispatcher.advance(
+                    found, found.size() < most ? head : found.getLast().last());
+        }
+        assertThat(dispatcher.heapBytes()).isLessThan(2 * mostBytes + 2000);
+    }
+
+    List<Dealt> deal(int most) {
+        List<Dealt> dealt = dispatcher.deal(most, Long.MAX_VALUE, nowNanos);
+        for (Dealt one : dealt) {
+            long position = one.positions()[0];
+            assertThat(unacknowledged.contains(position))
+                    .as("%d is dealt after its acknowledgement", position)
+                    .isTrue();
+            assertThat(one.attempt()).isBetween(1, definition.maxAttempts());
+            if (!mayBePassed(position)) requireItsTurn(log.get(position));
+            newestLease.put(position, one.lease());
+        }
+        return dealt;
+    }
+
+    private boolean mayBePassed(long position) {
+        return !definition.strict() && everParked.contains(position);
+    }
+
+    private void requireItsTurn(MessageOutline message) {
+        for (String key : message.orderKeys())
+            assertThat(unacknowledgedByKey.get(key).headSet(message.first()))
+                    .as("before %d on %s", message.first(), key)
+                    .allMatch(this::mayBePassed);
+        if (message.goesAlone())
+            assertThat(unacknowledged.headSet(message.first())).allMatch(this::mayBePassed);
+    }
+
+    boolean acknowledge(Lease lease) {
+        boolean held = dispatcher.acknowledge(lease);
+        if (held) {
+            assertThat(newestLease.remove(lease.position()))
+                    .as("a stale receipt")
+                    .isEqualTo(lease);
+            acknowledged.add(lease.position());
+        }
+        return held;
+    }
+
+    void fail(Lease lease, Duration delay) {
+        if (dispatcher.giveBack(lease, Nack.failed("no", delay), nowNanos))
+            assertThat(newestLease.remove(lease.position())).isEqualTo(lease);
+    }
+
+    void pass(long seconds) {
+        nowNanos += seconds * SECOND;
+        dispatcher.onTime(nowNanos);
+    }
+
+    void propose() {
+        List<Runnable> changes = new ArrayList<>();
+        var settled = dispatcher.takeChanges(new StateChanges() {
+            @Override
+            public void progress(ConsumerProgress next) {
+                changes.add(() -> progress = next);
+            }
+
+            @Override
+            public void page(long start, List<StateChanges.Entry> open) {
+                changes.add(() -> pages.put(start, open));
+            }
+
+            @Override
+            public void deferred(String key, long position) {
+                changes.add(() -> deferred.compute(key, (_, _) -> position == 0 ? null : position));
+            }
+
+            @Override
+            public void parked(long position, @Nullable ParkedMessage message) {
+                changes.add(() -> parked.compute(position, (_, _) -> message));
+                changes.add(() -> everParked.add(position));
+            }
+        });
+        inFlight.add(new Commit(changes, settled, acknowledged));
+        acknowledged = new ArrayList<>();
+    }
+
+    void commitOne() {
+        if (!(inFlight.poll() instanceof Commit commit)) return;
+        commit.changes().forEach(Runnable::run);
+        for (long position : commit.acknowledged()) {
+            assertThat(unacknowledged.remove(position))
+                    .as("%d is acknowledged twice", position)
+                    .isTrue();
+            log.get(position)
+                    .orderKeys()
+                    .forEach(key -> unacknowledgedByKey.get(key).remove(position));
+        }
+        dispatcher.committed(commit.settled());
+        assertThat(progress.parked()).isEqualTo(parked.size());
+    }
+
+    void commitAll() {
+        if (dispatcher.hasChangesToRecord()) propose();
+        while (!inFlight.isEmpty()) commitOne();
+    }
+
+    void unparkOne(boolean replay) {
+        commitAll();
+        if (parked.isEmpty() || !dispatcher.hasRoomToReplay()) return;
+        if (replay) {
+            dispatcher.replay(log.get(parked.firstKey()));
+        } else {
+            dispatcher.discard(parked.firstKey());
+            acknowledged.add(parked.firstKey());
+        }
+    }
+
+    void requireHonestProgress() {
+        var left = unacknowledged.headSet(progress.frontier(), true).stream()
+                .filter(position -> definition.strict() || !parked.containsKey(position))
+                .toList();
+        assertThat(progress.unsettledEvents())
+                .isEqualTo(left.stream()
+                        .mapToLong(position -> log.get(position).positions().length)
+                        .sum());
+        assertThat(left).allMatch(position -> position > progress.settledThrough());
+    }
+
+    /** Acknowledges all that it is dealt, except what the filter rejects, until nothing moves. No time passes. */
+    void workOff(LongPredicate wanted) {
+        for (int idleRounds = 0; idleRounds < 2; ) {
+            long frontier = dispatcher.frontier();
+            feed(1000);
+            List<Dealt> dealt = deal(1000);
+            dealt.stream()
+                    .filter(one -> wanted.test(one.positions()[0]))
+                    .forEach(one -> assertThat(acknowledge(one.lease())).isTrue());
+            commitAll();
+            boolean moved = !dealt.isEmpty() || frontier != dispatcher.frontier() || dispatcher.keyToRefill() != null;
+            idleRounds = moved ? 0 : idleRounds + 1;
+        }
+    }
+
+    ConsumerProgress progress() {
+        return progress;
+    }
+}

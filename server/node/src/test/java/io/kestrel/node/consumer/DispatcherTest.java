@@ -1,0 +1,131 @@
+package io.kestrel.node.consumer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.Query;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DispatcherTest {
+    private static final ConsumerDefinition BY_FAN =
+            ConsumerDefinition.of("mail", Query.ALL).orderBy("fan:").maxAttempts(2);
+
+    @Test
+    void everyPromiseHoldsUnderRandomWorkersAndLeaders() {
+        for (long seed = 0; seed < 400; seed++) {
+            try {
+                simulate(new SplittableRandom(seed));
+            } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError("seed " + seed, failure);
+            }
+        }
+    }
+
+    private static void simulate(SplittableRandom random) {
+        var world = new DispatcherSimulation(
+                BY_FAN.strict(random.nextBoolean()).maxAttempts(random.nextInt(1, 5)), 1L << random.nextInt(10, 18));
+        int fans = 1 << random.nextInt(6);
+        List<Lease> receipts = new ArrayList<>(List.of(new Lease(1, 0)));
+        for (int step = 0; step < 1500; step++) {
+            Lease receipt =
+                    receipts.get(Math.max(0, receipts.size() - 1 - random.nextInt(random.nextBoolean() ? 4 : 40)));
+            int choice = random.nextInt(100);
+            if (choice < 20) appendAtRandom(world, fans, random);
+            else if (choice < 35) world.feed(random.nextInt(1, 10));
+            else if (choice < 48) world.deal(random.nextInt(1, 5)).forEach(one -> receipts.add(one.lease()));
+            else if (choice < 72) world.acknowledge(receipt);
+            else if (choice < 77) world.fail(receipt, Duration.ofSeconds(random.nextInt(3)));
+            else if (choice < 80) world.pass(random.nextInt(20));
+            else if (choice < 87) world.propose();
+            else if (choice < 96) world.commitOne();
+            else if (choice < 99) world.unparkOne(random.nextInt(4) > 0);
+            else world.changeLeader();
+            if (step % 16 == 0) world.requireHonestProgress();
+        }
+
+        world.pass(60);
+        do {
+            world.unparkOne(true);
+            int before = world.unacknowledged.size();
+            world.workOff(_ -> true);
+            if (world.unacknowledged.size() == before && !world.dispatcher.hasRoomToReplay()) break;
+        } while (!world.parked.isEmpty());
+        assertThat(world.unacknowledged).isEmpty();
+        assertThat(world.dispatcher.heapBytes()).isZero();
+        assertThat(world.progress().settledThrough()).isGreaterThanOrEqualTo(world.log.lastKey());
+        world.requireHonestProgress();
+    }
+
+    private static void appendAtRandom(DispatcherSimulation world, int fans, SplittableRandom random) {
+        if (random.nextInt(200) == 0) world.append(3, true);
+        else
+            world.append(
+                    random.nextInt(1, 4),
+                    false,
+                    random.ints(random.nextInt(4), 0, fans)
+                            .distinct()
+                            .mapToObj(fan -> "fan:" + fan)
+                            .toArray(String[]::new));
+    }
+
+    @Test
+    void aStuckKeyHoldsUpNoOtherAndTakesNoMemoryForItsBacklog() {
+        var world = new DispatcherSimulation(BY_FAN, 256 << 10);
+        long stuck = world.append(1, false, "fan:stuck");
+        for (int i = 0; i < 20_000; i++) {
+            world.append(1, false, "fan:stuck");
+            world.append(1, false, "fan:" + i);
+        }
+
+        world.workOff(position -> position != stuck);
+        assertThat(world.unacknowledged).hasSize(20_001);
+        assertThat(world.progress().unsettledEvents()).isEqualTo(20_001);
+
+        world.changeLeader();
+        world.workOff(_ -> true);
+        assertThat(world.unacknowledged).isEmpty();
+    }
+
+    @Test
+    void aReceiptOutlastsItsTimeUntilAnotherWorkerHasTheMessage() {
+        var world = new DispatcherSimulation(BY_FAN, 1 << 20);
+        world.append(1, false);
+        world.append(1, false);
+        world.feed(10);
+        List<Dealt> first = world.deal(2);
+        world.pass(31);
+
+        Dealt again = world.deal(1).getFirst();
+
+        assertThat(again.attempt()).isEqualTo(2);
+        assertThat(world.acknowledge(first.get(0).lease())).isFalse();
+        assertThat(world.acknowledge(first.get(1).lease())).isTrue();
+        assertThat(world.acknowledge(again.lease())).isTrue();
+        assertThat(world.acknowledge(again.lease())).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void parkingLetsLaterOnesGoUnlessItIsStrict(boolean strict) {
+        var world = new DispatcherSimulation(BY_FAN.strict(strict), 1 << 20);
+        long poison = world.append(1, false, "fan:ada");
+        world.append(1, false, "fan:ada");
+        world.feed(10);
+        world.fail(world.deal(9).getFirst().lease(), Duration.ZERO);
+        world.commitAll();
+        world.changeLeader();
+        world.fail(world.deal(9).getFirst().lease(), Duration.ZERO);
+        assertThat(world.deal(9)).isEmpty();
+
+        world.commitAll();
+
+        assertThat(world.parked).containsOnlyKeys(poison);
+        assertThat(world.deal(9)).hasSize(strict ? 0 : 1);
+    }
+}
