@@ -19,12 +19,6 @@ abstract sealed class Balance extends RunningCount {
     /** What the append's own events add, if it counts them. */
     int change;
 
-    /** Null if it counts. */
-    @Nullable
-    SummedTag summed;
-
-    private long afterAppend;
-
     private long atTip;
 
     private Balance() {
@@ -33,55 +27,58 @@ abstract sealed class Balance extends RunningCount {
 
     @Override
     void add(History history, long after) {
-        if (summed == null) {
+        if (summed() instanceof SummedTag summed) {
+            Int128 sum = new Int128(summed.high, value).plus(summed.in(history, after));
+            summed.high = sum.high();
+            value = sum.low();
+        } else {
             value += in(history, after);
-            return;
         }
-        Int128 sum = new Int128(high, value).plus(summed.in(history, after));
-        high = sum.high();
-        value = sum.low();
     }
 
-    /** No position decides a balance. */
+    /** No position decides a balance, so this is the upper half of a sum. */
     @Override
     final long second() {
-        return high;
+        return summed() instanceof SummedTag summed ? summed.high : 0;
     }
 
     @Override
-    final void adopt(long position, long itsValue, long itsSecond) {
-        super.adopt(position, itsValue, 0);
-        high = itsSecond;
+    final void setSecond(long second) {
+        if (summed() instanceof SummedTag summed) summed.high = second;
     }
 
     /** As in a swap. What an append leaves as it was passes, and needs no look-up. */
     final boolean isLeftAsItWas() {
-        return summed == null ? change == 0 : summed.change.signum() == 0 && !summed.lacksAnAmount;
+        return summed() instanceof SummedTag summed
+                ? summed.change.signum() == 0 && !summed.lacksAnAmount
+                : change == 0;
     }
 
     /** Adds what the window holds beyond the index, which makes it the balance of every event that will precede the append. */
     final boolean allowsAtTip(Window window) {
-        if (summed != null) return allowsSum(summed, window);
+        if (summed() instanceof SummedTag summed) return allowsSum(summed, window);
         atTip = value + (mayHaveMoved(window) ? in(window, through()) : 0);
-        afterAppend = atTip + change;
         return Limit.allows(atTip, change, atMost());
     }
 
     private boolean allowsSum(SummedTag sum, Window window) {
-        Int128 before = new Int128(high, value).plus(sum.in(window, through()));
+        Int128 before = new Int128(sum.high, value).plus(sum.in(window, through()));
         atTip = before.saturated();
-        afterAppend = before.plus(sum.change).saturated();
-        return !sum.lacksAnAmount && (sum.change.signum() > 0 ? afterAppend <= atMost() : afterAppend >= 0);
+        sum.afterAppend = before.plus(sum.change).saturated();
+        return !sum.lacksAnAmount && (sum.change.signum() > 0 ? sum.afterAppend <= atMost() : sum.afterAppend >= 0);
     }
 
     /** With the append's own events. Like {@link #atTip}, it is the nearest long. */
     final long afterAppend() {
-        return afterAppend;
+        return summed() instanceof SummedTag summed ? summed.afterAppend : atTip + change;
     }
 
     final long atTip() {
         return atTip;
     }
+
+    /** Null if it counts events. */
+    abstract @Nullable SummedTag summed();
 
     abstract boolean mayHaveMoved(Window window);
 
@@ -91,7 +88,7 @@ abstract sealed class Balance extends RunningCount {
 
     abstract Reason broken(long balance);
 
-    static final class OfRule extends Balance {
+    static sealed class OfRule extends Balance {
         private record Question(String tag, List<String> taken, List<String> returned, boolean sums) {}
 
         final Rule rule;
@@ -106,8 +103,12 @@ abstract sealed class Balance extends RunningCount {
             this.rule = rule;
             this.tag = tag;
             this.tagHash = tagHash;
-            if (rule.sum())
-                summed = new SummedTag(tag, rule.taken(), rule.returned().isEmpty() ? null : rule.returned());
+        }
+
+        @Override
+        @Nullable
+        SummedTag summed() {
+            return null;
         }
 
         @Override
@@ -138,8 +139,27 @@ abstract sealed class Balance extends RunningCount {
 
         @Override
         Reason broken(long balance) {
-            if (summed != null && summed.lacksAnAmount) return new MissingAmount(rule.name(), tag);
             return new BrokenRule(rule.name(), tag, balance, rule.atMost());
+        }
+    }
+
+    /** A class of its own, since one append may have half a million balances that count. */
+    static final class OfSummingRule extends OfRule {
+        private final SummedTag summed;
+
+        OfSummingRule(Rule rule, String tag, int tagHash) {
+            super(rule, tag, tagHash);
+            summed = new SummedTag(tag, rule.taken(), rule.returned().isEmpty() ? null : rule.returned());
+        }
+
+        @Override
+        SummedTag summed() {
+            return summed;
+        }
+
+        @Override
+        Reason broken(long balance) {
+            return summed.lacksAnAmount ? new MissingAmount(rule.name(), tag) : super.broken(balance);
         }
     }
 
@@ -147,6 +167,7 @@ abstract sealed class Balance extends RunningCount {
         private final FlatGroup group;
         private final int number;
         private final int place;
+        private final @Nullable SummedTag summed;
         private @Nullable Limit decoded;
 
         OfLimit(FlatGroup group, int member, int number, int place) {
@@ -154,7 +175,13 @@ abstract sealed class Balance extends RunningCount {
             this.number = number;
             this.place = place;
             this.change = group.change(place);
-            if (group.sums(place)) summed = summedTag(member);
+            this.summed = group.sums(place) ? summedTag(member) : null;
+        }
+
+        @Override
+        @Nullable
+        SummedTag summed() {
+            return summed;
         }
 
         private SummedTag summedTag(int member) {

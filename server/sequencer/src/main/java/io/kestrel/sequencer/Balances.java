@@ -73,8 +73,9 @@ final class Balances {
                     int change = covering.get(r).change(type);
                     if (change == 0) continue;
                     Balance balance = balanceOf(covering.get(r), tag, group.hash(group.tag(event, t)));
-                    if (balance.summed == null) balance.change += change;
-                    else balance.summed.addOwn(change, group.amount(group.tag(event, t)));
+                    if (balance.summed() instanceof SummedTag summed)
+                        summed.addOwn(change, group.amount(group.tag(event, t)));
+                    else balance.change += change;
                 }
             }
         }
@@ -89,7 +90,7 @@ final class Balances {
             byTag = map;
         }
         if (find(rule, tag) instanceof Balance known) return known;
-        var added = new Balance.OfRule(rule, tag, tagHash);
+        var added = rule.sum() ? new Balance.OfSummingRule(rule, tag, tagHash) : new Balance.OfRule(rule, tag, tagHash);
         all.add(added);
         if (byTag != null) link(added, byTag);
         return added;

@@ -16,7 +16,7 @@ abstract class RunningCount {
      * @param question equal for counts of the same thing
      * @param stretch how many positions to ask about next
      */
-    record State(Object question, long through, long value, long high, long decidedAt, long stretch) {
+    record State(Object question, long through, long value, long second, long stretch) {
         /** This one, unless the other has come further with the same question. */
         State orFurther(State other) {
             return other.through > through && other.question.equals(question) ? other : this;
@@ -24,9 +24,6 @@ abstract class RunningCount {
     }
 
     long value;
-
-    /** For a sum of amounts: its upper 64 bits. */
-    long high;
 
     /** A position that makes counting on pointless, or 0. */
     long decidedAt;
@@ -59,22 +56,26 @@ abstract class RunningCount {
         return through;
     }
 
-    /** What another node needs beside the value. */
+    /** The other number that it has found, beside the value. */
     long second() {
         return decidedAt;
     }
 
+    void setSecond(long second) {
+        decidedAt = second;
+    }
+
     /** Takes another node's word for the log through this position. */
-    void adopt(long position, long itsValue, long itsSecond) {
+    final void adopt(long position, long itsValue, long itsSecond) {
         through = Math.max(through, position);
         value = itsValue;
-        decidedAt = itsSecond;
+        setSecond(itsSecond);
     }
 
     final State state() {
         // A stretch that followed another had only the rest of the attempt's time, so it gets a try with all of it.
         long next = unfinished == 0 || gotFurther ? stretch : Math.ceilDiv(unfinished, SHORTER_AFTER_A_FAILURE);
-        return new State(question(), through, value, high, decidedAt, next);
+        return new State(question(), through, value, second(), next);
     }
 
     /** Does nothing if the other has counted something else, or has not come as far. */
@@ -83,8 +84,7 @@ abstract class RunningCount {
         if (other.through > through) unfinished = 0;
         through = other.through;
         value = other.value;
-        high = other.high;
-        decidedAt = other.decidedAt;
+        setSecond(other.second);
         stretch = other.stretch;
     }
 

@@ -12,6 +12,12 @@ final class SummedTag {
 
     Int128 change = Int128.ZERO;
 
+    /** The upper 64 bits of the balance's value. */
+    long high;
+
+    /** With the append's own events, as the nearest long. */
+    long afterAppend;
+
     /** Whether one of the append's events should have given the tag an amount, and has not. */
     boolean lacksAnAmount;
 

@@ -57,7 +57,7 @@ public final class FieldCounter {
                 continue;
             }
             boolean nested = field.getType() == FieldDescriptor.Type.MESSAGE;
-            boolean isEntry = nested && isMetadataEntry(field);
+            boolean isEntry = nested && isEntry(field);
             // An entry counts as one field, with its name and its value.
             if ((!inEntry && ++fields > MOST_FIELDS) || (nested && !isEntry && ++messages > MOST_MESSAGES)) {
                 throw InvalidRequestException.tooLarge(
@@ -94,12 +94,12 @@ public final class FieldCounter {
         return switch (nested.getName()) {
             case "append", "members" -> RequestSize.MEMBER_BYTES;
             case "events" -> RequestSize.EVENT_BYTES;
-            case "metadata" -> nested.isMapField() ? RequestSize.ENTRY_BYTES : LISTED_ENTRY_BYTES;
+            case "metadata", "amounts" -> nested.isMapField() ? RequestSize.ENTRY_BYTES : LISTED_ENTRY_BYTES;
             default -> 0;
         };
     }
 
-    private static boolean isMetadataEntry(FieldDescriptor field) {
-        return field.getName().equals("metadata");
+    private static boolean isEntry(FieldDescriptor field) {
+        return field.isMapField() || field.getName().equals("metadata");
     }
 }

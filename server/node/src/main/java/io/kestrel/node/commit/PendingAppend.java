@@ -38,6 +38,9 @@ final class PendingAppend implements Deadlines.Watched {
 
     /** With its slot in a list that grows. */
     private static final int BALANCE_BYTES = 88;
+
+    /** A balance of amounts takes this many times as much. */
+    private static final long SUM_AS_BALANCES = 2;
     /** While the balances are derived, each of their tags is in a map. */
     private static final int RULED_TAG_BYTES = 40;
     /** Later they are copied, for a resend to go on from or when the rules change. */
@@ -174,7 +177,7 @@ final class PendingAppend implements Deadlines.Watched {
                 String type = group.text(group.type(event, 0));
                 for (int tag = 0; tag < group.tags(event); tag++) {
                     for (Rule rule : rules.covering(group.text(group.tag(event, tag))))
-                        balances += Math.abs(rule.change(type));
+                        balances += Math.abs(rule.change(type)) * (rule.sum() ? SUM_AS_BALANCES : 1);
                 }
             }
         }
