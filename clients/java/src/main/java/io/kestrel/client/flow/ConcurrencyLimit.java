@@ -10,7 +10,8 @@ import java.util.function.LongSupplier;
  * refusing cost the cluster nothing. The limit grows while answers are prompt and shrinks while they queue.
  *
  * <p>The rest wait in order. A burst, and the backlog of an outage, stop growing and are served whole. A queue that keeps
- * growing while the cluster answers is an overload: it is cut short, and new calls are refused while it is full.
+ * growing because more is asked than the cluster has been serving is an overload: it is cut short, and new calls are refused
+ * while it is full. One that grows because the cluster has slowed down is kept for as long as its callers have time.
  */
 public final class ConcurrencyLimit {
     public static final Refused OVERLOADED =
@@ -28,6 +29,9 @@ public final class ConcurrencyLimit {
     private static final long PERIOD_NANOS = 5 * TOLERATED_NANOS;
     private static final int GROWING_PERIODS = 3;
     private static final int BEARABLE_PERIODS_OF_WORK = 4;
+
+    /** Up to this share more than was served lately is the same demand, since arrivals are random. */
+    private static final double SAME_DEMAND = 1.25;
 
     /** A new leader is slow until its code has been compiled. */
     private static final int PERIODS_OF_GRACE = 16;
@@ -55,6 +59,8 @@ public final class ConcurrencyLimit {
 
     // The period so far, and those before it.
     private int served;
+    private long offeredWhileGrowing;
+    private int demandMet;
     private int mostServedLately;
     private int waitingBefore;
     private int growingPeriods;
@@ -99,6 +105,7 @@ public final class ConcurrencyLimit {
     public void offer(Task task) {
         task.limit = this;
         underWay++;
+        offeredWhileGrowing++;
         if (inFlight < limit && waiting.isEmpty()) {
             start(task);
             return;
@@ -167,8 +174,12 @@ public final class ConcurrencyLimit {
         growingPeriods = grew || growingPeriods < 0 ? growingPeriods + 1 : 0;
         // Measured by what is served while the cluster stumbles, the shortest queue would look endless.
         mostServedLately = Math.max(served, mostServedLately - mostServedLately / PERIODS_OF_GRACE - 1);
-        boolean tooLong =
-                growingPeriods >= GROWING_PERIODS && waiting.size() > BEARABLE_PERIODS_OF_WORK * mostServedLately;
+        // Only a period that ends with little under way shows a demand that the cluster keeps up with.
+        if (waiting.isEmpty() && 2 * underWay <= served) demandMet = Math.max(served, demandMet - demandMet / 4 - 1);
+        if (growingPeriods <= 0) offeredWhileGrowing = 0;
+        boolean tooLong = growingPeriods >= GROWING_PERIODS
+                && waiting.size() > BEARABLE_PERIODS_OF_WORK * mostServedLately
+                && (hasDemandRisen() || hasWaitedAThirdOfItsTime(waiting.element()));
         overloaded = tooLong || refusedLately;
         calmPeriods = overloaded ? 0 : calmPeriods + 1;
         refusedLately = false;
@@ -177,6 +188,14 @@ public final class ConcurrencyLimit {
         waitingBefore = waiting.size();
         served = 0;
         periodBeganNanos = reviewedNanos;
+    }
+
+    private boolean hasDemandRisen() {
+        return offeredWhileGrowing > SAME_DEMAND * demandMet * growingPeriods;
+    }
+
+    private boolean hasWaitedAThirdOfItsTime(FairQueue.Waiting next) {
+        return 2 * (reviewedNanos - next.sinceNanos()) > next.task().deadlineNanos - reviewedNanos;
     }
 
     private void startWaiting() {

@@ -57,6 +57,11 @@ final class FairQueue {
         size++;
     }
 
+    /** The one that {@link #remove} would give. */
+    Waiting element() {
+        return (served.tasks.isEmpty() ? served.next() : served).tasks.element();
+    }
+
     Waiting remove() {
         if (served.tasks.isEmpty()) served = served.next();
         size--;

@@ -181,6 +181,28 @@ class ConcurrencyLimitTest {
     }
 
     @Test
+    void aClusterThatLosesHalfOfItsCoresForSomeSecondsCostsNoCallItsAnswer() {
+        congest();
+        run(CAPACITY, 20);
+        for (int review = 0; review < 55; review++) {
+            offer(CAPACITY);
+            for (int i = 1; i < CAPACITY / 2; i++) sent.remove(0).end();
+            answerOne();
+        }
+
+        run(CAPACITY / 4, 60);
+        assertThat(refused).isZero();
+    }
+
+    @Test
+    void aRiseInDemandIsRefusedLongBeforeAnyCallHasWaitedAThirdOfItsTime() {
+        congest();
+        run(CAPACITY, 20);
+
+        assertThat(run(3 * CAPACITY, 21)).isPositive();
+    }
+
+    @Test
     void aClusterThatStaysSlowIsOverloadedBeforeAnyCallRunsOutOfTime() {
         congest();
         run(CAPACITY, 20);
