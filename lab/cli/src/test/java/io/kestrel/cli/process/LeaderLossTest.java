@@ -7,7 +7,11 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import java.io.File;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +32,22 @@ class LeaderLossTest extends RealProcessTest {
         }
 
         audit(buyers);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aLeaderHasALifelineToEachFollowerThatOnlyOneThreadHolds() {
+        start(3);
+        File threads = new File("/proc/" + cluster.leader().pid() + "/task");
+
+        cluster.leader()
+                .await(
+                        "two lifelines",
+                        _ -> Stream.of(threads.listFiles())
+                                        .filter(thread -> new File(thread, "fd").list() instanceof String[] open
+                                                && open.length == 4)
+                                        .count()
+                                >= 2);
     }
 
     @Test

@@ -38,6 +38,7 @@ final class InboundConnection {
         Hello hello = link.exchange(own, false);
         peer = hello;
         requireNo(vetting.apply(hello));
+        if (hello.lane() == PeerNetwork.Lane.LIFELINE) link.expectSilence();
         link.run(
                 frame -> {
                     // This node may have taken up a history since. Closing the socket does not stop a read that is

@@ -30,6 +30,7 @@ final class Link {
     private final AtomicLong silentTicks = new AtomicLong();
     private final AtomicLong idleTicks = new AtomicLong();
     private volatile boolean receiving;
+    private volatile boolean expectsSilence;
 
     Link(SocketChannel channel, PeerOptions options) {
         socket = new TcpSocket(channel);
@@ -99,8 +100,12 @@ final class Link {
         receiving = false;
     }
 
+    void expectSilence() {
+        expectsSilence = true;
+    }
+
     void tick() {
-        if (!receiving && silentTicks.incrementAndGet() > silenceLimitTicks) close();
+        if (!receiving && !expectsSilence && silentTicks.incrementAndGet() > silenceLimitTicks) close();
         if (idleTicks.incrementAndGet() > silenceLimitTicks / 4) {
             idleTicks.set(0);
             outbox.offer(Frame.PING);

@@ -26,6 +26,7 @@ final class OutboundConnection {
 
     private record Call(CompletableFuture<byte[]> answer, long deadlineNanos, boolean takesTurn) {}
 
+    final CompletableFuture<String> ended = new CompletableFuture<>();
     private final String address;
     private final SocketChannel socket;
     private final Link link;
@@ -44,17 +45,22 @@ final class OutboundConnection {
     /** @param vetting says why the peer is not acceptable, or returns null */
     void run(InetAddress from, Hello own, Function<Hello, @Nullable String> vetting) {
         try {
-            // Our end may be given the port of a node on this machine that is down. It must be able to take it back.
-            socket.setOption(StandardSocketOptions.SO_REUSEADDR, true);
-            if (!from.isAnyLocalAddress()) socket.bind(new InetSocketAddress(from, 0));
-            // The channel itself would not name a host that is unknown.
-            socket.socket().connect(Sockets.resolve(address));
+            connect(socket, from);
             String objection = vetting.apply(link.exchange(own, true));
             if (objection != null) throw new ProtocolException(objection);
             link.run(this::receive, false, id -> !(calls.get(id) instanceof Call call) || call.takesTurn);
         } catch (IOException | RuntimeException e) {
             close(Objects.requireNonNullElse(e.getMessage(), "the connection is closed"));
         }
+    }
+
+    /** To the same peer. */
+    void connect(SocketChannel channel, InetAddress from) throws IOException {
+        // Our end may be given the port of a node on this machine that is down. It must be able to take it back.
+        channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+        if (!from.isAnyLocalAddress()) channel.bind(new InetSocketAddress(from, 0));
+        // The channel itself would not name a host that is unknown.
+        channel.socket().connect(Sockets.resolve(address));
     }
 
     CompletableFuture<byte[]> call(
@@ -110,6 +116,7 @@ final class OutboundConnection {
         failedNanos = System.nanoTime();
         failure = reason;
         link.close();
+        ended.complete(reason);
         calls.keySet().forEach(id -> abandon(id, reason));
     }
 

@@ -67,7 +67,9 @@ public final class PeerNetwork implements AutoCloseable {
         /** Repair, feeding replicas and anything else that is large. */
         BULK,
         /** Whole files, for a node that is far behind. */
-        FILES
+        FILES,
+        /** Takes no calls. See {@link Lifeline}. */
+        LIFELINE
     }
 
     /** Runs on the connection's own thread, in the order the requests were sent, and must not block. */
@@ -324,7 +326,7 @@ public final class PeerNetwork implements AutoCloseable {
                 .orElse(null);
     }
 
-    /** Hears the id of a peer whose control connection ends: the first sign that its process has died. */
+    /** Hears the id of a peer whose control connection or {@link Lifeline} ends: the first sign that its process has died. */
     public void onControlLaneClosed(Consumer<String> observer) {
         onControlLaneClosed = observer;
     }
@@ -337,7 +339,12 @@ public final class PeerNetwork implements AutoCloseable {
                     .start(() -> connection.run(host, own, peer -> {
                         if (peer.cluster().equals(options.cluster())) heardAt.put(route.address, peer);
                         else heardAt.remove(route.address);
-                        return route.acrossHistories ? objectionTo(peer, null) : objectionTo(peer);
+                        String objection = route.acrossHistories ? objectionTo(peer, null) : objectionTo(peer);
+                        if (objection == null && Lifeline.isWantedBetween(own, peer))
+                            thread("lifeline-to-" + route.address)
+                                    .start(() -> Lifeline.open(
+                                            connection, options, host, hello(route.history, Lane.LIFELINE)));
+                        return objection;
                     }));
             return connection;
         } catch (IOException e) {
@@ -389,6 +396,7 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     private void serve(InboundConnection connection) {
+        boolean wasWanted;
         try {
             connection.run(hello(history, Lane.CALLS), peer -> {
                 strangers.leave(connection);
@@ -400,15 +408,31 @@ public final class PeerNetwork implements AutoCloseable {
             LOG.debug("A peer's connection ended: {}", e.getMessage());
         } finally {
             connection.link.close();
-            incoming.remove(connection);
+            wasWanted = incoming.remove(connection);
             strangers.leave(connection);
             synchronized (copyingReplicas) {
                 copyingReplicas.remove(connection);
             }
         }
         Hello peer = connection.peer();
-        if (peer != null && peer.lane() == Lane.CONTROL && peer.history() != null && objectionTo(peer) == null) {
-            onControlLaneClosed.accept(peer.member().id());
+        if (peer == null || (peer.lane() != Lane.CONTROL && peer.lane() != Lane.LIFELINE)) return;
+        if (peer.lane() == Lane.CONTROL) dropLifelinesOf(peer);
+        if (!wasWanted || peer.history() == null || objectionTo(peer) != null) return;
+        onControlLaneClosed.accept(peer.member().id());
+        if (peer.lane() != Lane.LIFELINE) return;
+        // The dead process's last heartbeat may have been read after that.
+        LockSupport.parkNanos(TICK.toNanos());
+        onControlLaneClosed.accept(peer.member().id());
+    }
+
+    /** One may end long after its control connection, as when a partition heals. That would be no sign of a death. */
+    private void dropLifelinesOf(Hello control) {
+        for (InboundConnection connection : incoming) {
+            if (connection.peer() instanceof Hello peer
+                    && peer.lane() == Lane.LIFELINE
+                    && peer.member().id().equals(control.member().id())
+                    && Objects.equals(peer.history(), control.history())
+                    && incoming.remove(connection)) connection.link.close();
         }
     }
 
