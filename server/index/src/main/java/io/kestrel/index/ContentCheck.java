@@ -101,7 +101,8 @@ public final class ContentCheck {
         List<String> damaged = IndexScrubber.damagedFilesIn(folder, onProgress);
         if (!damaged.isEmpty()) throw new DamagedIndexException(damaged.getFirst());
         onProgress.run();
-        int threads = 2 * options.threads() - 1;
+        // A node that checks a copy serves nothing, so this is most of its cores.
+        int threads = 5 * options.threads() - 4;
         List<TableProof> proofs = InOrder.run(
                 tablesIn(folder, options), threads, 0, (table, _) -> TableProof.of(folder, table, onProgress), _ -> {});
         try (var store = new RocksStore(folder, options)) {

@@ -136,10 +136,22 @@ public final class SegmentScan {
     public static SegmentScan ofCopy(
             Path directory, Segment segment, @Nullable Fingerprint before, long lastIndex, Consumer<LogRecord> onRecord)
             throws IOException {
+        return new SegmentScan(segment, before).readCopy(directory, lastIndex, onRecord);
+    }
+
+    /** The same for a copy whose hashes have been verified. It checks all checksums, but only a sample of hashes. */
+    public static SegmentScan ofVerifiedCopy(
+            Path directory, Segment segment, Fingerprint before, long lastIndex, Consumer<LogRecord> onRecord)
+            throws IOException {
         var scan = new SegmentScan(segment, before);
-        scan.onRecord = onRecord;
-        scan.read(() -> SegmentReader.of(segment.file(directory), _ -> {}), lastIndex);
-        return scan;
+        scan.samples = true;
+        return scan.readCopy(directory, lastIndex, onRecord);
+    }
+
+    private SegmentScan readCopy(Path directory, long lastIndex, Consumer<LogRecord> listener) throws IOException {
+        onRecord = listener;
+        read(() -> SegmentReader.of(segment.file(directory), _ -> {}), lastIndex);
+        return this;
     }
 
     /** Scans, from the disk itself, a file that is meant to replace a finished segment's. */

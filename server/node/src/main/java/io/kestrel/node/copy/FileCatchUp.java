@@ -46,8 +46,8 @@ public final class FileCatchUp implements AutoCloseable {
     /** A node asks no voter for segments unless it lacks enough events of this size to fill one. */
     private static final int LARGE_EVENT_BYTES = 1024;
 
-    /** Copying and checking an event's postings costs about this many times less than indexing it, but all must be copied. */
-    private static final int CHEAPER_BY = 4;
+    /** Checking an event's postings uses more cores than indexing it, and is about so much faster. But all must be checked. */
+    private static final int FASTER_BY = 2;
 
     /** Indexing them takes ten times as long as the restart that puts them in place. */
     private static final long LEAST_EVENTS_OF_A_ROUND = 20_000_000;
@@ -278,7 +278,7 @@ public final class FileCatchUp implements AutoCloseable {
     private long leastUsefulIndex() {
         long reached = state.indexer().reached();
         long held = reached - config.size().log().origin().position();
-        return reached + Math.max(config.size().index().memtableBytes() / 64, held / (CHEAPER_BY - 1));
+        return reached + Math.max(config.size().index().memtableBytes() / 64, held / (FASTER_BY - 1));
     }
 
     private Result tryEach(OtherVoters voters, Path staging, Consumer<CopyAttempt> onStep, Copy copy) {

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** While the index is far behind, reads and unpacks the next few batches on another thread. */
+/** While the index is far behind, reads and unpacks the next few batches on two other threads. */
 final class BatchPrefetcher {
     /** Each hand-over wakes two threads, which on a busy machine can take milliseconds. */
     private static final long BYTES_AT_ONCE =
@@ -50,7 +50,7 @@ final class BatchPrefetcher {
         return next;
     }
 
-    /** That is two fifths of the indexer's work. A batch keeps its plain blocks, unless it is very large. */
+    /** That takes nearly as long as indexing it. A batch keeps its plain blocks, unless it is very large. */
     private static void unpack(Batch batch) {
         for (StoredBlock block : batch.storedBlocks()) batch.blockAt(block.firstPosition());
         batch.forEachControlRecord(_ -> {});
@@ -62,8 +62,11 @@ final class BatchPrefetcher {
             for (int bytes = 0; bytes < BYTES_AT_ONCE && source.get() instanceof Batch batch; ) {
                 batches.add(batch);
                 bytes += batch.plainBytes();
-                unpack(batch);
             }
+            List<Batch> later = List.copyOf(batches.subList(batches.size() / 2, batches.size()));
+            var beside = CompletableFuture.runAsync(() -> later.forEach(BatchPrefetcher::unpack), reader);
+            batches.subList(0, batches.size() / 2).forEach(BatchPrefetcher::unpack);
+            beside.join();
         } catch (RuntimeException metAgainByTheCaller) {
             // It asks the source itself once it has used up what could be read.
         }
