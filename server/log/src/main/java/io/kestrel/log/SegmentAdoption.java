@@ -72,10 +72,11 @@ public final class SegmentAdoption {
     private boolean appendRestOf(FinishedSegment copy, Path staging) throws IOException {
         Fingerprint tip = log.fingerprintAt(log.lastIndex());
         continuesTheLog = tip.equals(copy.before());
-        SegmentScan.ofVerifiedCopy(staging, copy.segment(), copy.before(), copy.last().index(), record -> {
-            if (record.header().fingerprint().equals(tip)) continuesTheLog = true;
-            else if (continuesTheLog) add(record);
-        });
+        SegmentScan.ofVerifiedCopy(
+                staging, copy.segment(), copy.before(), copy.last().index(), record -> {
+                    if (record.header().fingerprint().equals(tip)) continuesTheLog = true;
+                    else if (continuesTheLog) add(record);
+                });
         flush();
         return log.fingerprintAt(log.lastIndex()).equals(copy.last());
     }

@@ -27,6 +27,7 @@ import io.kestrel.node.consumer.NodeConsumers;
 import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.copy.FileService;
 import io.kestrel.node.copy.IncomingIndex;
+import io.kestrel.node.copy.VerifiedSegments;
 import io.kestrel.node.disk.DiskUpkeep;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
@@ -101,11 +102,15 @@ final class NodeRuntime implements AutoCloseable {
         this.parts = parts;
         NodeSize size = config.size();
 
-        if (cause instanceof Restart.SegmentsCopied copied) copied.segments().install(config, incidents);
+        VerifiedSegments installed = cause instanceof Restart.SegmentsCopied copied
+                        && copied.segments().install(config, incidents)
+                ? copied.segments()
+                : null;
         PeerNetwork network = own(PeerNetwork.open(config.peer()));
         boolean follows = config.tree().isReadReplica();
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
         log.backgroundFailure().thenAccept(config.onFatal());
+        if (installed != null) installed.checkpoint(config, log);
         if (cause instanceof Restart.None && !follows) OwnerlessLog.requireToFitIndex(config, log);
         CutSuffixes cuts = own(new CutSuffixes(config.folder(), log, config.onFatal()));
         if (cause instanceof Restart.SetAside suffix) setAside(config, log, cuts, suffix);

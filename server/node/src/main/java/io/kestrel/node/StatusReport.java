@@ -118,6 +118,9 @@ record StatusReport(
             warnings.addAll(archive.warnings());
             details.put("archive", archive.details());
         }
+        if (state.isIndexCold())
+            warnings.add(
+                    "its filter of keys or its tag summaries are still loading or building, so it serves more slowly");
         warnings.addAll(cuts.warnings());
         warnings.addAll(appends.warnings());
         details.put("warnings", warnings);

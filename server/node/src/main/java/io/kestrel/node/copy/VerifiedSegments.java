@@ -28,14 +28,14 @@ public record VerifiedSegments(
         Path staging, List<FinishedSegment> segments, List<LogEntry> controlEntries, int format) {
     private static final Logger LOG = LoggerFactory.getLogger(VerifiedSegments.class);
 
-    /** Nothing may be running on the data folder. May be repeated after a failure. */
-    public void install(NodeConfig config, Incidents incidents) {
+    /** Nothing may be running on the data folder. May be repeated after a failure. Returns whether the log has them now. */
+    public boolean install(NodeConfig config, Incidents incidents) {
         FormatFile.inspect(config.folder(), config.peer().versions().newestFormat())
                 .raiseTo(format);
         Path directory = config.folder().resolve("log");
         try {
-            if (SegmentAdoption.adopt(directory, config.size().log(), staging, segments)) {
-                if (!config.tree().isReadReplica()) checkpoint(config, directory);
+            boolean adopted = SegmentAdoption.adopt(directory, config.size().log(), staging, segments);
+            if (adopted) {
                 incidents.segmentsCopied(segments.size());
                 LOG.info(
                         "The copied segments are in the log. They reach position {}.",
@@ -44,15 +44,18 @@ public record VerifiedSegments(
                 LOG.warn("The copied segments are not used, because this node's log does not lead up to them.");
             }
             Disk.deleteTree(staging);
+            return adopted;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot add the copied segments to " + directory, e);
         }
     }
 
-    private void checkpoint(NodeConfig config, Path directory) {
+    /** Once the log has them, and before consensus is opened. It spares a voter reading them. */
+    public void checkpoint(NodeConfig config, SegmentLog log) {
+        if (config.tree().isReadReplica()) return;
         var copied = new CopiedLog(
                 segments.getFirst().before().index(), segments.getLast().last(), controlEntries);
-        try (SegmentLog log = SegmentLog.open(directory, config.size().log())) {
+        try {
             copied.checkpoint(DataFolder.inspect(config.folder(), config.peer().cluster(), config.id()), log);
         } catch (DamagedLogException e) {
             LOG.debug("Raft will read the copied segments itself, once the log has been repaired", e);
