@@ -4,6 +4,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
@@ -25,7 +26,11 @@ final class CommitGuard {
             "(?i)(COMMIT|END|PREPARE\\s++TRANSACTION|ABORT|ROLLBACK(?!(\\s++(WORK|TRANSACTION))?\\s++TO\\b))\\b");
 
     private static final List<Class<?>> LEAD_TO_A_CONNECTION =
-            List.of(Statement.class, ResultSet.class, DatabaseMetaData.class);
+            List.of(Statement.class, ResultSet.class, DatabaseMetaData.class, Array.class);
+
+    /** The methods of JDBC and of PostgreSQL's driver whose first argument, if it is a string, is SQL. */
+    private static final Pattern TAKES_SQL =
+            Pattern.compile("(exec|prepare|addBatch|startCopy|borrow|create\\w*Query)\\w*");
 
     @FunctionalInterface
     interface Step {
@@ -77,10 +82,13 @@ final class CommitGuard {
             if (name.equals("equals")) return proxy == arguments[0];
             if (method.getDeclaringClass().equals(Object.class)) return invoke(method, target, arguments);
             if (name.equals("getStatement") && parent instanceof Statement) return parent;
+            if (arguments.length > 0
+                    && arguments[0] instanceof String text
+                    && TAKES_SQL.matcher(name).matches()) requireNoEnd(syntax, text);
             if (target instanceof Connection) {
                 if (isWithoutEffect(name, arguments)) return null;
                 beforeCallOfConnection(name, arguments);
-            } else if (target instanceof Statement) beforeCallOfStatement(name, arguments);
+            } else if (target instanceof Statement && name.startsWith("execute")) beforeStatement.run();
             if (name.equals("unwrap")) return unwrap(proxy, (Wrapper) target, (Class<?>) arguments[0]);
             if (name.equals("isWrapperFor") && !((Class<?>) arguments[0]).isInterface()) return false;
             return guard(invoke(method, target, arguments), method.getReturnType(), proxy);
@@ -100,15 +108,7 @@ final class CommitGuard {
                 || (name.equals("rollback") && arguments.length == 0)
                 || (name.equals("setAutoCommit") && arguments[0].equals(true));
         if (ends) throw refusal("call " + name);
-        if (name.startsWith("prepare") && arguments[0] instanceof String text) requireNoEnd(syntax, text);
         beforeUse.run();
-    }
-
-    private void beforeCallOfStatement(String name, Object[] arguments) throws SQLException {
-        boolean executes = name.startsWith("execute");
-        if ((executes || name.equals("addBatch")) && arguments.length > 0 && arguments[0] instanceof String text)
-            requireNoEnd(syntax, text);
-        if (executes) beforeStatement.run();
     }
 
     private Object unwrap(Object proxy, Wrapper target, Class<?> type) throws SQLException {
@@ -119,13 +119,17 @@ final class CommitGuard {
                         + " back. Unwrap an interface, such as org.postgresql.PGConnection.");
     }
 
-    private @Nullable Object guard(@Nullable Object result, Class<?> declared, Object parent) {
+    private @Nullable Object guard(@Nullable Object result, Class<?> declared, Object parent) throws SQLException {
         if (result instanceof Connection) return guarded;
         for (Class<?> type : LEAD_TO_A_CONNECTION) {
             // SQLite's result set is its own metadata too, so the declared type decides.
             if (type.isAssignableFrom(declared) && result != null) return proxy(declared, result, parent);
+            if (declared == Object.class && type.isInstance(result)) return proxy(type, result, parent);
         }
-        return result;
+        if (result == null || !declared.getName().startsWith("org.postgresql.")) return result;
+        return declared.getSimpleName().equals("QueryExecutor")
+                ? proxy(declared, result, parent)
+                : PostgresSessions.rebuiltOn(guarded, result);
     }
 
     private static @Nullable Object invoke(Method method, Object target, Object[] arguments) throws Throwable {

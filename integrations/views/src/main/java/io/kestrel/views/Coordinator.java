@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -28,6 +29,7 @@ final class Coordinator {
     private final Leases leases;
     private final Runnable onCommit;
     private final Map<Integer, PartitionWorker> workers = new ConcurrentHashMap<>();
+    private final Set<Attempt> retries = ConcurrentHashMap.newKeySet();
     private volatile @Nullable String trouble;
     private volatile boolean ownsFirstPartition;
     private volatile boolean closed;
@@ -57,6 +59,7 @@ final class Coordinator {
      * instead, unless no other instance could take over and no other writer is kept waiting.
      */
     void renew(Lineage lineage) {
+        abandonOverdueRetries();
         String found = null;
         try {
             List<Leases.Holder> live = database.autoCommitted(sql -> {
@@ -132,6 +135,21 @@ final class Coordinator {
 
     private boolean hasPeers(Sql sql) throws SQLException {
         return leases.peers(leases.live(sql)).stream().anyMatch(peer -> !peer.equals(leases.instance()));
+    }
+
+    /** The transactions of {@link ParkedRetry} that are under way. */
+    Set<Attempt> retries() {
+        return retries;
+    }
+
+    /** A retry keeps its partition's owner waiting, even if there is no other instance. */
+    private void abandonOverdueRetries() {
+        for (Attempt retry : retries) {
+            if (retry.isAbandoned() || !retry.hasLasted(patience)) continue;
+            retry.abandon("kestrel-view-" + view.name() + "-retry-rollback");
+            LOG.warn("{} has spent over {} on the retry of a parked event, which stays parked", view, patience);
+            patience = patience.multipliedBy(2);
+        }
     }
 
     private void abandonOverdueWork() {

@@ -16,8 +16,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 
-/** An operator's work on parked events. Any instance can do it, since it locks the partition's checkpoint as the owner does. */
-record ParkedRetry(View view, KestrelClient client, Database database) {
+/**
+ * An operator's work on parked events. Any instance can do it, since it locks the partition's checkpoint as the owner does.
+ *
+ * @param underWay has each of its transactions while that lasts, so that one which hangs can be given up
+ */
+record ParkedRetry(View view, KestrelClient client, Database database, Set<Attempt> underWay) {
     /** Returns how many were applied. */
     int retryAll() throws Exception {
         Parking parking = new Parking(view);
@@ -86,7 +90,7 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
     /** Removing a row in the handler's transaction is what makes its event apply once. Returns how many it applied. */
     private int apply(int partition, Database.Work<List<ParkedEvent>> which) throws Exception {
         UUID history = history();
-        return database.transaction(sql -> {
+        Database.Work<Integer> work = sql -> {
             Checkpoints.Row checkpoint = Checkpoints.of(view)
                     .lock(sql, database.dialect(), partition)
                     .filter(row -> history.equals(row.history()))
@@ -102,6 +106,15 @@ record ParkedRetry(View view, KestrelClient client, Database database) {
                         view, sql, database.dialect(), partition, List.of(read(history, parked.position())));
             Checkpoints.of(view).advance(sql, database.dialect(), partition, checkpoint.position());
             return due.size();
+        };
+        return database.transaction(sql -> {
+            Attempt attempt = new Attempt(database.dialect());
+            underWay.add(attempt);
+            try {
+                return attempt.run(sql, work);
+            } finally {
+                underWay.remove(attempt);
+            }
         });
     }
 

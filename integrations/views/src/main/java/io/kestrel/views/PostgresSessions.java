@@ -8,6 +8,9 @@ import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.largeobject.LargeObjectManager;
 
 /**
  * Keeps a view right where a connection has no session of its own. A pooler such as PgBouncer may give each transaction another
@@ -48,6 +51,14 @@ final class PostgresSessions {
         throw new BlockedException("the search_path was " + firstSearchPath.get() + " and is now " + path
                 + ". Behind a pooler, a client's setting reaches other clients. Take it out of every connection pool, give"
                 + " it with ALTER ROLE ... SET search_path, and restart the pooler and the application.");
+    }
+
+    /** These two helpers of the driver can end the transaction of the connection that they hold. */
+    static Object rebuiltOn(Connection guarded, Object helper) throws SQLException {
+        if (helper instanceof CopyManager) return new CopyManager(guarded.unwrap(BaseConnection.class));
+        return helper instanceof LargeObjectManager
+                ? new LargeObjectManager(guarded.unwrap(BaseConnection.class))
+                : helper;
     }
 
     private static PGConnection driverOf(Connection connection) {

@@ -139,8 +139,9 @@ public final class RunningView implements AutoCloseable {
      */
     public int retryParked() {
         // Frameworks bind transactions to threads. On the caller's, the handler would meet one that is not the view's.
-        FutureTask<Integer> retry = new FutureTask<>(
-                () -> attempt("retry the parked events of " + view, new ParkedRetry(view, client, database)::retryAll));
+        FutureTask<Integer> retry = new FutureTask<>(() -> attempt(
+                "retry the parked events of " + view,
+                new ParkedRetry(view, client, database, coordinator.retries())::retryAll));
         Thread thread = new Thread(retry, "kestrel-view-" + view.name() + "-retry");
         thread.setDaemon(true);
         thread.start();
@@ -159,7 +160,9 @@ public final class RunningView implements AutoCloseable {
      * at that position. Like a retry, it throws if the partition stays busy for two seconds, and may then be repeated.
      */
     public boolean discardParked(Position position) {
-        return attempt("discard an event of " + view, () -> new ParkedRetry(view, client, database).discard(position));
+        return attempt(
+                "discard an event of " + view,
+                () -> new ParkedRetry(view, client, database, coordinator.retries()).discard(position));
     }
 
     /** Makes this version live once it has caught up, even if it has parked events. Returns false if the time ran out first. */

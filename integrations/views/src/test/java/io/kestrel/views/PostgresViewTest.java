@@ -12,9 +12,12 @@ import io.kestrel.views.ViewStatus.State;
 import java.io.InputStream;
 import java.io.StringReader;
 import java.lang.reflect.Proxy;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -27,7 +30,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.BaseStatement;
 
 @Tag("slow")
 class PostgresViewTest {
@@ -84,6 +92,75 @@ class PostgresViewTest {
         @Override
         TestDatabase newDatabase() {
             return onPostgres();
+        }
+
+        /** The table has no trigger. The rollback takes the view's mark with it, so nothing would notice the commit. */
+        @ParameterizedTest
+        @ValueSource(strings = {"connection", "statement", "executor", "copy", "own copy", "array", "cursor"})
+        void noInterfaceOfTheDriverEndsTheTransaction(String way) throws Exception {
+            database.execute("CREATE TABLE notes (note VARCHAR)");
+            String script = "ROLLBACK; BEGIN; INSERT INTO notes VALUES ('1'); COMMIT";
+            AtomicInteger attempts = new AtomicInteger();
+            RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((_, sql) -> {
+                if (attempts.getAndIncrement() > 0) sql.update("INSERT INTO notes VALUES ('1')");
+                else runBehindTheView(way, script, sql.connection());
+            }));
+
+            awaitRows(view, append("A:1"));
+            assertThat(database.select("SELECT note FROM notes")).containsExactly("1");
+            assertThat(attempts).hasValue(2);
+        }
+
+        @Test
+        void arraysAndLargeObjectsWorkThroughTheGuard() throws Exception {
+            database.execute("CREATE TABLE notes (numbers INT[], picture OID)");
+            RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((_, sql) -> {
+                Array numbers = sql.connection().createArrayOf("int", new Object[] {1, 2});
+                long picture = sql.connection()
+                        .unwrap(PGConnection.class)
+                        .getLargeObjectAPI()
+                        .createLO();
+                // From its sixth use on, a statement's arrays arrive in binary.
+                for (int use = 0; use < 8; use++)
+                    numbers = sql.query("SELECT ?::INT[]", row -> row.getArray(1), numbers)
+                            .getFirst();
+                sql.update("INSERT INTO notes VALUES (?, ?)", numbers, picture);
+            }));
+
+            awaitRows(view, append("A:1"));
+            assertThat(database.select("SELECT numbers::TEXT FROM notes")).containsExactly("{1,2}");
+        }
+
+        private static void runBehindTheView(String way, String script, Connection connection) throws Exception {
+            String copy = script + "; COPY notes FROM STDIN";
+            try (Statement plain = connection.createStatement()) {
+                switch (way) {
+                    case "connection" -> connection.unwrap(BaseConnection.class).execSQLUpdate(script);
+                    case "statement" -> plain.unwrap(BaseStatement.class).executeWithFlags(script, 0);
+                    case "executor" ->
+                        connection
+                                .unwrap(BaseConnection.class)
+                                .getQueryExecutor()
+                                .startCopy(copy, true)
+                                .cancelCopy();
+                    case "copy" ->
+                        connection.unwrap(PGConnection.class).getCopyAPI().copyIn(copy, new StringReader(""));
+                    case "own copy" ->
+                        new CopyManager(connection.unwrap(BaseConnection.class)).copyIn(copy, new StringReader(""));
+                    case "array" ->
+                        connection
+                                .createArrayOf("int", new Object[] {1})
+                                .getResultSet()
+                                .getStatement()
+                                .execute(script);
+                    default -> {
+                        plain.execute("DECLARE c CURSOR FOR SELECT 1");
+                        ResultSet rows = plain.executeQuery("SELECT 'c'::refcursor");
+                        rows.next();
+                        ((ResultSet) rows.getObject(1)).getStatement().execute(script);
+                    }
+                }
+            }
         }
 
         /** With two partitions, the second instance's own share is never the whole, however the two are ordered. */

@@ -16,6 +16,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -117,7 +118,8 @@ abstract class ViewFailureBehaviour extends ViewFixture {
         try (Connection connection = database.pool().getConnection()) {
             lease.renew(new Sql(connection));
         }
-        var retry = new ParkedRetry(view.view(), cluster.client(), new Database(busy, "seats", lease.instance()));
+        var retry = new ParkedRetry(
+                view.view(), cluster.client(), new Database(busy, "seats", lease.instance()), new HashSet<>());
         borrowed.set(2);
 
         assertThat(retry.retryAll()).isEqualTo(3);
@@ -249,7 +251,8 @@ abstract class ViewFailureBehaviour extends ViewFixture {
             try (KestrelClient client = KestrelClient.builder(restored.nodes().grpcAddresses())
                     .timeout(PATIENCE)
                     .build()) {
-                var retry = new ParkedRetry(before.view(), client, new Database(database.pool(), "seats", "test"));
+                var retry = new ParkedRetry(
+                        before.view(), client, new Database(database.pool(), "seats", "test"), new HashSet<>());
                 var applied = new FutureTask<>(retry::retryAll);
                 Thread.startVirtualThread(applied);
                 eventually().until(() -> client.stats().reads() > 0);

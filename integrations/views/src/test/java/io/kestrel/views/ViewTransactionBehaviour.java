@@ -14,6 +14,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,31 @@ abstract class ViewTransactionBehaviour extends ViewFixture {
         assertThatThrownBy(view::retryParked).hasStackTraceContaining("ended under its handler");
         assertThat(view.retryParked()).isEqualTo(1);
         assertThat(rows()).containsExactly("A:1");
+    }
+
+    @Test
+    void aRetryThatHangsIsGivenUpAndItsPartitionGoesOn() throws Exception {
+        var hanging = new CompletableFuture<Void>();
+        var released = new CompletableFuture<Void>();
+        poison.add("1");
+        RunningView view = start(seats().onFailure(QUICK_PARK).onEvent((event, sql) -> {
+            apply(event, sql);
+            if (data(event).equals("1") && hanging.complete(null)) released.join();
+        }));
+        awaitRows(view, append("A:1"));
+        poison.clear();
+
+        CompletableFuture<Integer> retry = CompletableFuture.supplyAsync(view::retryParked);
+        try {
+            hanging.join();
+            awaitRows(view, append("B:2"), "B:2");
+        } finally {
+            released.complete(null);
+        }
+
+        assertThatThrownBy(retry::join).hasStackTraceContaining("took too long");
+        assertThat(view.retryParked()).isEqualTo(1);
+        assertThat(rows()).containsExactly("A:1", "B:2");
     }
 
     @Test
