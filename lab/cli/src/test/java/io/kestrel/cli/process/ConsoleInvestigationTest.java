@@ -147,6 +147,8 @@ class ConsoleInvestigationTest extends SecureProcessTest {
         committed(client.append(sale("B2", "ada")));
         browser.awaitText("#tag-card", "5.?of at most 6");
         assertThat(browser.texts(sixAFan)).startsWith("5", "4", "5");
+        client.admin().setRule(Rule.onPrefix("few-refunds", "fan:", 30, "SeatRefunded"));
+        browser.awaitText("#tag-card", "12.?of at most 30");
         assertThat(browser.errors()).isEmpty();
     }
 

@@ -58,6 +58,25 @@ class ConsoleTest extends SecureProcessTest {
     }
 
     @Test
+    void aDeadReadReplicaIsNotHealthyEvenOnAPageThatNeverSawIt() {
+        Browser browser = closedAfterwards(new Browser());
+        start(options(1).replicas(1));
+        LocalNode voter = cluster.leader();
+        voter.await("counting it", status -> status.details().toString().contains("replicasLately=1"));
+        browser.open("http://" + voter.spec().http());
+        browser.awaitText("#health", "healthy");
+        browser.open("about:blank");
+
+        cluster.replicas().getFirst().kill();
+        voter.await("missing it", status -> status.details().toString().contains("replicas=0"));
+
+        browser.open("http://" + voter.spec().http());
+        browser.awaitText("#health", "1 read replica gone");
+        cluster.replicas().getFirst().start();
+        browser.awaitText("#health", "healthy");
+    }
+
+    @Test
     void aViewShowsItsLagAndWhyItHasStopped() throws IOException {
         Browser browser = closedAfterwards(new Browser());
         start(3);
@@ -73,6 +92,7 @@ class ConsoleTest extends SecureProcessTest {
         browser.open("http://" + cluster.followers().getFirst().spec().http());
         browser.awaitText("#views tr", "sales.v1\\t3\\t0\\t0\\t1\\t0\\tlive");
         browser.awaitText("#views tr", "seat-map.v1\\t0\\t3\\t.*stopped The event at position 1 .*<b>row:");
+        browser.awaitText("#health", "1 view in trouble");
         browser.saveScreenshot("console-views");
         assertThat(browser.errors()).isEmpty();
     }

@@ -21,6 +21,7 @@ public final class ReplicaTree implements AutoCloseable {
     private final Member self;
     private final FeedSource source;
     private final Feeder feeder;
+    private final FleetPeak peak = new FleetPeak();
 
     /**
      * @param agreed whether neither healing nor the archive has anything against this node's log
@@ -72,7 +73,9 @@ public final class ReplicaTree implements AutoCloseable {
 
     public Map<String, Object> details() {
         Map<String, Object> details = new LinkedHashMap<>();
-        details.put("replicas", source.fleet(feeder.subtree()).replicas());
+        long replicas = source.fleet(feeder.subtree()).replicas();
+        details.put("replicas", replicas);
+        details.put("replicasLately", peak.note(replicas, System.nanoTime()));
         details.put("depth", source.depth());
         if (!self.zone().isEmpty()) details.put("zone", self.zone());
         details.put("peerBytesSent", network.sentBytes());

@@ -61,12 +61,13 @@ async function load(wanted) {
   try {
     const query = parseQuery(wanted.parameters.query ?? "");
     const page = await (wanted.page ? followedPage(query, wanted.page) : firstPage(query, wanted.parameters));
-    const changed = page.events !== wanted.page?.events;
     const tag = loneTag(query);
-    if (tag) wanted.covering ??= await rulesCovering(tag);
-    const history = changed && tag ? await tagHistory(tag, wanted.covering, page) : null;
+    const covering = tag ? await rulesCovering(tag) : null;
+    const rules = JSON.stringify(covering?.rules, (_, value) => (typeof value === "bigint" ? String(value) : value));
+    const changed = page.events !== wanted.page?.events || rules !== wanted.rules;
+    const history = changed && tag ? await tagHistory(tag, covering, page) : null;
     if (wanted !== current) return;
-    wanted.page = page;
+    Object.assign(wanted, { page, rules });
     if (changed) draw(wanted, history);
     byId("older").disabled = !page.hasOlder || !page.events.length;
     byId("newer").disabled = !page.hasNewer || !page.events.length;

@@ -28,6 +28,7 @@ const charts = [
 
 let previous = null;
 let rules = [];
+let views = [];
 
 async function survey() {
   // The nodes count when they are asked. The answer may then wait for a silent one.
@@ -41,7 +42,7 @@ async function survey() {
   charts.forEach(chart => chart.add(millis, rates));
   if (!now) return;
   noteHistory(now.nodes[0].history);
-  showOverview(now.nodes, rates);
+  showOverview(now.nodes, rates, views);
   showRules(rules, leaderOf(now.nodes)?.details.rules, rates);
 }
 
@@ -53,7 +54,7 @@ async function listRules() {
 
 onSignIn(showLinkedPage);
 startEvents();
-startViews();
+startViews(reported => (views = reported));
 startExplain();
 startLinks({ cluster() {}, events: showEvents, explain: showExplanation });
 repeat(1000, survey);

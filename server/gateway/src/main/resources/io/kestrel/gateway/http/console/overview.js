@@ -1,22 +1,27 @@
 // The heading, the members and the hottest tags. The first of `nodes` is the one that served the page.
 
-import { byId, cell, element, figure, numberCell, whole } from "./dom.js";
+import { byId, cell, element, figure, numberCell, plural, whole } from "./dom.js";
 import { chip } from "./links.js";
 
 const HOTTEST_SHOWN = 4;
+const MOST_REPLICAS_LISTED = 8;
 const ROLE_TONES = { leader: "accent", follower: "blue", candidate: "warn", replica: "quiet" };
 
 export const leaderOf = nodes => nodes.filter(node => node.role === "leader").sort((a, b) => b.term - a.term)[0];
 
-export function showOverview(nodes, rates) {
+export function showOverview(nodes, rates, views) {
   const leader = leaderOf(nodes);
   const head = Math.max(...nodes.map(node => node.head));
-  const silent = nodes[0].members.filter(member => member.voter && !nodes.some(node => node.node === member.id));
-  const troubled = silent.length + nodes.filter(node => !node.ready || node.waitingFor).length;
+  const silent = nodes[0].members.filter(member => (member.voter || surveysReplicas(nodes[0])) && !nodes.some(node => node.node === member.id));
+  const troubled = silent.length + nodes.filter(isTroubled).length;
+  const replicas = replicasInTrouble(leader ?? nodes[0]);
+  const stuck = views.filter(({ state, problem, parked }) => ["stopped", "silent"].includes(state) || problem || parked).length;
 
   if (!nodes[0].history) showHealth("not founded", "warn");
   else if (!leader) showHealth("no leader", "bad");
   else if (troubled) showHealth(`${troubled} of ${nodes.length + silent.length} nodes in trouble`, "warn");
+  else if (replicas) showHealth(`${plural(replicas, "read replica")} gone or not ready`, "warn");
+  else if (stuck) showHealth(`${plural(stuck, "view")} in trouble`, "warn");
   else showHealth("healthy", "good");
 
   showFacts(nodes[0], leader, head);
@@ -25,6 +30,18 @@ export function showOverview(nodes, rates) {
   byId("members").replaceChildren(...rows.map(([, row]) => row));
   byId("repairs").replaceChildren(...nodes.flatMap(repairs));
   showHottest(leader?.details.hottestTags ?? []);
+}
+
+const isTroubled = ({ ready, waitingFor, details: { warnings, healing } }) =>
+  !ready || waitingFor || warnings?.length || healing.damagedSegments;
+
+const surveysReplicas = node => node.details.tree.replicas <= MOST_REPLICAS_LISTED;
+
+/** A node lists only those that are ready, and only a sample of a large fleet. */
+function replicasInTrouble(node) {
+  const { replicas, replicasLately = 0 } = node.details.tree;
+  const unlisted = replicas - node.members.filter(member => !member.voter).length;
+  return Math.max(0, replicasLately - replicas) + (surveysReplicas(node) ? Math.max(0, unlisted) : 0);
 }
 
 export function showHealth(text, tone) {

@@ -5,7 +5,7 @@ import { byId, cell, element, figure, numberCell } from "./dom.js";
 
 const TONES = { live: "good", building: "blue", stopped: "bad", silent: "bad" };
 
-export function startViews() {
+export function startViews(onReport) {
   const rows = element("tbody", { id: "views" });
   const heading = (name, attributes = {}) => element("th", attributes, name);
   const card = element("section", { class: "card full", id: "views-card", hidden: "" },
@@ -21,6 +21,7 @@ export function startViews() {
   repeat(1000, async () => {
     const answer = await call("v1/views").catch(() => null);
     if (!answer) return;
+    onReport(answer.views);
     card.hidden = answer.views.length === 0;
     rows.replaceChildren(...answer.views.map(row));
   });
