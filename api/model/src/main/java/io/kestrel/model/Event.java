@@ -98,7 +98,7 @@ public record Event(
         return metadata.keySet().stream().anyMatch(Event::isTraceContext);
     }
 
-    private static boolean isTraceContext(String name) {
+    public static boolean isTraceContext(String name) {
         return TRACE_CONTEXT.contains(name.toLowerCase(Locale.ROOT));
     }
 }
