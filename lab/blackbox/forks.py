@@ -36,16 +36,7 @@ async def N1(r):
         await r.healthy()
         await fenced(r, old)
         r.phase("the voters that were away return")
-        r.start(*away, may_exit=away_reboots)
-        for node in away:
-            if away_reboots and await r.recovers([node], 15) is None:  # it cannot know that its tail never committed
-                r.note(f"{node}: exit code {node.process.poll()}, says {(await node.status()).get('waitingFor')}")
-                await r.kill(node)
-                await r.command("salvage", node.data, "--after", (await back[0].status())["ancestors"][0]["fork"]["position"],
-                                or_else="P161 a folder that was left behind cannot be salvaged")
-                r.wipe(node)
-                r.start(node)
-            node.may_exit = False
+        r.start(*away)
         await r.healthy()
         await r.back_up(back[0])
     if await named(r, first, r.voters[0]) or not await named(r, "0194a3c0-5b1e-4f0a-9d3c-7e2f6a81b4d5", r.voters[0]):

@@ -34,7 +34,7 @@ export class Pin {
     if (node.ready && node.history) this.history ??= node.history;
     const named = (history?: string) => node.ancestors.find((each) => each.history === history);
     const left = named(this.history);
-    if (left && node.ready && allowsReader(left, this.lastSeen)) {
+    if (left && node.ready && allowsClient(left, node, this.lastSeen)) {
       const lossy = left.followers !== Ancestor_Followers.EVERYONE;
       if (lossy) {
         this.#afterALoss =
@@ -85,6 +85,13 @@ export class Pin {
     const message = `${position} is a position of the history ${madeIn}. The cluster's is ${this.history}, ${why}.`;
     throw new InvalidError("OTHER_HISTORY", "after", `after: ${message} Drop what was built from it, and start over`);
   }
+}
+
+/** After plain vouches it goes by the fork points: no disk can prove the last commits before a power cut. */
+function allowsClient(left: Ancestor, { ancestors }: NodeStatus, seen: bigint): boolean {
+  const crossed = ancestors.slice(0, ancestors.indexOf(left) + 1);
+  const isKept = crossed.every(({ fork }) => seen <= (fork?.position ?? 0n));
+  return (left.followers === Ancestor_Followers.EVERYONE && isKept) || allowsReader(left, seen);
 }
 
 function allowsReader({ followers, sharedThrough }: Ancestor, checkpoint: bigint): boolean {

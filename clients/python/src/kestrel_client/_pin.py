@@ -39,7 +39,7 @@ class Pin:
             if self.history is None and node.ready and node.history:
                 self.history = node.history
             left = ancestors.get(self.history or "")
-            if left is not None and node.ready and _allows_reader(left, self.last_seen):
+            if left is not None and node.ready and _allows_client(left, node, self.last_seen):
                 lossy = left.followers != Ancestor.EVERYONE
                 if lossy:
                     self._after_a_loss = (
@@ -99,6 +99,14 @@ class Pin:
                 why = f"which is the same only up to {ancestor.shared_through}"
             message = f"{position} is a position of the history {made_in}. The cluster's is {self.history}, {why}."
             raise Invalid("OTHER_HISTORY", "after", f"{message} Drop what was built from it, and start over")
+
+
+def _allows_client(left: Ancestor, node: NodeStatus, seen: int) -> bool:
+    """After plain vouches it goes by the fork points: no disk can prove the last commits before a power cut."""
+    if left.followers != Ancestor.EVERYONE or seen <= left.shared_through:
+        return _allows_reader(left, seen)
+    latest_first = list(node.ancestors)
+    return all(seen <= each.fork.position for each in latest_first[: latest_first.index(left) + 1])
 
 
 def _allows_reader(ancestor: Ancestor, checkpoint: int) -> bool:

@@ -45,8 +45,15 @@ public record Ancestor(
         return followers != Followers.NOBODY && !checkpoint.isAfter(sharedThrough);
     }
 
-    /** @param seen the furthest position of this history that the client has heard of, or been given */
-    public boolean allowsAppender(Position seen) {
-        return followers == Followers.EVERYONE && !seen.isAfter(sharedThrough);
+    /**
+     * A client goes by the fork points, and so by the operator's word: no disk can prove the last commits before a power cut.
+     *
+     * @param seen the furthest position of this history that the client has heard of, or been given
+     * @param ancestors those that this is one of, the latest first
+     */
+    public boolean allowsAppender(Position seen, List<Ancestor> ancestors) {
+        return followers == Followers.EVERYONE
+                && ancestors.subList(0, ancestors.indexOf(this) + 1).stream()
+                        .noneMatch(each -> seen.isAfter(each.fork.position));
     }
 }

@@ -186,8 +186,11 @@ final class Feed<T> {
 
     private boolean endsWhereItStands() {
         RuntimeException impossible = source.checkPosition();
-        if (impossible != null) end(impossible);
-        return finished;
+        if (impossible == null) return finished;
+        // Their taker would store their positions under the client's new history.
+        arrived.clear();
+        end(impossible);
+        return true;
     }
 
     private void begin() {

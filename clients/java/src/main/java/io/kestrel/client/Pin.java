@@ -70,9 +70,10 @@ final class Pin {
         if (pinned.equals(node.history())) ancestors = node.ancestors();
         Position seen = Position.of(lastSeen);
         Ancestor left = Ancestor.named(pinned, node.ancestors()).orElse(null);
-        if (left == null || !node.ready() || !left.allowsReader(seen)) return false;
+        if (left == null || !node.ready()) return false;
 
-        boolean lossy = !left.allowsAppender(seen);
+        boolean lossy = !left.allowsAppender(seen, node.ancestors());
+        if (lossy && !left.allowsReader(seen)) return false;
         if (lossy)
             afterALoss = otherHistory(
                     "history",

@@ -89,12 +89,16 @@ final class FakeCluster implements AutoCloseable {
 
     /** Begins a new history, which is the same as the last up to this position. */
     void fork(long sharedThrough, Ancestor.Followers followers) {
+        fork(sharedThrough, sharedThrough, followers);
+    }
+
+    void fork(long keptThrough, long sharedThrough, Ancestor.Followers followers) {
         Position shared = Position.of(sharedThrough);
         Ancestor.Cause cause = followers == Ancestor.Followers.EVERYONE ? Ancestor.Cause.VOUCH : Ancestor.Cause.RESTORE;
         ancestors = List.of(new Ancestor(
                 history,
                 cause,
-                new Ancestor.ForkPoint(0, shared, ""),
+                new Ancestor.ForkPoint(0, Position.of(keptThrough), ""),
                 shared,
                 followers,
                 followers != Ancestor.Followers.NOBODY));

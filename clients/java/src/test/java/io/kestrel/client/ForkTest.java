@@ -95,6 +95,18 @@ class ForkTest {
     }
 
     @Test
+    void amongTheEventsThatNoDiskProvesCommittedAReaderIsStoppedAndItsClientCarriesOn() {
+        KestrelClient client = cluster.connectAndSettle();
+        Subscription all = client.subscribe(Query.ALL, Position.START);
+        takeThrough(all, 3);
+
+        cluster.fork(3, 2, Followers.EVERYONE);
+
+        assertThat(client.append(sale())).isInstanceOf(Committed.class);
+        isStopped(() -> takeThrough(all, 4));
+    }
+
+    @Test
     void anAppendInDoubtIsSettledAcrossAVouch() {
         KestrelClient client = cluster.connectAt(0);
         CompletableFuture<AppendResult> answer = appendWithNoReply(client);

@@ -69,7 +69,7 @@ public interface Consensus extends AutoCloseable {
     static boolean changeHistory(HistoryChange change, ConsensusOptions options, SegmentLog log, PeerNetwork network) {
         DataFolder folder = DataFolder.inspect(
                 options.directory(), network.cluster(), network.self().id());
-        Lineage next = change.settledOn(log);
+        Lineage next = change.settledOn(log, folder.lastCheckpoint().index());
         var consent =
                 new Consent(options.seals(), options.directory(), network.self().id());
         boolean trusted = (change.trusted() || consent.wasGivenTo(next)) && change.cutAfter() == HistoryChange.NO_CUT;

@@ -80,6 +80,7 @@ final class HistorySubject implements HistoryMonitor.Subject {
                 ticker.leadingTerm() != 0,
                 log.chainAt(own.lastEntry().index()),
                 log.chainAt(lastKnownCommit()).position(),
+                hasReadItsSeal ? voter.term() : Long.MAX_VALUE,
                 fence.votersToAgree(own, voters()),
                 ticker.driver().status().profile().seals(),
                 word,
@@ -105,7 +106,7 @@ final class HistorySubject implements HistoryMonitor.Subject {
         if (ticker.raft() == null) return null;
         long commit = lastKnownCommit();
         boolean remembersAll = context.self().standing().trusted();
-        return new Seen(pointAt(commit), remembersAll ? log.chainAt(commit) : log.head());
+        return new Seen(pointAt(commit), log.chainAt(commit), remembersAll ? log.chainAt(commit) : log.head());
     }
 
     private long lastKnownCommit() {

@@ -123,7 +123,7 @@ class ProvenOldDiskTest {
                     Objects.requireNonNull(others.getFirst().consensus().lineage());
             Ancestor parent = lineage.ancestors().getFirst();
             assertThat(parent.history()).isEqualTo(old).isNotEqualTo(lineage.history());
-            assertThat(parent.allowsAppender(Position.of(1)))
+            assertThat(parent.allowsAppender(Position.of(1), List.of(parent)))
                     .as("whoever was told of the sale")
                     .isFalse();
             for (int start = 0; start < 2; start++) {

@@ -146,7 +146,7 @@ class VouchTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aLeaderThatDiedWithAnEventThatNeverCommittedFollowsOnlyIfItsSealProvesThat(boolean reboots) {
+    void aLeaderThatDiedWithAnEventThatNeverCommittedSetsItAsideAndFollows(boolean reboots) {
         try (var cluster = TestCluster.sealed(directory, 3)) {
             cluster.commit("a");
             cluster.assertAllHold("a");
@@ -165,16 +165,10 @@ class VouchTest {
 
             leader.start();
 
-            if (reboots) {
-                cluster.await("it to stop", () -> !leader.fatal.isEmpty());
-                assertThat(leader.fatal.removeFirst()).hasMessageContaining("Keep this folder");
-                assertThat(leader.log().head().position()).isEqualTo(2);
-            } else {
-                leader.changeHistory();
-                cluster.awaitAllConfirmed();
-                cluster.assertAllHold("a", "b");
-                assertThat(leader.directory.resolve("log/damaged")).isNotEmptyDirectory();
-            }
+            leader.changeHistory();
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("a", "b");
+            assertThat(leader.directory.resolve("log/damaged")).isNotEmptyDirectory();
         }
     }
 

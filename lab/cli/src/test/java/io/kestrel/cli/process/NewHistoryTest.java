@@ -106,6 +106,65 @@ class NewHistoryTest extends RealProcessTest {
         assertThat(witness.output()).contains("Keep this folder");
     }
 
+    @Test
+    void aRebootedVoterWithAnUncommittedEndFollowsATrueVouchAndKeepsACopy() {
+        start(3);
+        committed(client().append(sale("A1", "ada")));
+        logOfEveryNode();
+        LocalNode away = cluster.leader();
+        UUID old = historyOf(away);
+        List<LocalNode> left = cluster.allBut(away);
+        leaveAnUncommittedSale(away);
+        cluster.voters().forEach(LocalNode::loseSeal);
+
+        vouchFor(left);
+        committed(at(left.getFirst()).settle(sale("A2", "bo")));
+        away.start();
+
+        away.await("the new history", status -> status.ready() && !old.equals(status.history()));
+        assertThat(firstEventAfter(old + ":1", away)).contains("fan:bo");
+        assertThat(away.dataDir().resolve("cut")).isDirectoryContaining("glob:**.kept");
+    }
+
+    @Test
+    void afterAFalseVouchAReaderAmongTheBasesUncommittedEventsIsStopped() throws IOException {
+        start(3);
+        committed(client().append(sale("A1", "ada")));
+        logOfEveryNode();
+        LocalNode base = cluster.leader();
+        UUID old = historyOf(base);
+        List<LocalNode> others = cluster.allBut(base);
+        List<LocalNode> rolledBack = List.of(base, others.getFirst());
+        leaveAnUncommittedSale(base);
+        for (LocalNode voter : rolledBack) Folders.copy(voter.dataDir(), dir.resolve("snapshot-" + voter.id()));
+        others.forEach(LocalNode::start);
+        Position seen =
+                committed(at(others.getFirst()).settle(sale("A2", "bo"))).last();
+        others.forEach(LocalNode::kill);
+        rollBack(rolledBack);
+        rolledBack.forEach(LocalNode::loseSeal);
+
+        vouchFor(rolledBack);
+
+        assertThat(firstEventAfter(old + ":1", base)).contains("fan:ghost");
+        assertThat(firstEventAfter(old + ":" + seen, base)).isEqualTo(REFUSED);
+    }
+
+    /** Every voter is dead afterwards. */
+    private void leaveAnUncommittedSale(LocalNode leader) {
+        at(leader).tryOnce(sale("A1", "late"));
+        cluster.allBut(leader).forEach(LocalNode::pause);
+        at(leader).tryOnce(sale("A2", "ghost"));
+        cluster.killAll();
+    }
+
+    private void vouchFor(List<LocalNode> rebooted) {
+        rebooted.forEach(LocalNode::start);
+        rebooted.forEach(voter -> voter.await(
+                "advice", status -> String.valueOf(status.waitingFor()).contains("--all")));
+        kestrel("member", "vouch", "--all").succeeded();
+    }
+
     /** Every disk goes back, and two machines reboot. A new id alone would not show that the loss was noticed. */
     @Test
     void whileOneSealProvesALossNothingServesUntilThatLossIsAccepted() throws IOException {

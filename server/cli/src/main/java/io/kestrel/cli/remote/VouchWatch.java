@@ -73,7 +73,9 @@ record VouchWatch(ConnectOptions connection, String address, NodeStatus before, 
 
     private static String whoFollows(Ancestor parent) {
         return switch (parent.followers()) {
-            case EVERYONE -> "Clients and readers that have seen no more carry on.";
+            case EVERYONE ->
+                "Clients that have seen no more carry on, and readers from position %d or before."
+                        .formatted(parent.sharedThrough().value());
             case READERS ->
                 "Restart the clients. Readers carry on from position %d or before."
                         .formatted(parent.sharedThrough().value());

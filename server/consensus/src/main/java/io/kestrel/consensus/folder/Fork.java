@@ -28,15 +28,14 @@ public record Fork(
         @Nullable ChainHead head,
         long sharedThrough) {
     /**
-     * The end of the base's log may never have committed, and the parent may have given its positions to other events. Those
-     * would be on a majority of the disks, so a plain vouch rules that out. An accepted loss does not.
+     * The end of the base's log may never have committed, and the parent may have given its positions to other events. Only
+     * an operator's word could rule that out, and it may be false.
      *
-     * @param committedPosition as far as the base knows
+     * @param committedPosition as far as the running disks prove
      */
     public static Fork at(
             UUID parent, Cause cause, boolean parentDead, LogPoint base, ChainHead head, long committedPosition) {
-        return new Fork(
-                parent, cause, parentDead, base, head, cause == Cause.VOUCH ? head.position() : committedPosition);
+        return new Fork(parent, cause, parentDead, base, head, committedPosition);
     }
 
     /** As earlier releases recorded an accepted loss. */

@@ -22,13 +22,22 @@ public record HistoryChange(Lineage lineage, boolean trusted, boolean leads, lon
         this(lineage, trusted, false, NO_CUT);
     }
 
-    /** The lineage with the base that a leader's log has now. No other node has heard of it yet. */
-    public Lineage settledOn(SegmentLog log) {
+    /**
+     * The lineage with the base that a leader's log has now. No other node has heard of it yet.
+     *
+     * @param commitIndex as of the leader's shutdown
+     */
+    public Lineage settledOn(SegmentLog log, long commitIndex) {
         Fork planned = lineage.fork();
         LogPoint last = pointAt(log.lastIndex(), log);
-        if (!leads || planned.covers(last) || last.term() != planned.base().term()) return lineage;
-        return lineage.withFork(Fork.at(
-                planned.parent(), planned.cause(), planned.parentDead(), last, log.head(), planned.sharedThrough()));
+        if (!leads
+                || planned.base().isAfter(last)
+                || last.term() != planned.base().term()) return lineage;
+        long committed = Math.max(
+                planned.sharedThrough(),
+                log.chainAt(Math.min(commitIndex, last.index())).position());
+        return lineage.withFork(
+                Fork.at(planned.parent(), planned.cause(), planned.parentDead(), last, log.head(), committed));
     }
 
     /** False if a leader of that history has added to the log since the decision. */

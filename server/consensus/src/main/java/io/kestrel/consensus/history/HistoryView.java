@@ -85,7 +85,10 @@ record HistoryView(
                         && isBarredFrom(Objects.requireNonNull(peer.lineage())));
     }
 
-    /** As this voter would see things with only that part of its log, and of the histories that plain vouches began. */
+    /**
+     * As this voter would see things with only that part of its log, and of the histories that plain vouches began. Once one of those
+     * commits, holding out saves nothing that a copy would not, so only a commit that the voter knows of keeps it out.
+     */
     HistoryView keepingOnly(Seen seen) {
         var shorter = new HistoryStatus(
                 own.id(),
@@ -98,8 +101,9 @@ record HistoryView(
                 own.canLead());
         Predicate<HistoryStatus> counts =
                 peer -> !(peer.forkFrom(own.history()) instanceof Fork fork) || fork.cause() == Cause.VOUCH;
-        return new HistoryView(
-                shorter, seen.head(), voters, answers.stream().filter(counts).toList(), List.of());
+        List<HistoryStatus> counted = answers.stream().filter(counts).toList();
+        boolean hasGoneOn = counted.stream().anyMatch(peer -> peer.descendsFrom(own.history()) && peer.hasCommitted());
+        return new HistoryView(shorter, hasGoneOn ? seen.committed() : seen.head(), voters, counted, List.of());
     }
 
     HistoryView knowing(Map<UUID, Boolean> kept) {

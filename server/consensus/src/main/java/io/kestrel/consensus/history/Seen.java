@@ -4,9 +4,10 @@ import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.batch.ChainHead;
 
 /**
- * How much of its log a voter may have seen commit. It follows a plain vouch only if the new history has all of that.
+ * How much of its log a voter may have seen commit.
  *
  * @param lastCommit the last entry of its log that it knows to be committed
- * @param head the last batch up to that entry, if a seal proves that it knew of no later commit. Otherwise its very last.
+ * @param committed the last batch up to that entry
+ * @param head the same, if a seal proves that it knew of no later commit. Otherwise its very last.
  */
-public record Seen(LogPoint lastCommit, ChainHead head) {}
+public record Seen(LogPoint lastCommit, ChainHead committed, ChainHead head) {}

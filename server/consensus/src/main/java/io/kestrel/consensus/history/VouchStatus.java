@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * All that one voter adds to the decision whether a new history may begin.
  *
  * @param committedPosition how far this log is known to be committed
+ * @param term it has voted in no later one, as far as its disk shows
  * @param voters those of whom a history that begins from this log needs a majority
  * @param word the last that an operator gave this process
  * @param hasReadItsSeal until then it may know of a loss and not say so
@@ -25,6 +26,7 @@ public record VouchStatus(
         boolean leads,
         ChainHead head,
         long committedPosition,
+        long term,
         Voters voters,
         SealEvidence seals,
         @Nullable Word word,
@@ -49,6 +51,7 @@ public record VouchStatus(
                 leads,
                 head,
                 committedPosition,
+                term,
                 voters,
                 seals,
                 next,
@@ -59,7 +62,8 @@ public record VouchStatus(
 
     byte[] toBytes() {
         Encoder out = Fork.writeHead(head, new Encoder().bytes(status.toBytes()).flag(leads))
-                .number(committedPosition);
+                .number(committedPosition)
+                .number(term);
         seals.writeTo(voters.writeTo(out)).flag(word != null);
         if (word != null) out.choice(word);
         out.flag(hasReadItsSeal).flag(knownLoss != null);
@@ -75,6 +79,7 @@ public record VouchStatus(
                 HistoryStatus.parse(in.bytes()),
                 in.flag(),
                 Fork.readHead(in),
+                in.number(),
                 in.number(),
                 Voters.readFrom(in),
                 SealEvidence.readFrom(in),

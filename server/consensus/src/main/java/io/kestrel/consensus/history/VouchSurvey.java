@@ -61,13 +61,37 @@ record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
             HistoryChange changeOfTheBase(UUID id) {
                 HistoryStatus own = base.status();
                 Set<Long> boots = willing.stream().map(VouchStatus::boot).collect(Collectors.toSet());
-                var fork = Fork.at(
-                        own.history(), cause, parentDead, own.lastEntry(), base.head(), base.committedPosition());
+                var fork = Fork.at(own.history(), cause, parentDead, own.lastEntry(), base.head(), provenPosition());
                 return new HistoryChange(
                         Lineage.of(id, fork, lineageAmong(), boots),
                         boots.contains(base.boot()),
                         base.leads(),
                         HistoryChange.NO_CUT);
+            }
+
+            /** How far the parent can have committed nothing but what the base holds. An old disk's evidence is as good as any. */
+            private long provenPosition() {
+                Voters voters = base.voters();
+                long held = heldByAMajorityOf(voters.current());
+                if (voters.isChanging()) held = Math.min(held, heldByAMajorityOf(voters.outgoing()));
+                return Math.max(base.committedPosition(), held);
+            }
+
+            /**
+             * Raft's rule for a commit: a majority has stored an entry in the entry's own term. A voter that has voted in a later one
+             * may have done so before it got the entry.
+             */
+            private long heldByAMajorityOf(List<String> group) {
+                long term = base.lastEntry().term();
+                return Stream.concat(Stream.of(base), willing.stream())
+                        .distinct()
+                        .filter(voter ->
+                                group.contains(voter.id()) && voter.lastEntry().term() == term && voter.term() == term)
+                        .map(voter -> voter.head().position())
+                        .sorted(Comparator.reverseOrder())
+                        .skip(group.size() / 2)
+                        .findFirst()
+                        .orElse(0L);
             }
 
             /** The base's own file may have been damaged. */

@@ -47,7 +47,7 @@ class LineageTest {
                 .getLast();
 
         assertThat(original.allowsReader(Position.START)).isFalse();
-        assertThat(original.allowsAppender(Position.START)).isFalse();
+        assertThat(original.allowsAppender(Position.START, List.of(original))).isFalse();
         assertThat(original.sameCluster()).isFalse();
     }
 
@@ -57,7 +57,7 @@ class LineageTest {
 
         assertThat(parent.allowsReader(Position.of(28))).isTrue();
         assertThat(parent.allowsReader(Position.of(29))).isFalse();
-        assertThat(parent.allowsAppender(Position.START)).isFalse();
+        assertThat(parent.allowsAppender(Position.START, List.of(parent))).isFalse();
     }
 
     @Test
@@ -99,7 +99,7 @@ class LineageTest {
     }
 
     private static Fork vouch(int parent, long position) {
-        return Fork.at(id(parent), Cause.VOUCH, false, new LogPoint(position, 2), head(position), position - 2);
+        return Fork.at(id(parent), Cause.VOUCH, false, new LogPoint(position, 2), head(position), position);
     }
 
     private static Fork loss(int parent, long position, boolean dead) {

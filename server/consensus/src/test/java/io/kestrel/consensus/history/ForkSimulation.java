@@ -24,7 +24,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -118,6 +117,7 @@ final class ForkSimulation {
                     false,
                     headOf(disk.log),
                     disk.committed,
+                    disk.term,
                     voters,
                     SealEvidence.NONE,
                     word,
@@ -285,9 +285,6 @@ final class ForkSimulation {
         committed.put(disk.history, disk.log);
         for (Ancestor ancestor : disk.lineage == null ? List.<Ancestor>of() : disk.lineage.ancestors()) {
             List<Sale> seen = committed.getOrDefault(ancestor.history(), List.of());
-            if (falselyVouchedForks.stream()
-                    .anyMatch(id -> id.equals(disk.history)
-                            || Objects.requireNonNull(disk.lineage).forkFrom(id) != null)) continue;
             for (int checkpoint = 1; checkpoint <= seen.size(); checkpoint++) {
                 if (!ancestor.allowsReader(Position.of(checkpoint))) break;
                 assertThat(disk.log.get(checkpoint - 1))
@@ -296,9 +293,6 @@ final class ForkSimulation {
             }
         }
     }
-
-    /** The histories that a false plain vouch began from a log whose end never committed. No position can show that. */
-    private final List<UUID> falselyVouchedForks = new ArrayList<>();
 
     private void vouch(Node asked) {
         if (!asked.runs) return;
@@ -362,8 +356,6 @@ final class ForkSimulation {
             command.plan.willing().forEach(voter -> named(voter).standing = Standing.VOUCHED);
             return;
         }
-        if (command.plan.cause() == Cause.VOUCH && !keepsAll && !beginsWith(command.committedBefore, base.disk.log))
-            falselyVouchedForks.add(command.history);
         HistoryChange change = command.plan.changeOfTheBase(command.history);
         Fork fork = change.lineage().fork();
         if (bug == Bug.READERS_TRUST_AN_UNCOMMITTED_END) {

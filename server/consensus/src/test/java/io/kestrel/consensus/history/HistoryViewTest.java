@@ -83,14 +83,19 @@ class HistoryViewTest {
         var vouched = new HistoryView(own, beyond, THREE, List.of(in(lineageBy(Cause.VOUCH), 1, CONFIRMED)), List.of());
 
         assertThat(vouched.isBarredByAVouch()).isTrue();
-        assertThat(vouched.keepingOnly(new Seen(new LogPoint(10, 2), HEAD)).change(null))
+        assertThat(vouched.keepingOnly(new Seen(new LogPoint(10, 2), HEAD, HEAD))
+                        .change(null))
                 .isPresent();
-        assertThat(vouched.keepingOnly(new Seen(new LogPoint(11, 2), beyond)).givenUpBy())
+        assertThat(vouched.keepingOnly(new Seen(new LogPoint(11, 2), beyond, beyond))
+                        .givenUpBy())
                 .as("it saw that commit")
                 .isPresent();
-        assertThat(vouched.keepingOnly(new Seen(new LogPoint(4, 2), beyond)).givenUpBy())
-                .as("it has no seal")
-                .isPresent();
+        var withNoSeal = new Seen(new LogPoint(10, 2), HEAD, beyond);
+        assertThat(vouched.keepingOnly(withNoSeal).change(null)).isPresent();
+        var begun = new HistoryView(own, beyond, THREE, List.of(in(lineageBy(Cause.VOUCH), 1, UNCONFIRMED)), List.of());
+        assertThat(begun.keepingOnly(withNoSeal).change(null))
+                .as("that history has yet to commit")
+                .isEmpty();
         assertThat(view(own, inNew(1, CONFIRMED)).isBarredByAVouch())
                 .as("after an accepted loss it always stops")
                 .isFalse();

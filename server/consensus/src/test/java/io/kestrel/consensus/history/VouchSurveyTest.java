@@ -52,6 +52,18 @@ class VouchSurveyTest {
     }
 
     @Test
+    void readersShareOnlyWhatAMajorityHasStoredInItsOwnTerm() {
+        Node base = new Node(1, UNCONFIRMED, 10, DISK_IS_CURRENT);
+        Node behind = new Node(2, UNCONFIRMED, 8, DISK_IS_CURRENT);
+
+        assertThat(begin(base, behind).changeOfTheBase(NEW).lineage().fork().sharedThrough())
+                .isEqualTo(8);
+        behind.term = 3;
+        assertThat(begin(base, behind).changeOfTheBase(NEW).lineage().fork().sharedThrough())
+                .isZero();
+    }
+
+    @Test
     void nothingBeginsWithoutAMajorityOfVotersOrWithoutAWord() {
         Node survivor = new Node(1, SEALED, 10, null);
         Node accepting = new Node(2, LOST_DATA, 0, ACCEPT_LOSS);
@@ -147,6 +159,7 @@ class VouchSurveyTest {
         Voters voters = Voters.of(List.of("n1", "n2", "n3"));
         Map<String, LogPoint> starts = Map.of();
         long floor;
+        long term = 2;
         boolean hasLeader;
         boolean leads;
         boolean hasReadItsSeal = true;
@@ -172,7 +185,8 @@ class VouchSurveyTest {
                     new HistoryStatus("n" + number, OLD, null, incarnation, point(last), false, hasLeader, last > 0),
                     leads,
                     head(last),
-                    last,
+                    0,
+                    term,
                     voters,
                     new SealEvidence(false, starts, LogPoint.START),
                     word,

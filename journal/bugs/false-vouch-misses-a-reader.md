@@ -1,0 +1,24 @@
+# A false vouch missed a reader, and a true one stopped a voter
+
+**The reader.** A leader holds an uncommitted sale at position 2, and its disk is copied. The others commit another sale there, and a view
+applies it. The copy comes back beside a laggard, and both are vouched for. `sharedThrough` was the base's head, 2, so the view carried on with
+a row that no event had made. `ForkSimulation` left such runs out of its check.
+
+| Option | Verdict |
+|---|---|
+| Share only what the base knows to be committed | After a reboot that is its checkpoint, so nearly every reader would stop after a true vouch under load. |
+| **Also share what a majority holds from the entry's own term** | Chosen. It is Raft's rule for a commit, and an old disk proves it as well as a new one. |
+| Judge running clients by that too | No disk can tell a commit between the base and the dead leader from an end that was replaced. Clients would stop after true vouches, against `afterATrueVouchUnderLoadEveryoneCarriesOnWithNoOperator`. They go by the fork point, as before. |
+| A term or hash beside each position | It alone is exact. It changes every answer, delivery, checkpoint, token and event id, and was not built. |
+
+All were weighed by argument. **The price:** if all voters stop at once, a reader that had the very last commits may need a rebuild after a true vouch.
+**What is left:** after a false vouch a running client can still use an `after` that it held across it. The client knows its last leader's term, so
+publishing the fork point's term would catch nearly all of that.
+
+The Java client now drops the deliveries that a stopped subscription has not handed over, or their taker would label them with the new history.
+
+**The voter.** Without a seal it took its whole log for possibly acknowledged, and exited. But every cut is copied first by now, so exiting saved nothing.
+Once the new history commits it follows, unless its checkpoint or seal shows a commit beyond the fork point. Before that it still holds out.
+
+**Tests.** `NewHistoryTest.afterAFalseVouchAReaderAmongTheBasesUncommittedEventsIsStopped` and `aRebootedVoterWithAnUncommittedEndFollowsATrueVouchAndKeepsACopy`.
+`ForkSimulationTest` has lost its exemption, and its planted `READERS_TRUST_AN_UNCOMMITTED_END` is the old rule.
