@@ -245,7 +245,7 @@ final class Members {
             if (node.voter && node.member) node.shun(0);
         }
         if (!old.equals(winner)) avoid(old, Node.SHUN_TICKS);
-        if (sparesLeader && winner.equals(assigned)) refreshIn(LEAVE_LEADER_TICKS);
+        if (sparesLeader && (winner.equals(assigned) || winner.equals(home))) refreshIn(LEAVE_LEADER_TICKS);
         if (assigned == null || assigned.isShunned()) return;
         returning = true;
         ping(assigned);
@@ -295,6 +295,9 @@ final class Members {
             node.near = member.isIn(zone);
         }
         for (Node node : nodes.values()) node.member |= listed.contains(node.address);
+        sparesLeader = voters.size() > MOST_VOTERS_WITH_A_SERVING_LEADER;
+        // The assigned voter may be away for long, or not be known.
+        if (sparesLeader && home != null && home.equals(leader)) home = null;
         if (!status.ready() || listed.isEmpty() || listed.size() < voters.size()) return;
         for (Node node : all()) {
             if (!node.voter) continue;
@@ -316,7 +319,6 @@ final class Members {
     private void assign(List<Member> voters, @Nullable String leaderId) {
         List<Member> inOrder = new ArrayList<>(voters);
         inOrder.sort(Comparator.comparing(Member::id));
-        sparesLeader = voters.size() > MOST_VOTERS_WITH_A_SERVING_LEADER;
         if (voters.stream()
                 .anyMatch(voter ->
                         voter.isIn(zone) && !(sparesLeader && voter.id().equals(leaderId))))

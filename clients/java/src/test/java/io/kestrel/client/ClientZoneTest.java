@@ -48,6 +48,22 @@ class ClientZoneTest {
     }
 
     @Test
+    void aClientWhoseZoneIsLostDoesNotStayWithTheNextLeader() {
+        try (FakeCluster cluster = cluster("aabbc")) {
+            KestrelClient client = connect(cluster, "a");
+            assertThat(cluster.homeOf(client)).isEqualTo(1);
+            cluster.nodes.subList(0, 2).forEach(FakeNode::kill);
+            FakeCluster.await(() -> currentHome(cluster, client) > 1);
+            int refuge = currentHome(cluster, client);
+
+            cluster.elect(refuge);
+
+            FakeCluster.await(() -> client.append(Append.of(Event.of("Sold"))) instanceof Committed
+                    && currentHome(cluster, client) != refuge);
+        }
+    }
+
+    @Test
     void subscriptionsStayInTheZone() {
         try (FakeCluster cluster = cluster("aabbc")) {
             KestrelClient client = connect(cluster, "c");
@@ -78,6 +94,12 @@ class ClientZoneTest {
     void aZoneThatNoNodeCouldNameIsRefused() {
         assertThatThrownBy(() -> KestrelClient.builder(List.of("localhost:1")).zone("eu west"))
                 .hasMessageContaining("a zone's name");
+    }
+
+    private static int currentHome(FakeCluster cluster, KestrelClient client) {
+        Node home = CompletableFuture.supplyAsync(client.route.members::home, client.route.loop)
+                .join();
+        return cluster.nodes.stream().map(node -> node.address).toList().indexOf(home.address);
     }
 
     private static void readUntilOneAnswers(KestrelClient client, List<FakeNode> nodes) {
