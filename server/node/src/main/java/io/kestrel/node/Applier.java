@@ -56,7 +56,7 @@ record Applier(
 
     @Override
     public boolean canServeAppends() {
-        return state.readiness().couldLead();
+        return state.readiness().couldLead() && !appends.shouldLetAnotherLead();
     }
 
     @Override

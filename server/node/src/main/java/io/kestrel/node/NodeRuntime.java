@@ -160,16 +160,7 @@ final class NodeRuntime implements AutoCloseable {
                 new ReadIndex(config.id(), consensus, network, verdict::allowsServing, applied, workers.deadlines());
         ClusterClock clock = own(new ClusterClock(config.clock(), applied, consensus, network, config.onFatal()));
         Appends appends = own(new Appends(
-                size.commit(),
-                clock,
-                consensus,
-                network,
-                state,
-                readIndex,
-                workers,
-                memory,
-                healing::onIndexRejected,
-                healing::isIndexDisputed));
+                size.commit(), clock, consensus, network, state, readIndex, workers, memory, healing::isIndexDisputed));
         Reads reads = new Reads(readiness, applied, indexed, readIndex, workers);
         Subscriptions subscriptions = own(new Subscriptions(
                 readiness,

@@ -152,6 +152,7 @@ class FrontsTest {
     void aFrontWhoseIndexLacksASaleIsFencedUntilItHasAnotherIndex() throws InterruptedException {
         assertThat(claimNothingStandsAgainst(buy("seat:0"), "n2", 7)).isInstanceOf(Refused.class);
         assertThat(detail(leader, "warnings").toString()).contains("index of n2 differs");
+        await(() -> leader.store().status().ready());
         assertThat(claimNothingStandsAgainst(buy("seat:0"), "n2", 7)).isInstanceOf(Conflict.class);
         assertThat(fronts("adopted")).isEqualTo(0L);
 

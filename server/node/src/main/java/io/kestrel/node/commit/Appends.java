@@ -48,12 +48,12 @@ public final class Appends implements AutoCloseable {
     private final Resolver resolver;
 
     private final Uplink uplink;
+    private final IndexDisputes disputes;
     private final SpotChecks spotChecks;
     private final FollowUpTimer followUps;
     private final Consumer<PendingAppend> asFront;
     private final Consumer<PendingAppend> asLeader;
 
-    /** @param auditIndex has this node audit its index, and does not block */
     public Appends(
             CommitTuning tuning,
             ClusterClock clock,
@@ -63,7 +63,6 @@ public final class Appends implements AutoCloseable {
             ReadIndex readIndex,
             Workers workers,
             MemoryAccount memory,
-            Runnable auditIndex,
             BooleanSupplier isIndexDisputed) {
         this.readiness = state.readiness();
         this.diskHasRoom = state.log()::hasRoom;
@@ -95,8 +94,9 @@ public final class Appends implements AutoCloseable {
         var closedKeys = new ClosedKeyCheck(state.indexed(), workers.resolves(), workers.failures(), uplink::send);
         this.asFront = new Front(consensus, state, isIndexDisputed, workers, closedKeys::pass)::resolve;
 
+        this.disputes = new IndexDisputes(consensus, network, state.indexer(), workers.deadlines());
         this.spotChecks = new SpotChecks(
-                consensus, network, commitLoop.epochs()::current, state.indexed(), workers.resolves(), auditIndex);
+                consensus, commitLoop.epochs()::current, state.indexed(), workers.resolves(), disputes::raiseWith);
         this.followUps = new FollowUpTimer(state, this::followUpStep, clock::millis, commitLoop::signal, workers);
 
         state.indexed().onAdvance(() -> withDealer(Dealer::onIndexed));
@@ -188,7 +188,12 @@ public final class Appends implements AutoCloseable {
             action.accept(dealer);
     }
 
+    public boolean shouldLetAnotherLead() {
+        return disputes.wasAccusedJustNow();
+    }
+
     public List<String> warnings() {
+        if (commitLoop.epochs().current() == null) return List.of();
         return spotChecks.fenced().stream()
                 .map(front -> "The index of " + front
                         + " differs from this node's, which resolves its appends meanwhile. Run `kestrel verify`.")

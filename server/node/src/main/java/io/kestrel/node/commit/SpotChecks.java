@@ -1,11 +1,9 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.Member;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
@@ -31,8 +29,9 @@ import org.slf4j.LoggerFactory;
  * Decides whether the leader takes a front's word. It does only for a voter, and only for findings as of a head in this epoch's own
  * chain. It also resolves a sample again first: a hundred a second from each front, so at a low rate every one.
  *
- * <p>If the two differ, either index may be wrong. That append is refused, both nodes audit their indexes, and the front is fenced:
- * the leader resolves its appends until one of the two has opened or rebuilt its index.
+ * <p>If the two differ, either index may be wrong. That append is refused, and both indexes are {@linkplain IndexDisputes disputed}. The
+ * audits may find nothing, so the front is also fenced: this node takes no findings from it until one of the two has restarted, or has
+ * another index.
  */
 final class SpotChecks {
     private static final Logger LOG = LoggerFactory.getLogger(SpotChecks.class);
@@ -50,22 +49,19 @@ final class SpotChecks {
     private final Supplier<@Nullable Epoch> currentEpoch;
     private final IndexedLog indexed;
     private final FairPool pool;
-    private final PeerNetwork network;
-    private final Runnable auditIndex;
+    private final Consumer<Member> dispute;
 
     SpotChecks(
             Consensus consensus,
-            PeerNetwork network,
             Supplier<@Nullable Epoch> currentEpoch,
             IndexedLog indexed,
             FairPool pool,
-            Runnable auditIndex) {
+            Consumer<Member> dispute) {
         this.consensus = consensus;
         this.currentEpoch = currentEpoch;
         this.indexed = indexed;
         this.pool = pool;
-        this.network = network;
-        this.auditIndex = auditIndex;
+        this.dispute = dispute;
     }
 
     /** Null if that node's findings count for nothing. */
@@ -100,7 +96,7 @@ final class SpotChecks {
     final class Trust {
         private final Member front;
         private final long itsIndex;
-        private final int ownIndex = indexed.generation();
+        private final int ownIndex = indexed.replacements();
 
         private long dueNanos = System.nanoTime() - MOST_IN_A_BURST * EVERY_NANOS;
         private volatile boolean isFenced;
@@ -165,19 +161,18 @@ final class SpotChecks {
         private void fence(PendingAppend pending, Epoch.Head head) {
             boolean isNews = !isFenced;
             isFenced = true;
+            if (isNews) dispute.accept(front);
             pending.giveUp(Unavailable.indexesDiffer());
             if (!isNews) return;
 
             LOG.error(
-                    "The index of {} differs from this node's, as of position {}. Both will audit theirs, and meanwhile this node resolves its appends.",
+                    "The index of {} differs from this node's, as of position {}. Neither answers until it has passed an audit.",
                     front.id(),
                     head.position());
-            auditIndex.run();
-            var _ = network.call(front.peerAddress(), PeerServices.INDEX_REJECTED, new byte[0], Duration.ofMinutes(1));
         }
 
         private boolean isOf(long index) {
-            return index == itsIndex && ownIndex == indexed.generation();
+            return index == itsIndex && ownIndex == indexed.replacements();
         }
 
         private synchronized boolean isDue() {

@@ -56,7 +56,7 @@ class IntakeTest {
     void serve() {
         var callers = new RemoteCallers(leader, memory, workers.deadlines());
         var receipts = new Receipts(leader, workers.deadlines(), workers.verdicts());
-        var spotChecks = new SpotChecks(following(), leader, () -> null, indexed, workers.resolves(), () -> {});
+        var spotChecks = new SpotChecks(following(), () -> null, indexed, workers.resolves(), _ -> {});
         new Intake(leader, callers, receipts, spotChecks, workers)
                 .serve(PeerServices.BUNDLE, SingleCalls.APPEND, arrived::add);
     }
