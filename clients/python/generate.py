@@ -14,7 +14,7 @@ PROTOS = HERE / "../../api/protocol/src/main/protobuf"
 
 with tempfile.TemporaryDirectory() as out:
     protoc = [sys.executable, "-m", "grpc_tools.protoc", f"-I{PROTOS}", f"--python_out={out}", f"--pyi_out={out}"]
-    subprocess.run([*protoc, "kestrel/v1/store.proto", "kestrel/v1/admin.proto"], check=True)
+    subprocess.run([*protoc, *(f"kestrel/v1/{name}.proto" for name in ("store", "admin", "consumers"))], check=True)
     for file in Path(out, "kestrel/v1").iterdir():
         text = file.read_text().replace("from kestrel.v1 import", "from . import")
         text = text.replace(f"'kestrel.v1.{file.stem}'", f"'kestrel_client._proto.{file.stem}'")

@@ -2,6 +2,7 @@ import { credentials } from "@grpc/grpc-js";
 import { setMaxListeners } from "node:events";
 import { parse } from "./addresses.js";
 import { Cluster } from "./cluster.js";
+import { Consumers } from "./consumers.js";
 import { Deadline } from "./deadline.js";
 import { Decision, type Logic, type Outcome } from "./decide.js";
 import * as decode from "./decode.js";
@@ -59,6 +60,8 @@ const READ = [...COUNT, "backwards", "limit"] as const;
  * A write resolves with its answer, whatever that is, so look at its `kind`. A read that fails rejects.
  */
 export class Kestrel {
+  /** Durable consumers, whose work several processes share. */
+  readonly consumers: Consumers;
   readonly #cluster: Cluster;
   readonly #timeout: number;
   readonly #closing = new AbortController();
@@ -79,6 +82,7 @@ export class Kestrel {
     const supplier = typeof token === "string" ? () => token : token;
     this.#cluster = new Cluster(seeds, transport, supplier, history?.toLowerCase(), zone);
     this.#timeout = timeout;
+    this.consumers = new Consumers(this.#cluster, timeout, this.#closing.signal);
     setMaxListeners(0, this.#closing.signal);
   }
 
@@ -97,13 +101,14 @@ export class Kestrel {
     events: model.NewEvent | readonly model.NewEvent[],
     options: model.AppendOptions = {},
   ): Promise<model.AppendResult> {
-    encode.checkFields("options", options, [...CALL, "condition", "limits", "notAfter", "key"]);
+    encode.checkFields("options", options, [...CALL, "condition", "limits", "notAfter", "ack", "key"]);
     const { condition = [], limits, key = encode.newKey() } = options;
     const request = {
       key: encode.key(key),
       events: encode.listOf(events).map(encode.event),
       condition: encode.listOf(condition).map(encode.clause),
       limits: encode.limits(limits),
+      ack: options.ack === undefined ? undefined : { consumer: options.ack.consumer, receipt: options.ack.token },
       notAfterMillis: encode.notAfter(options.notAfter),
     };
     return append(this.#cluster, request, this.#deadline(options));

@@ -68,6 +68,7 @@ export function declined(key: string, answer: wire.Declined): Declined {
     const notAfter = new Date(Number(answer.reason.value.notAfterMillis));
     return { ...common, by: "deadline", notAfter, timestamp: new Date(Number(answer.reason.value.timestampMillis)) };
   }
+  if (answer.reason.case === "staleReceipt") return { ...common, by: "staleReceipt" };
   return { ...common, by: "abandoned" };
 }
 

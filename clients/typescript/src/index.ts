@@ -1,4 +1,6 @@
 export { Kestrel, type KestrelOptions } from "./client.js";
+export type { ConsumerOptions, Consumers, ConsumerStatus, Message, ParkedMessage } from "./consumers.js";
+export type { Handler, WorkOptions } from "./worker.js";
 export type { KeyReused, Logic, Outcome, Rejected, Verdict } from "./decide.js";
 export { InvalidError, UnavailableError } from "./errors.js";
 export { Fact, type Facts, type Values } from "./facts.js";

@@ -86,6 +86,7 @@ export type Declined = {
   | { by: "rule"; rule: string }
   | { by: "missingAmount"; rule: string }
   | { by: "deadline"; notAfter: Date; timestamp: Date }
+  | { by: "staleReceipt" }
   | { by: "abandoned" }
 );
 
@@ -145,7 +146,15 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
+/** Stands for one delivery. It ends when the message is settled or goes to another worker, or with its leader. */
+export interface Receipt {
+  consumer: string;
+  token: string;
+}
+
 export interface AppendOptions extends CallOptions {
+  /** Acknowledges a consumer's message. Both commit or neither does. */
+  ack?: Receipt;
   condition?: Clause | readonly Clause[];
   limits?: readonly Limit[];
   /** It is declined if its timestamp would be later. */

@@ -1,4 +1,4 @@
-import type { MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import { attempt } from "./attempt.js";
 import type { Cluster } from "./cluster.js";
 import { explain, type Method } from "./connection.js";
@@ -23,21 +23,40 @@ export async function ask<I extends Question, O extends Answer>(
   deadline: Deadline,
   forASubscription = false,
 ): Promise<MessageShape<O>> {
-  const madeIn = cluster.pin.historyOfACall;
   const positions = [request.atLeast, ...(request.selections ?? []).map(({ after }) => after)];
   const reach = (reply: MessageShape<O>) => (reply as MessageShape<Answer>).head;
+  return repeat(cluster, method, request, deadline, { positions: forASubscription ? undefined : positions, reach });
+}
+
+interface Repeatable<O extends DescMessage> {
+  /** The caller's, in the request. Absent if no caller has made it. */
+  positions?: (bigint | undefined)[];
+  reach: (reply: MessageShape<O>) => bigint;
+  /** How long a healthy node may keep it waiting. */
+  waitMillis?: number;
+}
+
+/** Any call that is safe to repeat. */
+export async function repeat<I extends DescMessage, O extends DescMessage>(
+  cluster: Cluster,
+  method: Method<I, O>,
+  request: MessageInitShape<I>,
+  deadline: Deadline,
+  { positions, reach, waitMillis = 0 }: Repeatable<O>,
+): Promise<MessageShape<O>> {
+  const madeIn = cluster.pin.historyOfACall;
   let avoided: Node | undefined;
   for (let failures = 0; ; failures++) {
     const node = await cluster.choose(deadline, home, avoided);
     if (!node) throw deadline.error();
-    if (!forASubscription) cluster.pin.admitCall(madeIn, positions);
+    if (positions) cluster.pin.admitCall(madeIn, positions);
     const began = performance.now();
     try {
       return await attempt(cluster, node, method, request, reach, {
         deadline,
         failures,
         avoided,
-        firstTimeout: FIRST_TIMEOUT_MILLIS,
+        firstTimeout: waitMillis + FIRST_TIMEOUT_MILLIS,
       });
     } catch (error) {
       const { message, invalid, refused } = explain(error);
@@ -45,7 +64,7 @@ export async function ask<I extends Question, O extends Answer>(
       else if (invalid) throw invalid;
       deadline.reason = `${node.address}: ${message}`;
       avoided = node;
-      if (performance.now() - began > FIRST_TIMEOUT_MILLIS / 2) node.noteFailure(STUCK_MILLIS);
+      if (performance.now() - began > waitMillis + FIRST_TIMEOUT_MILLIS / 2) node.noteFailure(STUCK_MILLIS);
       cluster.failed(node);
       await deadline.backOff(failures, refused?.retryAfterMillis);
     }

@@ -2,6 +2,8 @@
 
 from ._async_client import AsyncClient
 from ._client import Client
+from ._consumer_calls import ConsumerStatus, Message, ParkedMessage
+from ._consumers import AsyncConsumers, Consumers
 from ._errors import Conflict, Declined, Invalid, KestrelError, KeyReused, Refused, Rejected, Unknown
 from ._facts import Fact, Facts
 from ._model import (
@@ -14,16 +16,20 @@ from ._model import (
     Query,
     QueryItem,
     ReadResult,
+    Receipt,
     StoredEvent,
     new_key,
 )
 
 __all__ = [
     "AsyncClient",
+    "AsyncConsumers",
     "Clause",
     "Client",
     "Committed",
     "Conflict",
+    "ConsumerStatus",
+    "Consumers",
     "Declined",
     "Delivery",
     "Event",
@@ -33,10 +39,13 @@ __all__ = [
     "KestrelError",
     "KeyReused",
     "Limit",
+    "Message",
     "Newest",
+    "ParkedMessage",
     "Query",
     "QueryItem",
     "ReadResult",
+    "Receipt",
     "Refused",
     "Rejected",
     "StoredEvent",

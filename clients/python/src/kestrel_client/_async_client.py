@@ -11,8 +11,10 @@ import grpc
 
 from . import _calls, _decide, _wire
 from ._base import CHANNEL_OPTIONS, BaseClient
+from ._consumer_calls import ConsumerCalls
+from ._consumers import AsyncConsumers
 from ._facts import Fact, Limits, Logic
-from ._model import Clause, Committed, Delivery, Event, Limit, Query, ReadResult, StoredEvent
+from ._model import Clause, Committed, Delivery, Event, Limit, Query, ReadResult, Receipt, StoredEvent
 from ._steps import Call, Calls, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
@@ -25,10 +27,16 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
     Cancelling an `append` or a `decide` does not cancel what it has sent. Give it a key, and `abandon` that afterwards.
     """
 
+    @property
+    def consumers(self) -> AsyncConsumers:
+        """Durable consumers, whose work several processes share."""
+        return AsyncConsumers(ConsumerCalls(self._cluster, self._timeout), self._run)
+
     async def append(
         self,
         events: Event | Iterable[Event],
         *,
+        ack: Receipt | None = None,
         condition: Iterable[Clause] = (),
         limits: Iterable[Limit] = (),
         not_after: datetime | None = None,
@@ -39,7 +47,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
 
         See `Client.append`.
         """
-        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after)
+        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after, ack=ack)
         return await self._run(_calls.settle(self._cluster, request, self._budget(timeout)))
 
     async def decide(

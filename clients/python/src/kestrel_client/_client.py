@@ -13,8 +13,10 @@ import grpc
 
 from . import _calls, _decide, _wire
 from ._base import CHANNEL_OPTIONS, BaseClient
+from ._consumer_calls import ConsumerCalls
+from ._consumers import Consumers
 from ._facts import Fact, Limits, Logic
-from ._model import Clause, Committed, Delivery, Event, Limit, Query, ReadResult, StoredEvent
+from ._model import Clause, Committed, Delivery, Event, Limit, Query, ReadResult, Receipt, StoredEvent
 from ._steps import Call, Calls, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
@@ -28,10 +30,16 @@ class Client(BaseClient[grpc.Channel]):
     something that it sent may still commit. A bad request raises `Invalid`.
     """
 
+    @property
+    def consumers(self) -> Consumers:
+        """Durable consumers, whose work several processes share."""
+        return Consumers(ConsumerCalls(self._cluster, self._timeout), self._run)
+
     def append(
         self,
         events: Event | Iterable[Event],
         *,
+        ack: Receipt | None = None,
         condition: Iterable[Clause] = (),
         limits: Iterable[Limit] = (),
         not_after: datetime | None = None,
@@ -43,7 +51,7 @@ class Client(BaseClient[grpc.Channel]):
         Raises `Conflict` if the condition does not hold, and `Declined` if a limit or a rule would be broken, or if
         its timestamp would be later than `not_after`.
         """
-        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after)
+        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after, ack=ack)
         return self._run(_calls.settle(self._cluster, request, self._budget(timeout)))
 
     def decide(

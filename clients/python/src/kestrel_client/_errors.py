@@ -25,6 +25,7 @@ class Declined(KestrelError):
 
     This is final for the key. Whatever is sent with it later is Declined as a `duplicate`, with this same reason.
     `at_most` is None for a rule with no upper bound. `missing_amount` says that an event lacks one that the rule sums.
+    `stale_receipt` says that the cause is none of these, but that its `ack` had ended.
     """
 
     limit: int | None
@@ -36,8 +37,11 @@ class Declined(KestrelError):
     duplicate: bool
     missing_amount: bool = False
     not_after: datetime | None = None
+    stale_receipt: bool = False
 
     def __str__(self) -> str:
+        if self.stale_receipt:
+            return "its receipt has ended; the message is settled, or will be delivered again"
         if self.not_after is not None:
             return f"its deadline was {self.not_after.isoformat()}"
         if self.missing_amount:

@@ -10,6 +10,14 @@ from datetime import datetime
 from uuid import UUID
 
 
+@dataclass(frozen=True)
+class Receipt:
+    """Stands for one delivery. It ends when the message is settled or goes to another worker, or with its leader."""
+
+    consumer: str
+    token: str
+
+
 def new_key() -> str:
     """Makes an idempotency key. It is a UUIDv7, because keys in time order let the store skip its old index files."""
     millis = time.time_ns() // 1_000_000

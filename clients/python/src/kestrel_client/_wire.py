@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 
 from ._errors import Declined, Invalid, KeyReused
-from ._model import Clause, Committed, Event, Limit, Newest, Query, StoredEvent, new_key, text
+from ._model import Clause, Committed, Event, Limit, Newest, Query, Receipt, StoredEvent, new_key, text
 from ._proto import store_pb2 as pb
 
 MAX_MESSAGE_BYTES = 32 << 20
@@ -34,9 +34,12 @@ def append(
     limits: Iterable[Limit],
     key: str,
     not_after: datetime | None = None,
+    ack: Receipt | None = None,
 ) -> pb.Append:
     """Never marks it `never_sent`, so the store records every Declined, and no delayed copy can commit after one."""
     request = pb.Append(condition=condition, key=key, not_after_millis=_millis(not_after))
+    if ack is not None:
+        request.ack.CopyFrom(pb.Ack(consumer=ack.consumer, receipt=ack.token))
     for e in listed(events):
         added = request.events.add(type=e.type, tags=e.tags, data=e.data, id=str(e.id or ""), metadata=e.metadata)
         if e.amounts:
@@ -83,6 +86,7 @@ def declined(answer: pb.Declined) -> Declined:
     at_most = None if answer.at_most == _UNBOUNDED else answer.at_most
     why = Declined(limit, rule, answer.tag, answer.balance, at_most, answer.position, answer.duplicate)
     why.missing_amount = answer.missing_amount
+    why.stale_receipt = answer.HasField("stale_receipt")
     if answer.HasField("past_deadline"):
         why.not_after = _EPOCH + answer.past_deadline.not_after_millis * _MILLISECOND
     return why

@@ -111,7 +111,7 @@ class Limit(_message.Message):
     def __init__(self, taken: _Optional[_Union[Query, _Mapping]] = ..., returned: _Optional[_Union[Query, _Mapping]] = ..., at_most: _Optional[int] = ..., sum: bool = ...) -> None: ...
 
 class Append(_message.Message):
-    __slots__ = ("events", "condition", "key", "wants_missed", "limits", "never_sent", "not_after_millis", "follow_up")
+    __slots__ = ("events", "condition", "key", "wants_missed", "limits", "never_sent", "not_after_millis", "follow_up", "ack")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -120,6 +120,7 @@ class Append(_message.Message):
     NEVER_SENT_FIELD_NUMBER: _ClassVar[int]
     NOT_AFTER_MILLIS_FIELD_NUMBER: _ClassVar[int]
     FOLLOW_UP_FIELD_NUMBER: _ClassVar[int]
+    ACK_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[Event]
     condition: _containers.RepeatedCompositeFieldContainer[Clause]
     key: str
@@ -128,7 +129,8 @@ class Append(_message.Message):
     never_sent: bool
     not_after_millis: int
     follow_up: FollowUp
-    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., condition: _Optional[_Iterable[_Union[Clause, _Mapping]]] = ..., key: _Optional[str] = ..., wants_missed: bool = ..., limits: _Optional[_Iterable[_Union[Limit, _Mapping]]] = ..., never_sent: bool = ..., not_after_millis: _Optional[int] = ..., follow_up: _Optional[_Union[FollowUp, _Mapping]] = ...) -> None: ...
+    ack: Ack
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., condition: _Optional[_Iterable[_Union[Clause, _Mapping]]] = ..., key: _Optional[str] = ..., wants_missed: bool = ..., limits: _Optional[_Iterable[_Union[Limit, _Mapping]]] = ..., never_sent: bool = ..., not_after_millis: _Optional[int] = ..., follow_up: _Optional[_Union[FollowUp, _Mapping]] = ..., ack: _Optional[_Union[Ack, _Mapping]] = ...) -> None: ...
 
 class FollowUp(_message.Message):
     __slots__ = ("events", "unless", "after_millis")
@@ -139,6 +141,14 @@ class FollowUp(_message.Message):
     unless: Query
     after_millis: int
     def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., unless: _Optional[_Union[Query, _Mapping]] = ..., after_millis: _Optional[int] = ...) -> None: ...
+
+class Ack(_message.Message):
+    __slots__ = ("consumer", "receipt")
+    CONSUMER_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    consumer: str
+    receipt: str
+    def __init__(self, consumer: _Optional[str] = ..., receipt: _Optional[str] = ...) -> None: ...
 
 class Abandon(_message.Message):
     __slots__ = ("key",)
@@ -217,11 +227,12 @@ class Missed(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., head: _Optional[int] = ..., truncated: bool = ...) -> None: ...
 
 class Declined(_message.Message):
-    __slots__ = ("limit", "rule", "abandoned", "past_deadline", "tag", "balance", "at_most", "position", "duplicate", "missing_amount")
+    __slots__ = ("limit", "rule", "abandoned", "past_deadline", "stale_receipt", "tag", "balance", "at_most", "position", "duplicate", "missing_amount")
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     RULE_FIELD_NUMBER: _ClassVar[int]
     ABANDONED_FIELD_NUMBER: _ClassVar[int]
     PAST_DEADLINE_FIELD_NUMBER: _ClassVar[int]
+    STALE_RECEIPT_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     BALANCE_FIELD_NUMBER: _ClassVar[int]
     AT_MOST_FIELD_NUMBER: _ClassVar[int]
@@ -232,13 +243,14 @@ class Declined(_message.Message):
     rule: str
     abandoned: bool
     past_deadline: PastDeadline
+    stale_receipt: str
     tag: str
     balance: int
     at_most: int
     position: int
     duplicate: bool
     missing_amount: bool
-    def __init__(self, limit: _Optional[int] = ..., rule: _Optional[str] = ..., abandoned: bool = ..., past_deadline: _Optional[_Union[PastDeadline, _Mapping]] = ..., tag: _Optional[str] = ..., balance: _Optional[int] = ..., at_most: _Optional[int] = ..., position: _Optional[int] = ..., duplicate: bool = ..., missing_amount: bool = ...) -> None: ...
+    def __init__(self, limit: _Optional[int] = ..., rule: _Optional[str] = ..., abandoned: bool = ..., past_deadline: _Optional[_Union[PastDeadline, _Mapping]] = ..., stale_receipt: _Optional[str] = ..., tag: _Optional[str] = ..., balance: _Optional[int] = ..., at_most: _Optional[int] = ..., position: _Optional[int] = ..., duplicate: bool = ..., missing_amount: bool = ...) -> None: ...
 
 class PastDeadline(_message.Message):
     __slots__ = ("not_after_millis", "timestamp_millis")

@@ -12,6 +12,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.boot.ssl.SslBundles;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Import;
@@ -48,6 +49,11 @@ public class KestrelAutoConfiguration {
     @ConditionalOnMissingBean
     KestrelViews kestrelViews(KestrelClient client, ObjectProvider<View> views, ObjectProvider<DataSource> database) {
         return new KestrelViews(client, () -> views.orderedStream().toList(), database::getObject);
+    }
+
+    @Bean
+    static KestrelListeners kestrelListeners(ApplicationContext context) {
+        return new KestrelListeners(context);
     }
 
     @Configuration(proxyBeanMethods = false)

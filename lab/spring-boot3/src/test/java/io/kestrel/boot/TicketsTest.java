@@ -171,7 +171,8 @@ class TicketsTest {
     void theGuideShowsThisCode() throws IOException {
         Path sources = Path.of("../spring-boot3/src/test/java/io/kestrel/boot");
         String code = Files.readString(sources.resolve("Tickets.java"))
-                + Files.readString(sources.resolve("TicketsTest.java"));
+                + Files.readString(sources.resolve("TicketsTest.java"))
+                + Files.readString(sources.resolve("../listener/ListenerTest.java"));
         String[] examples = Files.readString(Path.of("../../docs/spring.md")).split("```java\n");
 
         assertThat(examples).hasSizeGreaterThan(1);

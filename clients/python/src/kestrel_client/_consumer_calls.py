@@ -1,0 +1,129 @@
+"""The calls about consumers. Each is safe to repeat, so it is tried until it has an answer or its time runs out."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from google.protobuf import message as protobuf
+
+from . import _wire
+from ._cluster import Cluster
+from ._errors import Refused
+from ._model import Query, Receipt, StoredEvent
+from ._proto import consumers_pb2 as pb
+from ._steps import Budget, Setback, Steps
+
+AnswerT = TypeVar("AnswerT", bound=protobuf.Message)
+
+
+@dataclass(frozen=True)
+class Message:
+    """One append's events that match a consumer's query. `attempt` counts from 1."""
+
+    receipt: Receipt
+    attempt: int
+    events: list[StoredEvent]
+
+    @property
+    def position(self) -> int:
+        """Of its first event. It is the same in each delivery, so it suits as an idempotency key elsewhere."""
+        return self.events[0].position
+
+
+@dataclass(frozen=True)
+class ConsumerStatus:
+    """Every message through `position` is settled. `lag_events` are left, and the oldest is `lag_seconds` old."""
+
+    name: str
+    position: int
+    lag_events: int
+    lag_seconds: float
+    parked: int
+
+
+@dataclass(frozen=True)
+class ParkedMessage:
+    """A message that has used up its attempts. `position` and `last` are those of its first and last events."""
+
+    position: int
+    last: int
+    attempts: int
+    error: str
+
+
+class ConsumerCalls:
+    """What the blocking and the asyncio client share. Times are in seconds."""
+
+    def __init__(self, cluster: Cluster, timeout: float) -> None:
+        self._cluster = cluster
+        self._timeout = timeout
+
+    @property
+    def closed(self) -> bool:
+        return self._cluster.closed
+
+    def put(
+        self, name: str, query: Query, after: int, order_by: str, max_attempts: int, ack_within: float, strict: bool
+    ) -> Steps[None]:
+        request = pb.Consumer(
+            name=name,
+            query=_wire.query(query),
+            after=after,
+            order_by=order_by,
+            max_attempts=max_attempts,
+            ack_within_millis=round(ack_within * 1000),
+            strict=strict,
+        )
+        yield from self._ask("Put", request, pb.ConsumerChanged)
+
+    def delete(self, name: str) -> Steps[None]:
+        yield from self._ask("Delete", pb.DeleteConsumerRequest(consumer=name), pb.ConsumerChanged)
+
+    def statuses(self) -> Steps[list[ConsumerStatus]]:
+        found = (yield from self._ask("List", pb.ListConsumersRequest(), pb.ConsumerList)).consumers
+        return [ConsumerStatus(s.consumer.name, s.position, s.lag_events, s.lag_millis / 1000, s.parked) for s in found]
+
+    def receive(self, name: str, most: int, wait: float) -> Steps[list[Message]]:
+        request = pb.ReceiveRequest(consumer=name, max=most, wait_millis=round(wait * 1000))
+        found = (yield from self._ask("Receive", request, pb.Messages, wait)).messages
+        return [Message(Receipt(name, m.receipt), m.attempt, [_wire.stored(e) for e in m.events]) for m in found]
+
+    def ack(self, name: str, receipts: Sequence[Receipt]) -> Steps[list[Receipt]]:
+        request = pb.AckRequest(consumer=name, receipts=[receipt.token for receipt in receipts])
+        return [Receipt(name, token) for token in (yield from self._ask("Ack", request, pb.Settled)).stale]
+
+    def nack(self, name: str, receipts: Sequence[Receipt], error: str, delay: float) -> Steps[list[Receipt]]:
+        tokens = [receipt.token for receipt in receipts]
+        request = pb.NackRequest(consumer=name, receipts=tokens, error=error[:500], delay_millis=round(delay * 1000))
+        return [Receipt(name, token) for token in (yield from self._ask("Nack", request, pb.Settled)).stale]
+
+    def parked(self, name: str, after: int) -> Steps[list[ParkedMessage]]:
+        found = yield from self._ask("ListParked", pb.ListParkedRequest(consumer=name, after=after), pb.ParkedList)
+        return [ParkedMessage(p.position, p.last, p.attempts, p.error) for p in found.parked]
+
+    def unpark(self, method: str, name: str, position: int | None) -> Steps[int]:
+        return (yield from self._ask(method, pb.UnparkRequest(consumer=name, position=position), pb.Unparked)).messages
+
+    def _ask(self, method: str, request: protobuf.Message, answer: type[AnswerT], wait: float = 0) -> Steps[AnswerT]:
+        cluster = self._cluster
+        budget = Budget(self._timeout + wait, patience=1 + wait)
+        reason = "the call had no time left"
+        made_in = cluster.pin.history_of_a_call()
+        while budget.left() and not cluster.closed:
+            try:
+                address = yield from cluster.choose(budget)
+                history = cluster.pin.admit_call(made_in, 0)
+                reply = yield from cluster.call(address, f"Consumers/{method}", request, budget, history)
+            except Setback as setback:
+                reason = str(setback)
+                yield budget.pause(setback.retry_after)
+                continue
+            found = answer.FromString(reply)
+            cluster.pin.see(_furthest_in(found), history)
+            return found
+        raise Refused("the client is closed" if cluster.closed else reason)
+
+
+def _furthest_in(answer: protobuf.Message) -> int:
+    messages = answer.messages if isinstance(answer, pb.Messages) else ()
+    return max((message.events[-1].position for message in messages), default=0)

@@ -1,0 +1,162 @@
+import { create, toBinary } from "@bufbuild/protobuf";
+import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import type { Cluster } from "./cluster.js";
+import type { Method } from "./connection.js";
+import { Deadline } from "./deadline.js";
+import * as decode from "./decode.js";
+import * as encode from "./encode.js";
+import * as wire from "./generated/kestrel/v1/consumers_pb.js";
+import type { Query, Receipt, StoredEvent } from "./model.js";
+import { repeat } from "./read.js";
+import { work, type Handler, type WorkOptions } from "./worker.js";
+
+const { method } = wire.Consumers;
+
+/** One append's events that match a consumer's query. */
+export interface Message {
+  receipt: Receipt;
+  /** Counts from 1. */
+  attempt: number;
+  /** Of its first event. It is the same in each delivery, so it suits as an idempotency key elsewhere. */
+  position: number;
+  events: StoredEvent[];
+}
+
+export interface ConsumerOptions {
+  after?: number;
+  /** A message waits for earlier ones on each of its tags that begin with this. */
+  orderBy?: string;
+  maxAttempts?: number;
+  ackWithinMillis?: number;
+  /** Whether a parked message goes on holding up the later ones on its tags. */
+  strict?: boolean;
+}
+
+export interface ConsumerStatus {
+  name: string;
+  /** Every message through here is settled. */
+  position: number;
+  /** How many matching events are left, and the age of the oldest. */
+  lagEvents: number;
+  lagMillis: number;
+  parked: number;
+}
+
+/** A message that has used up its attempts, with the positions of its first and last events. */
+export interface ParkedMessage {
+  position: number;
+  last: number;
+  attempts: number;
+  error: string;
+}
+
+/**
+ * A consumer is a durable position in a query, whose work several processes share. Every call is retried until the
+ * client's timeout. It then throws an `UnavailableError`, and may have taken effect.
+ */
+export class Consumers {
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly timeout: number,
+    private readonly closing: AbortSignal,
+  ) {}
+
+  /** Creates a consumer, unless it exists. Only its `maxAttempts` and `ackWithinMillis` can change. */
+  async put(name: string, query: Query, options: ConsumerOptions = {}): Promise<void> {
+    encode.checkFields("options", options, ["after", "orderBy", "maxAttempts", "ackWithinMillis", "strict"]);
+    const after = encode.wholeNumber("after", options.after ?? 0);
+    await this.#ask(method.put, { ...options, name, query: encode.query(query), after });
+  }
+
+  /** Forgets its position and its parked messages. */
+  async delete(consumer: string): Promise<void> {
+    await this.#ask(method.delete, { consumer });
+  }
+
+  /** In the order of their names. */
+  async list(): Promise<ConsumerStatus[]> {
+    return (await this.#ask(method.list, {})).consumers.map((status) => ({
+      name: status.consumer?.name ?? "",
+      position: Number(status.position),
+      lagEvents: Number(status.lagEvents),
+      lagMillis: Number(status.lagMillis),
+      parked: Number(status.parked),
+    }));
+  }
+
+  /**
+   * Handles messages until the signal aborts or the client is closed. One is acknowledged when the handler resolves, and
+   * tried again later if it throws. This waits out any outage, and for the handlers that are running. It throws an
+   * `InvalidError` if there is no such consumer.
+   */
+  work(consumer: string, handler: Handler, options: WorkOptions = {}): Promise<void> {
+    return work(this, consumer, handler, options, this.closing);
+  }
+
+  /** Waits up to `waitMillis` for the first message. Each must then be acknowledged or given back. */
+  async receive(consumer: string, options: { max?: number; waitMillis?: number } = {}): Promise<Message[]> {
+    const request = { consumer, ...encode.checkFields("options", options, ["max", "waitMillis"]) };
+    const { messages } = await this.#ask(method.receive, request, options.waitMillis, furthestIn);
+    return messages.map(({ receipt, attempt, events }) => ({
+      receipt: { consumer, token: receipt },
+      attempt,
+      position: Number(events[0]?.position),
+      events: events.map(decode.event),
+    }));
+  }
+
+  /** Gives, once the others have committed, the receipts that had ended. */
+  async ack(consumer: string, receipts: readonly Receipt[]): Promise<Receipt[]> {
+    const { stale } = await this.#ask(method.ack, { consumer, receipts: receipts.map(({ token }) => token) });
+    return stale.map((token) => ({ consumer, token }));
+  }
+
+  /** Counts a failed attempt, and has the messages delivered again after the delay. It answers as `ack` does. */
+  async nack(
+    consumer: string,
+    receipts: readonly Receipt[],
+    options: { error?: string; delayMillis?: number } = {},
+  ): Promise<Receipt[]> {
+    encode.checkFields("options", options, ["error", "delayMillis"]);
+    const request = { consumer, receipts: receipts.map(({ token }) => token), ...options };
+    return (await this.#ask(method.nack, request)).stale.map((token) => ({ consumer, token }));
+  }
+
+  /** The oldest thousand after a position. */
+  async parked(consumer: string, after = 0): Promise<ParkedMessage[]> {
+    const { parked } = await this.#ask(method.listParked, { consumer, after: encode.wholeNumber("after", after) });
+    return parked.map(({ position, last, attempts, error }) => ({
+      position: Number(position),
+      last: Number(last),
+      attempts,
+      error,
+    }));
+  }
+
+  /** Has one parked message, or all, delivered again. Gives how many. */
+  async replay(consumer: string, at?: number): Promise<number> {
+    const position = at === undefined ? undefined : encode.wholeNumber("position", at);
+    return Number((await this.#ask(method.replay, { consumer, position })).messages);
+  }
+
+  /** Gives a parked message up for good, and says whether there was one. */
+  async discard(consumer: string, at: number): Promise<boolean> {
+    return (await this.#ask(method.discard, { consumer, position: encode.wholeNumber("position", at) })).messages > 0;
+  }
+
+  #ask<I extends DescMessage, O extends DescMessage>(
+    call: Method<I, O>,
+    request: MessageInitShape<I>,
+    waitMillis = 0,
+    reach: (reply: MessageShape<O>) => bigint = () => 0n,
+  ): Promise<MessageShape<O>> {
+    // A field of the wrong type must throw here, where it is not taken for a fault of the network.
+    toBinary<I>(call.input, create<I>(call.input, request));
+    const deadline = new Deadline(this.timeout + waitMillis, this.closing);
+    return repeat(this.cluster, call, request, deadline, { positions: [], reach, waitMillis });
+  }
+}
+
+function furthestIn({ messages }: wire.Messages): bigint {
+  return messages.map(({ events }) => events.at(-1)?.position ?? 0n).reduce((a, b) => (a > b ? a : b), 0n);
+}

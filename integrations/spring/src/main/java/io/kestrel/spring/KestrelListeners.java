@@ -1,0 +1,106 @@
+package io.kestrel.spring;
+
+import io.kestrel.client.ConsumerWorker;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.ConsumerMessage;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.springframework.aop.support.AopUtils;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.context.ApplicationContext;
+import org.springframework.context.SmartLifecycle;
+import org.springframework.core.MethodIntrospector;
+import org.springframework.core.annotation.AnnotatedElementUtils;
+import org.springframework.util.ReflectionUtils;
+
+/** Runs a worker for each {@link KestrelListener}. It starts last and stops first, so handlers can use every other bean. */
+public final class KestrelListeners implements BeanPostProcessor, SmartLifecycle {
+    private record Found(String bean, Method method, KestrelListener settings) {}
+
+    private final ApplicationContext context;
+    private final Set<Found> listeners = ConcurrentHashMap.newKeySet();
+    private final Set<Class<?>> withoutListeners = ConcurrentHashMap.newKeySet();
+    private final List<ConsumerWorker> workers = new CopyOnWriteArrayList<>();
+    private volatile boolean started;
+
+    KestrelListeners(ApplicationContext context) {
+        this.context = context;
+    }
+
+    /** Empty unless the application is running. */
+    public List<ConsumerWorker> all() {
+        return List.copyOf(workers);
+    }
+
+    @Override
+    public Object postProcessAfterInitialization(Object bean, String name) {
+        Class<?> type = AopUtils.getTargetClass(bean);
+        if (withoutListeners.contains(type)) return bean;
+        MethodIntrospector.MetadataLookup<KestrelListener> lookUp =
+                method -> AnnotatedElementUtils.findMergedAnnotation(method, KestrelListener.class);
+        Map<Method, KestrelListener> found = MethodIntrospector.selectMethods(type, lookUp);
+        if (found.isEmpty()) withoutListeners.add(type);
+        found.forEach((method, settings) -> {
+            if (!List.of(method.getParameterTypes()).equals(List.of(ConsumerMessage.class)))
+                throw new IllegalStateException("a @KestrelListener takes one ConsumerMessage, unlike " + method);
+            if (method.getReturnType() != void.class)
+                throw new IllegalStateException(
+                        "a @KestrelListener returns void, since its work must be done by then, unlike " + method);
+            listeners.add(new Found(name, method, settings));
+        });
+        return bean;
+    }
+
+    @Override
+    public synchronized void start() {
+        if (started) return;
+        try {
+            for (Found listener : listeners) workers.add(work(listener));
+        } catch (RuntimeException e) {
+            // Spring does not stop a bean whose start failed.
+            stop();
+            throw e;
+        }
+        started = true;
+    }
+
+    /** Through the bean's proxy, so that {@code @Transactional} commits before the acknowledgement. */
+    private ConsumerWorker work(Found listener) {
+        Object bean = context.getBean(listener.bean());
+        Method method = AopUtils.selectInvocableMethod(listener.method(), bean.getClass());
+        ReflectionUtils.makeAccessible(method);
+        return context.getBean(KestrelClient.class)
+                .consumers()
+                .work(
+                        context.getEnvironment()
+                                .resolveRequiredPlaceholders(listener.settings().value()),
+                        listener.settings().concurrency(),
+                        message -> invoke(method, bean, message));
+    }
+
+    private static void invoke(Method method, Object bean, ConsumerMessage message) throws Exception {
+        try {
+            method.invoke(bean, message);
+        } catch (InvocationTargetException e) {
+            if (e.getCause() instanceof Error error) throw error;
+            throw e.getCause() instanceof Exception cause ? cause : e;
+        }
+    }
+
+    @Override
+    public synchronized void stop() {
+        started = false;
+        workers.forEach(ConsumerWorker::close);
+        workers.clear();
+    }
+
+    @Override
+    public boolean isRunning() {
+        return started;
+    }
+}
