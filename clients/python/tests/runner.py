@@ -5,6 +5,7 @@ import json
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from typing import Any
 
 import kestrel_client as k
@@ -28,7 +29,7 @@ def query(json: Json) -> k.Query:
 
 def limit(json: Json) -> k.Limit:
     returned = query(json["returned"]) if "returned" in json else None
-    return k.Limit(query(json["taken"]), returned, at_most=json["atMost"])
+    return k.Limit(query(json["taken"]), returned, at_most=json["atMost"], sum=json["sum"])
 
 
 def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
@@ -36,14 +37,17 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
     key, timeout = c.get("key"), c["timeoutMillis"] / 1000
     match c["op"]:
         case "append":
-            events = [k.Event(e["type"], e["tags"], e["data"], metadata=c.get("metadata")) for e in c["events"]]
+            events = [k.Event(e["type"], e["tags"], e["data"], metadata=c.get("metadata"), amounts=e["amounts"]) for e in c["events"]]
+            deadline = datetime.fromtimestamp(c["notAfterMillis"] / 1000, UTC) if "notAfterMillis" in c else None
             condition = [k.Clause(query(e["query"]), e["after"], e["tolerate"]) for e in c["condition"]]
-            return client.append(events, condition=condition, limits=map(limit, c["limits"]), key=key, timeout=timeout)
+            return client.append(events, condition=condition, limits=map(limit, c["limits"]), not_after=deadline, key=key, timeout=timeout)
         case "abandon":
             return client.abandon(c["key"], timeout=timeout)
         case "read":
             at_least = None if c["consistency"] == "fresh" else 0
             return client.read(query(c["query"]), after=c["after"], at_least=at_least, timeout=timeout)
+        case "sum":
+            return client.sum(query(c["query"]), timeout=timeout)
         case "buy":
             sold = k.Fact.exists(k.Query.of("SeatSold", c["seat"]))
             newest = k.Fact.newest(k.Query.of("SeatSold", c["seat"]))
@@ -82,12 +86,16 @@ def answer(command: Json, result: object) -> Json:
             return {"answer": "declined", "reason": "abandoned"}
         case k.ReadResult(events, head):
             return {"answer": "events", "events": [answer(command, event) for event in events], "head": head}
-        case k.StoredEvent(position, _, e):
-            return {"answer": "event", "position": position, "type": e.type, "tags": e.tags, "data": e.data.decode()}
+        case int():
+            return {"answer": "sum", "sum": str(result)}
+        case k.StoredEvent(position, _, e, last):
+            fields = {"type": e.type, "tags": e.tags, "data": e.data.decode(), "amounts": e.amounts}
+            return {"answer": "event", "position": position, **fields, "lastOfAppend": last}
         case k.Conflict():
             return {"answer": "conflict", **vars(result)}
         case k.Declined(limit, rule):
             reason = "limit" if limit is not None else "rule" if rule is not None else "abandoned"
+            reason = "deadline" if result.not_after else "missingAmount" if result.missing_amount else reason
             return {"answer": "declined", "reason": reason, "duplicate": result.duplicate}
         case k.Rejected():
             return {"answer": "declined", "reason": str(result)}

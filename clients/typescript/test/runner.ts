@@ -13,7 +13,8 @@ function reply(id: number, answer: Json): void {
 }
 
 function describeEvent(event: StoredEvent): Json {
-  return { position: event.position, type: event.type, tags: event.tags, data: event.text() };
+  const { position, type, tags, amounts, lastOfAppend } = event;
+  return { position, type, tags, data: event.text(), amounts, lastOfAppend };
 }
 
 function describe(result: AppendResult | Outcome<string>, success = "committed"): Json {
@@ -73,13 +74,15 @@ async function run(command: Json): Promise<Json | undefined> {
     }
     case "append": {
       const condition = command.condition.map((clause: Json) => ({ ...clause, query: clause.query.items }));
-      const limits = command.limits.map(({ taken, returned, atMost }: Json) => ({
+      const limits = command.limits.map(({ taken, returned, atMost, sum }: Json) => ({
         taken: taken.items,
         returned: returned?.items,
         atMost,
+        sum,
       }));
       const events = command.events.map((event: Json) => ({ ...event, metadata: command.metadata }));
-      return describe(await kestrel.append(events, { condition, limits, key, timeout }));
+      const notAfter = "notAfterMillis" in command ? new Date(command.notAfterMillis) : undefined;
+      return describe(await kestrel.append(events, { condition, limits, notAfter, key, timeout }));
     }
     case "abandon":
       return describe(await kestrel.abandon(key, { timeout }));
@@ -91,6 +94,8 @@ async function run(command: Json): Promise<Json | undefined> {
       });
       return { answer: "events", events: events.map(describeEvent), head };
     }
+    case "sum":
+      return { answer: "sum", sum: String((await kestrel.sum(command.query.items, { timeout })).sum) };
     case "buy":
       return describe(await buy(command), "accepted");
     case "number":

@@ -103,7 +103,6 @@ public final class Limits {
         validateRuleName(change.name());
         Rule rule = change.rule();
         if (rule == null) return;
-        if (rule.sum()) throw malformed("sum", "is not supported yet");
         nameBytes(rule.isPrefix() ? "tagPrefix" : "tag", rule.tag());
         if (rule.taken().isEmpty()) throw malformed("taken", "is empty; list the event types that take a unit");
         if (rule.taken().size() + rule.returned().size() > RULE_TYPES) {
@@ -158,7 +157,6 @@ public final class Limits {
             throw tooLarge(
                     "tags", "has %d tags; use at most %d".formatted(event.tags().size(), TAGS_PER_EVENT));
         }
-        if (!event.amounts().isEmpty()) throw malformed("amounts", "are not supported yet");
         return dataBytes
                 + nameBytes("type", event.type())
                 + namesBytes("tags", event.tags())

@@ -53,6 +53,10 @@ public record Rule(
         return !sum || atMost != Limit.UNBOUNDED;
     }
 
+    public boolean isInRange(long balance) {
+        return balance >= 0 && balance <= atMost;
+    }
+
     public boolean covers(String eventTag) {
         return isPrefix ? eventTag.startsWith(tag) : eventTag.equals(tag);
     }

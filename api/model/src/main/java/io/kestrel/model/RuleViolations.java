@@ -10,7 +10,24 @@ import java.util.List;
  * @param resumeAfter the tag after which the next page begins, or empty if this is the last
  */
 public record RuleViolations(Position head, List<Violation> violations, long checked, String resumeAfter) {
-    public record Violation(String tag, long balance) {}
+    /** At most so many of a tag's events that lack an amount are named. */
+    public static final int MOST_NAMED = 10;
+
+    /**
+     * Under a rule that sums, a tag is listed too if some of its events have no amount for it, whatever its balance.
+     *
+     * @param missingAmounts how many those are. They count as zero.
+     * @param missingAt the first of them
+     */
+    public record Violation(String tag, long balance, long missingAmounts, List<Position> missingAt) {
+        public Violation {
+            missingAt = List.copyOf(missingAt);
+        }
+
+        public Violation(String tag, long balance) {
+            this(tag, balance, 0, List.of());
+        }
+    }
 
     public RuleViolations {
         violations = List.copyOf(violations);

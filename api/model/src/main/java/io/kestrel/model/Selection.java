@@ -1,10 +1,10 @@
 package io.kestrel.model;
 
 /**
- * One question in a read: the events that match {@code query} between two positions, both exclusive, their count, or
- * the type and position of the newest.
+ * One question in a read: the events that match {@code query} between two positions, both exclusive, their count, the sum
+ * of their amounts, or the type and position of the newest.
  *
- * @param limit the most events to return; the other two ignore it
+ * @param limit the most events to return; the others ignore it
  */
 public record Selection(Query query, Position after, Position before, Mode mode, long limit) {
     public static final long NO_LIMIT = Long.MAX_VALUE;
@@ -13,7 +13,8 @@ public record Selection(Query query, Position after, Position before, Mode mode,
         FORWARDS,
         BACKWARDS,
         COUNT,
-        NEWEST;
+        NEWEST,
+        SUM;
 
         /** If not, the index alone answers, and the answer is short. */
         public boolean returnsEvents() {
@@ -23,6 +24,7 @@ public record Selection(Query query, Position after, Position before, Mode mode,
 
     public Selection {
         if (limit < 0) throw InvalidRequestException.malformed("limit", "must be 0 or more, but is " + limit);
+        if (mode == Mode.SUM) Amounts.tagOf(query);
     }
 
     public static Selection events(Query query) {
@@ -31,6 +33,11 @@ public record Selection(Query query, Position after, Position before, Mode mode,
 
     public static Selection count(Query query) {
         return new Selection(query, Position.START, Position.END, Mode.COUNT, NO_LIMIT);
+    }
+
+    /** The sum of the amounts that the matches give the query's one tag, in {@link Matches#sum}. It costs what a count does. */
+    public static Selection sum(Query query) {
+        return new Selection(query, Position.START, Position.END, Mode.SUM, NO_LIMIT);
     }
 
     /** The newest matching event, if there is one. */

@@ -29,6 +29,7 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.Receipt;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -132,7 +133,8 @@ public final class FromWire {
                     case BACKWARDS -> Selection.Mode.BACKWARDS;
                     case COUNT -> Selection.Mode.COUNT;
                     case NEWEST -> Selection.Mode.NEWEST;
-                    case SUM, UNRECOGNIZED -> throw malformed("mode", "must be FORWARDS, BACKWARDS, COUNT or NEWEST");
+                    case SUM -> Selection.Mode.SUM;
+                    case UNRECOGNIZED -> throw malformed("mode", "must be FORWARDS, BACKWARDS, COUNT, NEWEST or SUM");
                 },
                 wire.hasLimit() ? unsigned("limit", wire.getLimit()) : Selection.NO_LIMIT);
     }
@@ -189,6 +191,7 @@ public final class FromWire {
     }
 
     public static Matches matches(Wire.Matches wire) {
+        if (!wire.getSum().isEmpty()) return Matches.summed(new BigInteger(wire.getSum()));
         if (wire.hasNewest())
             return Matches.ofNewest(new Newest(
                     Position.of(wire.getNewest().getPosition()),

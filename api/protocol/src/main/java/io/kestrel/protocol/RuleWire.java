@@ -81,7 +81,12 @@ public final class RuleWire {
                 .setChecked(page.checked())
                 .setResumeAfter(page.resumeAfter());
         for (RuleViolations.Violation violation : page.violations())
-            wire.addViolationsBuilder().setTag(violation.tag()).setBalance(violation.balance());
+            wire.addViolationsBuilder()
+                    .setTag(violation.tag())
+                    .setBalance(violation.balance())
+                    .setMissingAmounts(violation.missingAmounts())
+                    .addAllMissingAt(
+                            violation.missingAt().stream().map(Position::value).toList());
         return wire.build();
     }
 
@@ -89,7 +94,13 @@ public final class RuleWire {
         return new RuleViolations(
                 Position.of(wire.getHead()),
                 wire.getViolationsList().stream()
-                        .map(violation -> new RuleViolations.Violation(violation.getTag(), violation.getBalance()))
+                        .map(violation -> new RuleViolations.Violation(
+                                violation.getTag(),
+                                violation.getBalance(),
+                                violation.getMissingAmounts(),
+                                violation.getMissingAtList().stream()
+                                        .map(Position::of)
+                                        .toList()))
                         .toList(),
                 wire.getChecked(),
                 wire.getResumeAfter());

@@ -139,6 +139,7 @@ public final class ToWire {
                             case BACKWARDS -> Wire.Selection.Mode.BACKWARDS;
                             case COUNT -> Wire.Selection.Mode.COUNT;
                             case NEWEST -> Wire.Selection.Mode.NEWEST;
+                            case SUM -> Wire.Selection.Mode.SUM;
                         });
         if (!selection.before().equals(Position.END))
             wire.setBefore(selection.before().value());
@@ -163,6 +164,7 @@ public final class ToWire {
     public static Wire.Matches matches(Matches matches) {
         var wire = Wire.Matches.newBuilder().setCount(matches.count()).setTruncated(matches.truncated());
         for (StoredEvent event : matches.events()) wire.addEvents(storedEvent(event));
+        if (matches.sum().signum() != 0) wire.setSum(matches.sum().toString());
         Newest newest = matches.newest();
         if (newest != null)
             wire.getNewestBuilder().setPosition(newest.position().value()).setType(newest.type());

@@ -17,6 +17,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.UnavailableException;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -73,6 +74,11 @@ public final class AsyncClient {
     public CompletableFuture<Long> count(Query query) {
         return read(Read.of(Selection.count(query)))
                 .thenApply(result -> result.first().count());
+    }
+
+    public CompletableFuture<BigInteger> sum(Query query) {
+        return read(Read.of(Selection.sum(query)))
+                .thenApply(result -> result.first().sum());
     }
 
     public CompletableFuture<KeyLookup> lookUp(String key) {

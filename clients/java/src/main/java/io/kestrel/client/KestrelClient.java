@@ -16,6 +16,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -92,6 +93,11 @@ public final class KestrelClient implements AutoCloseable {
     /** A fresh count. */
     public long count(Query query) {
         return Loop.await(() -> async.count(query));
+    }
+
+    /** A fresh sum of the amounts that the matches give the query's one tag. */
+    public BigInteger sum(Query query) {
+        return Loop.await(() -> async.sum(query));
     }
 
     /** Whether, and where, an append with this key has committed, or why the key is closed. */

@@ -39,7 +39,7 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         Loop.requireMayBlock();
         Limits.validate(selection.query());
         if (!selection.mode().returnsEvents())
-            throw new IllegalArgumentException("a count or the newest match is read, not scanned");
+            throw new IllegalArgumentException("a count, a sum or the newest match is read, not scanned");
         Source source = new Source(route, selection, route.notGoingBack(consistency));
         feed = new Feed<>(
                 route, source, route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS, timeout);

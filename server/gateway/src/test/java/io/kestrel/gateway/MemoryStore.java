@@ -1,6 +1,7 @@
 package io.kestrel.gateway;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.kestrel.model.Amounts;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -42,6 +43,7 @@ import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.lang.reflect.Proxy;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -401,6 +403,11 @@ public final class MemoryStore implements EventStore, Administration {
         if (forcedPage instanceof Matches forced) return forced;
         List<StoredEvent> found = matching(selection, head);
         if (selection.mode() == Selection.Mode.COUNT) return Matches.counted(found.size());
+        if (selection.mode() == Selection.Mode.SUM)
+            return Matches.summed(found.stream()
+                    .map(stored -> BigInteger.valueOf(
+                            stored.event().amounts().getOrDefault(Amounts.tagOf(selection.query()), 0L)))
+                    .reduce(BigInteger.ZERO, BigInteger::add));
         if (selection.mode() == Selection.Mode.NEWEST)
             return Matches.ofNewest(found.isEmpty() ? null : Newest.of(found.getLast()));
         if (selection.mode() == Selection.Mode.BACKWARDS) found = found.reversed();

@@ -258,6 +258,7 @@ class TagReadsTest extends GatewayTest {
                 .filter(stored -> selection.query().matches(stored.event()))
                 .toList();
         return switch (selection.mode()) {
+            case SUM -> throw new AssertionError("sums are not answered in place");
             case COUNT -> Matches.counted(found.size());
             case NEWEST -> Matches.ofNewest(found.isEmpty() ? null : Newest.of(found.getLast()));
             case FORWARDS, BACKWARDS ->

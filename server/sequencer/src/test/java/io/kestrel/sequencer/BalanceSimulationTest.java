@@ -12,6 +12,7 @@ import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.FailedMember;
+import io.kestrel.model.AppendResult.MissingAmount;
 import io.kestrel.model.AppendResult.Reason;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
@@ -28,10 +29,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Limits, rules that change, abandoned keys and copies of requests, while the index lags and batches are lost. Every verdict
@@ -43,17 +46,19 @@ class BalanceSimulationTest {
     private static final List<String> TYPES = List.of("A", "B", "C", "D");
     private static final List<String> TAGS = List.of("a", "ab", "abc", "b", "ba", "c");
 
-    @Test
-    void everyVerdictIsTheOneAPlainScanGives() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyVerdictIsTheOneAPlainScanGives(boolean withAmounts) {
         LongStream seeds = Long.getLong("seed") instanceof Long one ? LongStream.of(one) : LongStream.range(0, SEEDS);
         Set<String> seen = new TreeSet<>();
         seeds.forEach(seed -> {
             try {
-                new Run(seed, seen).run();
+                new Run(seed, seen, withAmounts).run();
             } catch (AssertionError | RuntimeException failure) {
                 throw new AssertionError("replay with -Dtest=BalanceSimulationTest -Dseed=" + seed, failure);
             }
         });
+        if (Long.getLong("seed") == null && withAmounts) assertThat(seen).contains("MissingAmount", "a sum declines");
         if (Long.getLong("seed") == null)
             assertThat(seen)
                     .contains(
@@ -75,6 +80,7 @@ class BalanceSimulationTest {
 
     private static final class Run {
         private final Random random;
+        private final boolean withAmounts;
         private final Set<String> seen;
         private final WindowSize window;
         private final PlainLog log = new PlainLog();
@@ -85,7 +91,8 @@ class BalanceSimulationTest {
         private int committed;
         private int indexed;
 
-        Run(long seed, Set<String> seen) {
+        Run(long seed, Set<String> seen, boolean withAmounts) {
+            this.withAmounts = withAmounts;
             this.random = new Random(seed);
             this.seen = seen;
             this.window = new WindowSize(1 + random.nextInt(40), random.nextInt(20), 1 + random.nextInt(120));
@@ -145,7 +152,14 @@ class BalanceSimulationTest {
                 List<String> returned = some(TYPES, 2).stream()
                         .filter(type -> !taken.contains(type))
                         .toList();
-                rules.add(new Rule(name, one(TAGS), random.nextBoolean(), taken, returned, random.nextInt(6)));
+                rules.add(new Rule(
+                        name,
+                        one(TAGS),
+                        random.nextBoolean(),
+                        taken,
+                        returned,
+                        random.nextInt(6),
+                        withAmounts && random.nextBoolean()));
                 changed = sequencer.rules().with(rules.getLast());
             }
             sequencer.changeRules(changed);
@@ -210,7 +224,7 @@ class BalanceSimulationTest {
             Declined declined = (Declined) answer;
             assertThat(declined).isEqualTo(new Declined(declined.reason(), Position.of(log.head()), false));
             // Limits come first, in their order. Of several rules any may be named.
-            if (reasons.getFirst() instanceof BrokenRule)
+            if (reasons.getFirst() instanceof BrokenRule || reasons.getFirst() instanceof MissingAmount)
                 assertThat(declined.reason()).isIn(reasons);
             else assertThat(declined.reason()).isEqualTo(reasons.getFirst());
             seen.add(declined.reason().getClass().getSimpleName());
@@ -227,9 +241,11 @@ class BalanceSimulationTest {
             }
             for (Rule rule : steps.getLast().rules()) {
                 for (String tag : TAGS) {
-                    Limit limit = new Limit(on(tag, rule.taken()), on(tag, rule.returned()), rule.atMost());
-                    if ((rule.isPrefix() ? tag.startsWith(rule.tag()) : tag.equals(rule.tag()))
-                            && breaks(limit, append))
+                    Limit limit = new Limit(on(tag, rule.taken()), on(tag, rule.returned()), rule.atMost(), rule.sum());
+                    if (!(rule.isPrefix() ? tag.startsWith(rule.tag()) : tag.equals(rule.tag()))) continue;
+                    if (rule.sum() && lacksAnAmount(limit, append.events()))
+                        reasons.add(new MissingAmount(rule.name(), tag));
+                    else if (breaks(limit, append))
                         reasons.add(new BrokenRule(rule.name(), tag, balance(limit, log.events()), rule.atMost()));
                 }
             }
@@ -240,14 +256,29 @@ class BalanceSimulationTest {
             long before = balance(limit, log.events());
             long after = before + balance(limit, append.events());
             if (after < before && after < 0) seen.add("below zero");
+            if (limit.sum() && after > before && after > limit.atMost()) seen.add("a sum declines");
             return (after > before && after > limit.atMost()) || (after < before && after < 0);
         }
 
+        private static boolean lacksAnAmount(Limit limit, List<Event> events) {
+            return events.stream()
+                    .anyMatch(event -> (limit.takes(event) || limit.returns(event))
+                            && !event.amounts().containsKey(limit.tag()));
+        }
+
         private static long balance(Limit limit, List<Event> events) {
+            ToLongFunction<Event> units = event -> limit.sum() ? event.amounts().getOrDefault(limit.tag(), 0L) : 1;
             long returned = limit.returned().items().isEmpty()
                     ? 0
-                    : events.stream().filter(limit.returned()::matches).count();
-            return events.stream().filter(limit.taken()::matches).count() - returned;
+                    : events.stream()
+                            .filter(limit.returned()::matches)
+                            .mapToLong(units)
+                            .sum();
+            return events.stream()
+                            .filter(limit.taken()::matches)
+                            .mapToLong(units)
+                            .sum()
+                    - returned;
         }
 
         private static Query on(String tag, List<String> types) {
@@ -271,14 +302,23 @@ class BalanceSimulationTest {
             return group;
         }
 
+        private Event event() {
+            Event event = Event.of(one(TYPES), some(TAGS, 3), Data.EMPTY);
+            for (String tag : event.tags()) {
+                if (withAmounts && random.nextInt(12) > 0) event = event.withAmount(tag, random.nextInt(4));
+            }
+            return event;
+        }
+
         private Append append(int key) {
-            List<Event> events = Stream.generate(() -> Event.of(one(TYPES), some(TAGS, 3), Data.EMPTY))
+            List<Event> events = Stream.generate(this::event)
                     .limit(1 + random.nextInt(random.nextInt(10) == 0 ? 12 : 3))
                     .toList();
             Append append = Append.of(events)
                     .withKey("key-" + key)
                     .within(Stream.generate(this::limit)
                             .limit(random.nextInt(3))
+                            .filter(limit -> !(limit.sum() && lacksAnAmount(limit, events)))
                             .toList());
             if (random.nextInt(5) > 0) return append;
             return append.onlyIf(Clause.noneAfter(
@@ -288,11 +328,20 @@ class BalanceSimulationTest {
         private Limit limit() {
             String tag = one(TAGS);
             Limit limit = random.nextBoolean()
-                    ? new Limit(on(tag, List.of(one(TYPES))), on(tag, some(TYPES, 2)), 0)
+                    ? new Limit(
+                            on(tag, List.of(one(TYPES))),
+                            on(tag, some(TYPES, 2)),
+                            0,
+                            withAmounts && random.nextBoolean())
                     : new Limit(query(1), query(0), 0);
+            if (withAmounts && random.nextInt(8) == 0)
+                limit = Limit.atMost(0, Query.tagged(tag)).summing();
             // Near the true balance, where an error of one changes the answer.
             return new Limit(
-                    limit.taken(), limit.returned(), Math.max(0, balance(limit, log.events()) + random.nextInt(-1, 4)));
+                    limit.taken(),
+                    limit.returned(),
+                    Math.max(0, balance(limit, log.events()) + random.nextInt(-1, 4)),
+                    limit.sum());
         }
 
         private Query query(int leastItems) {

@@ -11,6 +11,7 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,7 @@ public final class EventReader {
         long count = 0;
         boolean truncated = false;
         Newest newest = null;
+        String sum = "";
         int outer = in.enter();
         while (in.hasMore()) {
             int tag = in.tag();
@@ -118,11 +120,13 @@ public final class EventReader {
                 case Wire.Matches.COUNT_FIELD_NUMBER << 3 | VARINT -> count = in.number();
                 case Wire.Matches.TRUNCATED_FIELD_NUMBER << 3 | VARINT -> truncated = in.number() != 0;
                 case Wire.Matches.NEWEST_FIELD_NUMBER << 3 | SIZED -> newest = newest(in);
+                case Wire.Matches.SUM_FIELD_NUMBER << 3 | SIZED -> sum = in.text();
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
         if (newest != null) return Matches.ofNewest(newest);
+        if (!sum.isEmpty()) return Matches.summed(new BigInteger(sum));
         if (events == null && count == 0 && !truncated) return NOTHING;
         return new Matches(events == null ? List.of() : events.events(), count, truncated);
     }

@@ -88,6 +88,8 @@ public final class RepliesMessage {
             out.text(Wire.Newest.TYPE_FIELD_NUMBER, newest.type());
             out.end(inner);
         }
+        if (matches.sum().signum() != 0)
+            out.text(Wire.Matches.SUM_FIELD_NUMBER, matches.sum().toString());
         out.end(mark);
     }
 

@@ -120,6 +120,7 @@ final class RequestCodec {
                     case BACKWARDS -> Wire.Selection.Mode.BACKWARDS_VALUE;
                     case COUNT -> Wire.Selection.Mode.COUNT_VALUE;
                     case NEWEST -> Wire.Selection.Mode.NEWEST_VALUE;
+                    case SUM -> Wire.Selection.Mode.SUM_VALUE;
                 });
         if (selection.limit() != Selection.NO_LIMIT)
             out.presentNumber(Wire.Selection.LIMIT_FIELD_NUMBER, selection.limit());

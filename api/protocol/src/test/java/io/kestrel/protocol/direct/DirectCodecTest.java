@@ -233,11 +233,12 @@ class DirectCodecTest {
     }
 
     private Selection selection() {
+        Selection.Mode mode = Selection.Mode.values()[random.nextInt(Selection.Mode.values().length)];
         return new Selection(
-                query(),
+                mode == Selection.Mode.SUM ? Query.tagged(text()) : query(),
                 position(),
                 random.nextBoolean() ? Position.END : position(),
-                Selection.Mode.values()[random.nextInt(Selection.Mode.values().length)],
+                mode,
                 random.nextBoolean() ? Selection.NO_LIMIT : number());
     }
 

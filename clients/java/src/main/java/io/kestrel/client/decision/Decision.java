@@ -1,10 +1,12 @@
 package io.kestrel.client.decision;
 
 import io.kestrel.client.flow.Task;
+import io.kestrel.model.AppendExtras;
 import io.kestrel.model.AppendResult.BrokenLimit;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Event;
 import io.kestrel.model.Limit;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -50,13 +52,14 @@ public final class Decision<R> {
         }
 
         public <R> Decision<R> then(Function<Facts, Verdict<R>> logic) {
-            return new Decision<>(facts, logic, null, declined -> null, null);
+            return new Decision<>(facts, logic, null, declined -> null, null, values -> AppendExtras.NONE);
         }
     }
 
     final List<Fact<?>> facts;
     final Function<Facts, Verdict<R>> logic;
     final @Nullable String key;
+    final Function<Facts, AppendExtras> extras;
     private final @Nullable Bound<R> lastBound;
     private final Function<Declined, @Nullable R> explanation;
 
@@ -65,7 +68,9 @@ public final class Decision<R> {
             Function<Facts, Verdict<R>> logic,
             @Nullable Bound<R> lastBound,
             Function<Declined, @Nullable R> explanation,
-            @Nullable String key) {
+            @Nullable String key,
+            Function<Facts, AppendExtras> extras) {
+        this.extras = extras;
         this.facts = facts;
         this.logic = logic;
         this.lastBound = lastBound;
@@ -100,7 +105,24 @@ public final class Decision<R> {
 
     /** For a limit that depends on the facts, such as a capacity that an event has set. */
     public Decision<R> within(Function<Facts, Limit> limit, R reason) {
-        return new Decision<>(facts, logic, new Bound<>(limit, reason, limitCount(), lastBound), explanation, key);
+        return new Decision<>(
+                facts, logic, new Bound<>(limit, reason, limitCount(), lastBound), explanation, key, extras);
+    }
+
+    /** The store declines it if its timestamp would be later. {@link #whenDeclined} gives the reason for that "no". */
+    public Decision<R> notAfter(Instant deadline) {
+        return notAfter(new Constant<>(deadline));
+    }
+
+    /** For a deadline that depends on the facts, such as the time of a hold. */
+    public Decision<R> notAfter(Function<Facts, Instant> deadline) {
+        return new Decision<>(
+                facts,
+                logic,
+                lastBound,
+                explanation,
+                key,
+                values -> extras.apply(values).withNotAfter(deadline.apply(values)));
     }
 
     /**
@@ -108,7 +130,7 @@ public final class Decision<R> {
      * Without one, or if this returns null, the outcome is Failed and holds the store's answer.
      */
     public Decision<R> whenDeclined(Function<Declined, @Nullable R> reason) {
-        return new Decision<>(facts, logic, lastBound, reason, key);
+        return new Decision<>(facts, logic, lastBound, reason, key, extras);
     }
 
     /**
@@ -117,7 +139,7 @@ public final class Decision<R> {
      * gives the same events, and otherwise KeyReused.
      */
     public Decision<R> withKey(String newKey) {
-        return new Decision<>(facts, logic, lastBound, explanation, Objects.requireNonNull(newKey, "key"));
+        return new Decision<>(facts, logic, lastBound, explanation, Objects.requireNonNull(newKey, "key"), extras);
     }
 
     void addKnownTagsTo(List<String> tags) {

@@ -5,6 +5,7 @@ import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -62,6 +63,11 @@ public final class Fact<T> {
     /** How many events match. Reads none of them. */
     public static Fact<Long> count(Query query) {
         return new Fact<>(Selection.count(query), Reading::count);
+    }
+
+    /** The sum of the amounts that the matches give the query's one tag. To keep it in a range, a limit causes fewer conflicts. */
+    public static Fact<BigInteger> sum(Query query) {
+        return new Fact<>(Selection.sum(query), Reading::sum);
     }
 
     /** Every matching event, oldest first. */

@@ -92,8 +92,14 @@ final class GroupDraft implements Facts {
             shared.add(clauses[i]);
         }
         boolean isFirst = members.isEmpty();
-        members.add(
-                new Append(events, Condition.of(clauses), limits, key, isFirst && wantsMissed, isFirst && keyIsNew));
+        members.add(new Append(
+                events,
+                Condition.of(clauses),
+                limits,
+                key,
+                isFirst && wantsMissed,
+                isFirst && keyIsNew,
+                decision.extras.apply(this)));
         for (int i = 0; i < events.size(); i++)
             dataBytes += events.get(i).data().size();
     }

@@ -1,11 +1,13 @@
 package io.kestrel.client.decision;
 
+import io.kestrel.model.Amounts;
 import io.kestrel.model.Event;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Newest;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -21,6 +23,7 @@ record Reading(
         List<Event> events,
         List<StoredEvent> stored,
         long count,
+        BigInteger sum,
         @Nullable Newest newest,
         Position asOf) {
     static Reading of(Matches matches, Position head) {
@@ -28,6 +31,7 @@ record Reading(
                 bare(matches.events()),
                 matches.events(),
                 matches.count() + (matches.truncated() ? 1 : 0),
+                matches.sum(),
                 matches.newest(),
                 head);
     }
@@ -43,23 +47,39 @@ record Reading(
 
     /** What the selection would find after these further matches. */
     Reading followedBy(List<StoredEvent> later, Selection selection, Position newAsOf) {
+        List<Event> bare = bare(later);
         return new Reading(
-                extend(events, bare(later), selection),
+                extend(events, bare, selection),
                 extend(stored, later, selection),
                 count + later.size(),
+                sumWith(bare, selection),
                 later.isEmpty() ? newest : Newest.of(later.get(later.size() - 1)),
                 newAsOf);
     }
 
     /** The same for the events of a group's earlier members, which have no positions yet. */
     Reading followedByUncommitted(List<Event> later, Selection selection) {
-        return new Reading(extend(events, later, selection), List.of(), count + later.size(), null, asOf);
+        return new Reading(
+                extend(events, later, selection),
+                List.of(),
+                count + later.size(),
+                sumWith(later, selection),
+                null,
+                asOf);
+    }
+
+    private BigInteger sumWith(List<Event> later, Selection selection) {
+        if (selection.mode() != Selection.Mode.SUM) return sum;
+        String tag = Amounts.tagOf(selection.query());
+        return later.stream()
+                .map(event -> BigInteger.valueOf(event.amounts().getOrDefault(tag, 0L)))
+                .reduce(sum, BigInteger::add);
     }
 
     private static <T> List<T> extend(List<T> earlier, List<T> later, Selection selection) {
         if (later.isEmpty()) return earlier;
         return switch (selection.mode()) {
-            case COUNT -> earlier;
+            case COUNT, SUM -> earlier;
             case BACKWARDS, NEWEST -> List.of(later.get(later.size() - 1));
             case FORWARDS -> Stream.concat(earlier.stream(), later.stream()).toList();
         };

@@ -23,6 +23,8 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -125,6 +127,33 @@ class ClientGuideTest extends RealProcessTest {
 
         assertThatThrownBy(done::join).hasMessageContaining("the log ends at 0");
         assertThat(client.read(Read.of().with(Consistency.ANY)).head()).isEqualTo(Position.START);
+    }
+
+    @Test
+    void standingTicketsArePaidByCardBeforeADeadline() {
+        start(1);
+        KestrelClient client = client();
+        kestrel(new Guide("docs/modelling.md")
+                        .take("kestrel rule set cards")
+                        .replace("kestrel ", "")
+                        .split(" +"))
+                .succeeded();
+
+        client.append(Append.of(Event.of("CardLoaded", "card:9").withAmount("card:9", 10_000)));
+
+        Limit floor = Limit.atMost(5_000, Query.typeAndTags("StandingSold", "floor:gig"))
+                .summing();
+        Append order = Append.of(
+                        Event.of("StandingSold", "floor:gig", "fan:ada").withAmount("floor:gig", 3),
+                        Event.of("CardCharged", "card:9", "fan:ada").withAmount("card:9", 7_500))
+                .within(floor);
+
+        Instant heldSince = Instant.now();
+        AppendResult paid = client.append(order.notAfter(heldSince.plus(Duration.ofMinutes(5))));
+
+        committed(paid);
+        assertThat(client.append(order.withKey("again"))).isInstanceOf(AppendResult.Declined.class);
+        assertThat(client.sum(floor.taken())).isEqualTo(3);
     }
 
     @Test

@@ -8,6 +8,7 @@ import static io.kestrel.cli.process.RealProcessTest.await;
 import static io.kestrel.cli.process.RealProcessTest.committed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
@@ -15,6 +16,7 @@ import io.kestrel.cli.process.ClientProxy.Fault;
 import io.kestrel.cli.process.DrivenClient.Reply;
 import io.kestrel.cli.process.DrivenClient.Subscribed;
 import io.kestrel.gateway.access.Grant;
+import io.kestrel.model.Amounts;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
@@ -25,6 +27,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +40,38 @@ import java.util.function.Consumer;
 
 /** What every client must do. A subclass for each client says how to start its runner; see clients/README.md. */
 abstract class ClientScenarios extends HistoryScenarios {
+    @Scenario
+    void sumsAmountsKeepsDeadlinesAndSeesWhereAppendsEnd() {
+        connect();
+        String card = tag("card");
+        setRule(Rule.onTag("a-card", card, Limit.UNBOUNDED, "Loaded")
+                .less("Charged")
+                .summing());
+        Event load = Event.of("Loaded", card).withAmount(card, 100);
+        Event charge = Event.of("Charged", card).withAmount(card, 60);
+        client.sum(Query.tagged(card)).expect("sum").has("sum", 0);
+
+        client.append(load, charge, sold(seat))
+                .with("notAfterMillis", System.currentTimeMillis() + 3_600_000)
+                .expect("committed");
+        client.append(charge).expect("declined").has("reason", "rule");
+        client.append(Event.of("Charged", card)).expect("declined").has("reason", "missingAmount");
+        client.append(load)
+                .within(Limit.atMost(199, Query.typeAndTags("Loaded", card)).summing())
+                .expect("declined")
+                .has("reason", "limit");
+        client.append(load).with("notAfterMillis", 0).expect("declined").has("reason", "deadline");
+        client.append(load.withAmount(seat, 1)).expect("invalid").has("kind", "MALFORMED");
+
+        JsonNode events = client.read(Query.tagged(card)).expect("events").json();
+        assertThat(events.findValuesAsText("lastOfAppend")).containsExactly("false", "true");
+        assertThat(events.findValuesAsText(card)).containsExactly("100", "60");
+        client.append(Collections.nCopies(2000, load.withAmount(card, Amounts.MOST))
+                        .toArray(Event[]::new))
+                .expect("committed");
+        client.sum(Query.typeAndTags("Loaded", card)).expect("sum").has("sum", "18014398509481982100");
+    }
+
     @Scenario
     void appendsWithConditionsLimitsAndKeys() {
         connect();

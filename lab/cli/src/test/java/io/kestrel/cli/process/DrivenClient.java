@@ -43,7 +43,9 @@ final class DrivenClient implements AutoCloseable {
                         "tags",
                         event.tags(),
                         "data",
-                        event.data().asText()))
+                        event.data().asText(),
+                        "amounts",
+                        event.amounts()))
                 .toList();
         return call("append").with("events", json).with("condition", List.of()).with("limits", List.of());
     }
@@ -54,6 +56,10 @@ final class DrivenClient implements AutoCloseable {
 
     Command read(Query query) {
         return call("read").with("query", json(query)).with("after", 0).with("consistency", "fresh");
+    }
+
+    Command sum(Query query) {
+        return call("sum").with("query", json(query));
     }
 
     Command buy(String seat, String fan) {
@@ -130,7 +136,10 @@ final class DrivenClient implements AutoCloseable {
         }
 
         Command within(Limit limit) {
-            ObjectNode added = json.withArray("limits").addObject().put("atMost", limit.atMost());
+            ObjectNode added = json.withArray("limits")
+                    .addObject()
+                    .put("atMost", limit.atMost())
+                    .put("sum", limit.sum());
             added.set("taken", Runner.JSON.valueToTree(json(limit.taken())));
             if (!limit.returned().items().isEmpty())
                 added.set("returned", Runner.JSON.valueToTree(json(limit.returned())));

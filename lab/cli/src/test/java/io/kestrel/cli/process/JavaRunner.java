@@ -27,6 +27,7 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +65,11 @@ final class JavaRunner implements Runner {
                         timed(command).abandon(command.get("key").asText()),
                         command.get("key").asText());
             case "read" -> read(command);
+            case "sum" ->
+                answer("sum")
+                        .put(
+                                "sum",
+                                timed(command).sum(query(command.get("query"))).toString());
             case "buy" -> decide(command, buy(command));
             case "number" -> decide(command, number(command));
             case "subscribe" -> subscribe(command, replies);
@@ -95,6 +101,9 @@ final class JavaRunner implements Runner {
         for (Clause clause : clauses) append = append.onlyIf(clause);
         for (Limit limit : limits) append = append.within(limit);
         requireSame(append, atOnce);
+        if (command.has("notAfterMillis"))
+            append = append.notAfter(
+                    Instant.ofEpochMilli(command.get("notAfterMillis").asLong()));
         if (command.has("key")) append = append.withKey(command.get("key").asText());
         return json(timed(command).append(append), append.key());
     }
@@ -204,6 +213,8 @@ final class JavaRunner implements Runner {
                 .put("position", stored.position().value())
                 .put("type", stored.event().type())
                 .put("data", stored.event().data().asText())
+                .put("lastOfAppend", stored.lastOfAppend())
+                .<ObjectNode>set("amounts", JSON.valueToTree(stored.event().amounts()))
                 .set("tags", JSON.valueToTree(stored.event().tags()));
     }
 
@@ -213,9 +224,13 @@ final class JavaRunner implements Runner {
 
     private static Event event(JsonNode json) {
         return Event.of(
-                json.get("type").asText(),
-                each(json.get("tags"), JsonNode::asText),
-                Data.of(json.get("data").asText()));
+                        json.get("type").asText(),
+                        each(json.get("tags"), JsonNode::asText),
+                        Data.of(json.get("data").asText()))
+                .withAmounts(json.path("amounts")
+                        .propertyStream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, entry -> entry.getValue().asLong())));
     }
 
     private static Map<String, String> metadata(JsonNode command) {
@@ -244,6 +259,7 @@ final class JavaRunner implements Runner {
 
     private static Limit limit(JsonNode json) {
         Limit limit = Limit.atMost(json.get("atMost").asLong(), query(json.get("taken")));
+        if (json.get("sum").asBoolean()) limit = limit.summing();
         if (!json.has("returned")) return limit;
         Query returned = query(json.get("returned"));
         Limit atOnce = limit.less(returned);

@@ -213,7 +213,7 @@ class RulesTest extends RealProcessTest {
     }
 
     /** Single quotes in {@code body} stand for double ones. It repeats only on "not now", which a busy machine may cause. */
-    private static JsonNode expect(int status, LocalNode node, String route, String body, String... headers) {
+    static JsonNode expect(int status, LocalNode node, String route, String body, String... headers) {
         String[] words = route.split(" ");
         var last = new AtomicReference<Answer>();
         await("an answer to " + route, () -> {
@@ -232,7 +232,7 @@ class RulesTest extends RealProcessTest {
         return answer.json();
     }
 
-    private static void assertHas(JsonNode actual, String fields) {
+    static void assertHas(JsonNode actual, String fields) {
         assertThat(actual.properties())
                 .containsAll(new Answer(0, fields.replace('\'', '"')).json().properties());
     }

@@ -13,6 +13,7 @@ import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.io.IOException;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Parameters;
           kestrel append SeatSold --tag seat:A1 --tag fan:ada --data '{"price":80}'
           kestrel append SeatSold --tag seat:A2 --unless tag=seat:A2
           kestrel append CodeUsed --tag code:X --limit tag=code:X --at-most 10000
+              kestrel append CardCharged --tag card:9 --amount card:9=2500
 
         Exit codes:
           0 committed, 2 invalid, 3 conflict, 4 refused, 5 outcome unknown, 6 declined""")
@@ -57,6 +59,19 @@ public final class AppendCommand implements Callable<Integer> {
 
     @Option(names = "--meta", paramLabel = "NAME=VALUE", description = "Metadata; repeat it for more.")
     Map<String, String> metadata = new LinkedHashMap<>();
+
+    @Option(
+            names = "--amount",
+            paramLabel = "TAG=N",
+            description = "An amount for one of the tags; repeat it for more.")
+    List<String> amounts = new ArrayList<>();
+
+    @Option(
+            names = "--not-after",
+            paramLabel = "TIME",
+            description = "Decline it if its timestamp would be later than this, such as 2027-01-04T18:00:00Z.")
+    @Nullable
+    OffsetDateTime notAfter;
 
     @Option(
             names = "--unless",
@@ -109,10 +124,14 @@ public final class AppendCommand implements Callable<Integer> {
         @Nullable
         Query returned;
 
+        @Option(names = "--sum", description = "That limit sums the events' amounts, and does not count them.")
+        boolean sum;
+
         Limit toLimit() {
             if (returned != null && returned.items().isEmpty())
                 throw CommandFailure.invalid("--returned cannot be '*'. Name the types that give a unit back.");
             Limit limit = Limit.atMost(atMost, taken);
+            if (sum) limit = limit.summing();
             return returned == null ? limit : limit.less(returned);
         }
     }
@@ -120,14 +139,30 @@ public final class AppendCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Event event = Event.of(type, tags, data.equals("-") ? Data.wrap(System.in.readAllBytes()) : Data.of(data))
-                .withMetadata(metadata);
+                .withMetadata(metadata)
+                .withAmounts(amounts());
         Append append = Append.of(event)
                 .onlyIf(condition())
                 .within(limits.stream().map(LimitOptions::toLimit).toList())
                 .withKey(key);
+        if (notAfter != null) append = append.notAfter(notAfter.toInstant());
         try (KestrelClient client = connection.open()) {
             return AnswerReport.of(client.append(append), key).print(output, key);
         }
+    }
+
+    /** A tag may have an equals sign of its own. */
+    private Map<String, Long> amounts() {
+        Map<String, Long> byTag = new LinkedHashMap<>();
+        for (String amount : amounts) {
+            int split = amount.lastIndexOf('=');
+            String digits = amount.substring(split + 1);
+            if (split < 1 || !digits.matches("[0-9]{1,18}"))
+                throw CommandFailure.invalid("--amount takes a tag and a whole number, as in card:9=2500.");
+            if (byTag.put(amount.substring(0, split), Long.valueOf(digits)) != null)
+                throw CommandFailure.invalid("--amount is given twice for " + amount.substring(0, split) + ".");
+        }
+        return byTag;
     }
 
     private Condition condition() {

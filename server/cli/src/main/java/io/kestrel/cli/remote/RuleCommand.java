@@ -15,6 +15,7 @@ import io.kestrel.model.RuleViolations;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Parameters;
         synopsisSubcommandLabel = "COMMAND",
         description = {
             "List, set, remove and check the limits that the store applies to every append.",
-            "A rule keeps the balance of each tag that it covers between 0 and --at-most: the tag's events of a --taken type, less those of a --returned type, over all history."
+            "A rule keeps the balance of each tag that it covers between 0 and --at-most: the tag's events of a --taken type, less those of a --returned type, over all history. With --sum it is the sum of their amounts."
         },
         footer = """
 
@@ -33,6 +34,8 @@ import picocli.CommandLine.Parameters;
           kestrel rule set six-a-fan --tag-prefix fan: --at-most 6 \\
             --taken SeatHeld,SeatSold --returned SeatReleased,SeatRefunded
           kestrel rule set early --tag code:EARLY --taken SeatSold --at-most 10000
+              kestrel rule set cards --tag-prefix card: --sum \\
+                  --taken CardLoaded --returned CardCharged
           kestrel rule check six-a-fan
           kestrel rule remove early""")
 public final class RuleCommand {
@@ -45,7 +48,7 @@ public final class RuleCommand {
                 table.add(
                         rule.name(),
                         rule.tag() + (rule.isPrefix() ? "*" : ""),
-                        rule.atMost(),
+                        (rule.hasUpperBound() ? rule.atMost() : "any") + (rule.sum() ? " (sum)" : ""),
                         String.join(",", rule.taken()),
                         String.join(",", rule.returned()));
             }
@@ -97,10 +100,10 @@ public final class RuleCommand {
     @Command(
             sortOptions = false,
             description = {
-                "List the tags whose balance is above a rule's limit, or below zero.",
+                "List the tags whose balance is above a rule's limit, or below zero. For a rule that sums, also list the events that lack an amount.",
                 "It checks the named rule, or else all. To try a rule before you set it, give the options of 'set'."
             },
-            footer = "%nExit codes:%n  0 no balance is out of range, 1 some are, 2 invalid, 4 unavailable")
+            footer = "%nExit codes:%n  0 nothing was found, 1 something was, 2 invalid, 4 unavailable")
     int check(
             @Parameters(arity = "0..1", paramLabel = "NAME") @Nullable String name,
             @Mixin RuleOptions options,
@@ -117,45 +120,64 @@ public final class RuleCommand {
                 throw CommandFailure.invalid("There is no rule named " + name + ". See 'kestrel rule list'.");
             var checked = new AtomicLong();
             var broken = new AtomicLong();
+            var missing = new AtomicLong();
             Progress.during(
-                    () -> rules.forEach(rule -> checkEveryPage(admin, rule, checked, broken, output)),
+                    () -> rules.forEach(rule -> checkEveryPage(admin, rule, checked, broken, missing, output)),
                     output,
                     () -> "checked %,d tags".formatted(checked.get()));
             output.note("Rules: %,d. Tags checked: %,d. Out of range: %,d."
                     .formatted(rules.size(), checked.get(), broken.get()));
-            return broken.get() == 0 ? ExitCode.OK : ExitCode.FAILED;
+            if (missing.get() > 0)
+                output.note("Events without an amount, which count as zero: %,d.".formatted(missing.get()));
+            return broken.get() + missing.get() == 0 ? ExitCode.OK : ExitCode.FAILED;
         }
     }
 
-    private static void checkEveryPage(Admin admin, Rule rule, AtomicLong checked, AtomicLong broken, Output output) {
+    private static void checkEveryPage(
+            Admin admin, Rule rule, AtomicLong checked, AtomicLong broken, AtomicLong missing, Output output) {
         String after = "";
         do {
             RuleViolations page = admin.checkRule(rule, after);
             for (RuleViolations.Violation found : page.violations()) {
                 output.result(
-                        () -> "%s: %s has %d, which is %s"
-                                .formatted(
-                                        rule.name(),
-                                        EventFormat.printable(found.tag()),
-                                        found.balance(),
-                                        found.balance() < 0 ? "below 0" : "above " + rule.atMost()),
-                        () -> json().put("rule", rule.name())
-                                .put("tag", found.tag())
-                                .put("balance", found.balance())
-                                .put("atMost", rule.atMost())
-                                .put("head", page.head().value()));
+                        () -> describe(rule, found),
+                        () -> toJson(rule, found).put("head", page.head().value()));
+                if (!rule.isInRange(found.balance())) broken.incrementAndGet();
+                missing.addAndGet(found.missingAmounts());
             }
             checked.addAndGet(page.checked());
-            broken.addAndGet(page.violations().size());
             after = page.resumeAfter();
         } while (!after.isEmpty() && !output.isClosed());
+    }
+
+    private static String describe(Rule rule, RuleViolations.Violation found) {
+        String text = "%s: %s has %d".formatted(rule.name(), EventFormat.printable(found.tag()), found.balance());
+        if (!rule.isInRange(found.balance()))
+            text += ", which is " + (found.balance() < 0 ? "below 0" : "above " + rule.atMost());
+        if (found.missingAmounts() == 0) return text;
+        long unnamed = found.missingAmounts() - found.missingAt().size();
+        return text + "; no amount at position "
+                + found.missingAt().stream().map(Position::toString).collect(Collectors.joining(", "))
+                + (unnamed > 0 ? " and %,d more".formatted(unnamed) : "");
+    }
+
+    private static ObjectNode toJson(Rule rule, RuleViolations.Violation found) {
+        ObjectNode json =
+                json().put("rule", rule.name()).put("tag", found.tag()).put("balance", found.balance());
+        if (rule.hasUpperBound()) json.put("atMost", rule.atMost());
+        if (found.missingAmounts() > 0)
+            found.missingAt().stream()
+                    .map(Position::value)
+                    .forEach(json.put("missingAmounts", found.missingAmounts()).putArray("missingAt")::add);
+        return json;
     }
 
     private static ObjectNode toJson(Rule rule) {
         ObjectNode json = json().put("name", rule.name()).put(rule.isPrefix() ? "tagPrefix" : "tag", rule.tag());
         rule.taken().forEach(json.putArray("taken")::add);
         rule.returned().forEach(json.putArray("returned")::add);
-        return json.put("atMost", rule.atMost());
+        if (rule.hasUpperBound()) json.put("atMost", rule.atMost());
+        return rule.sum() ? json.put("sum", true) : json;
     }
 
     private static ObjectNode json() {

@@ -1,6 +1,7 @@
 package io.kestrel.cli.remote;
 
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +31,13 @@ final class RuleOptions {
     @Nullable
     Long atMost;
 
+    @Option(
+            names = "--sum",
+            description = "Sum the events' amounts in place of counting them. --at-most may then be left out.")
+    boolean sum;
+
     boolean isGiven() {
-        return tag != null || tagPrefix != null || !taken.isEmpty() || !returned.isEmpty() || atMost != null;
+        return tag != null || tagPrefix != null || !taken.isEmpty() || !returned.isEmpty() || atMost != null || sum;
     }
 
     Rule toRule(String name) {
@@ -40,7 +46,8 @@ final class RuleOptions {
             throw CommandFailure.invalid("A rule needs either --tag or --tag-prefix.");
         if (taken.isEmpty())
             throw CommandFailure.invalid("A rule needs --taken, with the event types that take a unit.");
+        if (atMost == null && sum) atMost = Limit.UNBOUNDED;
         if (atMost == null || atMost < 0) throw CommandFailure.invalid("A rule needs --at-most, of 0 or more.");
-        return new Rule(name, covered, tag == null, taken, returned, atMost);
+        return new Rule(name, covered, tag == null, taken, returned, atMost, sum);
     }
 }

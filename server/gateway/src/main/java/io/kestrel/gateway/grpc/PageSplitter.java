@@ -42,6 +42,7 @@ public final class PageSplitter {
         for (String tag : event.tags()) chars += tag.length() + 1;
         for (var entry : event.metadata().entrySet())
             chars += entry.getKey().length() + entry.getValue().length() + 4;
+        for (String tag : event.amounts().keySet()) chars += tag.length() + Long.BYTES;
         return FRAMING_BYTES + event.data().size() + MOST_BYTES_A_CHAR * chars;
     }
 }

@@ -122,6 +122,7 @@ final class PlainRequest {
             case Wire.Selection.Mode.BACKWARDS_VALUE -> Selection.Mode.BACKWARDS;
             case Wire.Selection.Mode.COUNT_VALUE -> Selection.Mode.COUNT;
             case Wire.Selection.Mode.NEWEST_VALUE -> Selection.Mode.NEWEST;
+            case Wire.Selection.Mode.SUM_VALUE -> Selection.Mode.SUM;
             default -> throw new Unusual();
         };
     }

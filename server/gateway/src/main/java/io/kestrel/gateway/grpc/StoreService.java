@@ -87,8 +87,9 @@ final class StoreService {
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
         Selection selection = FromWire.selection(request.getSelection());
         Limits.validate(selection.query());
-        if (selection.mode() == Selection.Mode.NEWEST)
-            throw InvalidRequestException.malformed("mode", "is NEWEST, which has no events to scan; use Read");
+        if (selection.mode() == Selection.Mode.NEWEST || selection.mode() == Selection.Mode.SUM)
+            throw InvalidRequestException.malformed(
+                    "mode", "is " + selection.mode() + ", which has no events to scan; use Read");
         Snapshot snapshot = call.snapshot(FromWire.consistency(request.hasAtLeast(), request.getAtLeast()));
         String history = ToWire.uuid(call.history());
         if (selection.mode() == Selection.Mode.COUNT) {

@@ -18,8 +18,10 @@ final class EventStream {
     private final Response response;
     private final String idPrefix;
     private final boolean progressAsEvents;
+    private final boolean wholeAppends;
 
-    private EventStream(Response response, UUID history, boolean progressAsEvents) {
+    private EventStream(Response response, UUID history, boolean progressAsEvents, boolean wholeAppends) {
+        this.wholeAppends = wholeAppends;
         this.response = response;
         this.idPrefix = "id: " + ResumePoint.idPrefix(history);
         this.progressAsEvents = progressAsEvents;
@@ -34,8 +36,13 @@ final class EventStream {
             case "events" -> true;
             default -> throw InvalidRequestException.malformed("progress", "must be comments or events");
         };
+        boolean wholeAppends = switch (Objects.requireNonNullElse(request.parameter("wholeAppends"), "false")) {
+            case "false" -> false;
+            case "true" -> true;
+            default -> throw InvalidRequestException.malformed("wholeAppends", "must be true or false");
+        };
         UUID history = point.requireValidAt(call);
-        var stream = new EventStream(response, history, progressAsEvents);
+        var stream = new EventStream(response, history, progressAsEvents, wholeAppends);
         Runnable onOpen = () -> {
             ResumePoint.requireStill(history, call);
             stream.open(point.after());
@@ -56,7 +63,9 @@ final class EventStream {
     private void write(Delivery delivery, JsonOut out) {
         List<StoredEvent> events = delivery.events();
         for (StoredEvent event : events)
-            out.raw(idPrefix + event.position() + "\ndata: ").event(event).raw("\n\n");
+            out.raw(idPrefix + event.position() + "\ndata: ")
+                    .event(event, wholeAppends)
+                    .raw("\n\n");
         Position through = delivery.through();
         if (events.isEmpty() || through.isAfter(events.getLast().position())) {
             out.raw(

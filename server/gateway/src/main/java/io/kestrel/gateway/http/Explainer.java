@@ -2,7 +2,9 @@ package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.http.Explanation.BalanceCheck;
+import io.kestrel.gateway.http.Explanation.Change;
 import io.kestrel.gateway.http.Explanation.ClauseCheck;
+import io.kestrel.gateway.http.Explanation.DeadlineCheck;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Invalid;
@@ -13,6 +15,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -20,6 +23,8 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleSet;
 import io.kestrel.model.Selection;
+import java.math.BigInteger;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -56,7 +61,10 @@ final class Explainer {
         List<BalanceCheck> balances = new ArrayList<>(explainer.limits());
         balances.addAll(explainer.rules());
         boolean keyReused = key.committed() instanceof Committed earlier && !explainer.hasSameEventsAs(earlier);
-        return new Explanation(key, keyReused, explainer.clauses(), balances);
+        DeadlineCheck deadline = append.extras().notAfter() instanceof Instant notAfter
+                ? new DeadlineCheck(notAfter, Instant.now())
+                : null;
+        return new Explanation(key, keyReused, explainer.clauses(), deadline, balances);
     }
 
     private void requireClausesWithinLog() {
@@ -96,10 +104,15 @@ final class Explainer {
         List<BalanceCheck> checks = new ArrayList<>();
         for (int number = 0; number < append.limits().size(); number++) {
             Limit limit = append.limits().get(number);
-            long balance = count(limit.taken(), Position.START);
-            if (!limit.returned().items().isEmpty()) balance -= count(limit.returned(), Position.START);
-            checks.add(new BalanceCheck(
-                    null, number, limit.tag(), balance, limit.change(append.events()), limit.atMost()));
+            BigInteger balance = total(limit.taken(), limit.sum());
+            if (!limit.returned().items().isEmpty()) balance = balance.subtract(total(limit.returned(), limit.sum()));
+            String tag = limit.tag();
+            Change change = Change.NONE;
+            for (Event event : append.events()) {
+                int sign = limit.change(List.of(event));
+                if (sign != 0) change = change.plus(Change.of(event, sign, limit.sum(), tag));
+            }
+            checks.add(new BalanceCheck(null, number, tag, balance, change, limit.atMost()));
         }
         return checks;
     }
@@ -108,22 +121,23 @@ final class Explainer {
         List<BalanceCheck> checks = new ArrayList<>();
         changesUnder(coveringRules()).forEach((each, change) -> {
             Rule rule = each.rule();
-            long balance = count(rule.taken(), each.tag()) - count(rule.returned(), each.tag());
+            BigInteger balance = total(rule.taken(), each).subtract(total(rule.returned(), each));
             checks.add(new BalanceCheck(rule, -1, each.tag(), balance, change, rule.atMost()));
         });
         return checks;
     }
 
     /** In the sequencer's order, so the first that fails is the one that a Declined would name. */
-    private Map<RuleOnTag, Integer> changesUnder(RuleSet rules) {
-        Map<RuleOnTag, Integer> changes = new LinkedHashMap<>();
+    private Map<RuleOnTag, Change> changesUnder(RuleSet rules) {
+        Map<RuleOnTag, Change> changes = new LinkedHashMap<>();
         int coverings = 0;
         for (Event event : append.events()) {
             for (String tag : event.tags()) {
                 for (Rule rule : rules.covering(tag)) {
                     if (++coverings > MOST_COVERINGS) throw tooManyCoverings();
-                    int change = rule.change(event.type());
-                    if (change != 0) changes.merge(new RuleOnTag(rule, tag), change, Integer::sum);
+                    int sign = rule.change(event.type());
+                    if (sign != 0)
+                        changes.merge(new RuleOnTag(rule, tag), Change.of(event, sign, rule.sum(), tag), Change::plus);
                 }
             }
         }
@@ -147,16 +161,26 @@ final class Explainer {
                         .formatted(MOST_COVERINGS));
     }
 
-    private long count(List<String> types, String tag) {
-        return types.isEmpty() ? 0 : count(new Query(List.of(new Query.Item(types, List.of(tag)))), Position.START);
+    private BigInteger total(List<String> types, RuleOnTag each) {
+        return types.isEmpty()
+                ? BigInteger.ZERO
+                : total(
+                        Query.of(new Query.Item(types, List.of(each.tag()))),
+                        each.rule().sum());
+    }
+
+    private BigInteger total(Query query, boolean sums) {
+        return sums ? throughHead(Selection.sum(query)).sum() : BigInteger.valueOf(count(query, Position.START));
     }
 
     private long count(Query query, Position after) {
-        if (!head.isAfter(after)) return 0;
-        Selection counted = Selection.count(query).after(after).before(Position.of(head.value() + 1));
-        return call.read(new Read(List.of(counted), Consistency.atLeast(head)))
-                .matches()
-                .getFirst()
-                .count();
+        return head.isAfter(after)
+                ? throughHead(Selection.count(query).after(after)).count()
+                : 0;
+    }
+
+    private Matches throughHead(Selection selection) {
+        return call.read(new Read(List.of(selection.before(Position.of(head.value() + 1))), Consistency.atLeast(head)))
+                .first();
     }
 }

@@ -2,9 +2,12 @@ package io.kestrel.gateway.http;
 
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
+import io.kestrel.model.Event;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Rule;
+import java.math.BigInteger;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,17 +17,49 @@ import org.jspecify.annotations.Nullable;
  * @param keyReused whether the key has committed other events than these
  * @param balances in the order in which the store judges them
  */
-record Explanation(KeyLookup key, boolean keyReused, List<ClauseCheck> clauses, List<BalanceCheck> balances) {
+record Explanation(
+        KeyLookup key,
+        boolean keyReused,
+        List<ClauseCheck> clauses,
+        @Nullable DeadlineCheck deadline,
+        List<BalanceCheck> balances) {
     record ClauseCheck(Clause clause, long matches) {
         boolean holds() {
             return matches <= clause.tolerate();
         }
     }
 
-    /** @param rule null for a limit, which is known by its number */
-    record BalanceCheck(@Nullable Rule rule, int limit, String tag, long balance, int change, long atMost) {
+    /** @param now by this node's clock */
+    record DeadlineCheck(Instant notAfter, Instant now) {
         boolean holds() {
-            return Limit.allows(balance, change, atMost);
+            return now.toEpochMilli() <= notAfter.toEpochMilli();
+        }
+    }
+
+    /** What an append's events add to a balance. */
+    record Change(BigInteger units, boolean lacksAnAmount) {
+        static final Change NONE = new Change(BigInteger.ZERO, false);
+
+        /** @param sign 1 if the event takes, and -1 if it returns */
+        static Change of(Event event, int sign, boolean sums, String tag) {
+            long units = sums ? event.amounts().getOrDefault(tag, 0L) : 1;
+            return new Change(
+                    BigInteger.valueOf(sign * units), sums && !event.amounts().containsKey(tag));
+        }
+
+        Change plus(Change other) {
+            return new Change(units.add(other.units), lacksAnAmount || other.lacksAnAmount);
+        }
+    }
+
+    /** @param rule null for a limit, which is known by its number */
+    record BalanceCheck(@Nullable Rule rule, int limit, String tag, BigInteger balance, Change change, long atMost) {
+        boolean holds() {
+            if (change.lacksAnAmount) return false;
+            BigInteger after = balance.add(change.units);
+            if (change.units.signum() > 0)
+                return atMost == Limit.UNBOUNDED || after.compareTo(BigInteger.valueOf(atMost)) <= 0;
+            return change.units.signum() == 0 || after.signum() >= 0;
         }
     }
 
@@ -32,6 +67,7 @@ record Explanation(KeyLookup key, boolean keyReused, List<ClauseCheck> clauses, 
         if (key.committed() != null) return keyReused ? "key_reused" : "duplicate";
         if (key.declined() != null) return "declined";
         if (!clauses.stream().allMatch(ClauseCheck::holds)) return "conflict";
+        if (deadline != null && !deadline.holds()) return "declined";
         return balances.stream().allMatch(BalanceCheck::holds) ? "committed" : "declined";
     }
 
@@ -41,6 +77,7 @@ record Explanation(KeyLookup key, boolean keyReused, List<ClauseCheck> clauses, 
             out.field("wouldBe", answer());
             out.name("key").object(() -> writeKey(key, out));
             out.name("clauses").array(() -> clauses.forEach(check -> write(check, out)));
+            if (deadline != null) out.name("deadline").object(() -> write(deadline, out));
             out.name("balances").array(() -> balances.forEach(check -> write(check, out)));
             out.field("head", key.head());
         });
@@ -62,6 +99,10 @@ record Explanation(KeyLookup key, boolean keyReused, List<ClauseCheck> clauses, 
                 .field("tolerate", check.clause().tolerate()));
     }
 
+    private static void write(DeadlineCheck check, JsonOut out) {
+        out.field("holds", check.holds()).field("notAfter", check.notAfter()).field("now", check.now());
+    }
+
     private static void write(BalanceCheck check, JsonOut out) {
         out.object(() -> {
             out.field("holds", check.holds());
@@ -69,8 +110,9 @@ record Explanation(KeyLookup key, boolean keyReused, List<ClauseCheck> clauses, 
             else out.field("limit", check.limit());
             out.field("tag", check.tag())
                     .field("balance", check.balance())
-                    .field("change", check.change())
-                    .field("atMost", check.atMost());
+                    .field("change", check.change().units());
+            if (check.atMost() != Limit.UNBOUNDED) out.field("atMost", check.atMost());
+            if (check.change().lacksAnAmount()) out.field("missingAmount", true);
         });
     }
 }

@@ -19,6 +19,7 @@ import io.kestrel.protocol.FromWire;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -28,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class FromJson {
     /**
      * @param several whether the body listed its selections under {@code queries}, which changes the answer's shape
+     * @param wholeAppends whether each event is to say if it is the last of its append to match
      */
-    record ReadRequest(List<Selection> selections, boolean several, Reach reach) {}
+    record ReadRequest(List<Selection> selections, boolean several, boolean wholeAppends, Reach reach) {}
 
     private FromJson() {}
 
@@ -70,14 +72,16 @@ final class FromJson {
                 "backwards",
                 "newest",
                 "queries",
+                "wholeAppends",
                 "consistency",
                 "atLeast");
     }
 
-    static ReadRequest count(JsonIn in) {
-        var counted = new SelectionFields();
-        counted.count = true;
-        return read(in, counted, "query", "after", "before", "consistency", "atLeast");
+    /** @param figure a count or a sum */
+    static ReadRequest figure(JsonIn in, Selection.Mode figure) {
+        var fields = new SelectionFields();
+        fields.figure = figure;
+        return read(in, fields, "query", "after", "before", "consistency", "atLeast");
     }
 
     static Query query(JsonIn in) {
@@ -92,8 +96,10 @@ final class FromJson {
         Data data = null;
         UUID id = null;
         Map<String, String> metadata = Map.of();
-        for (String field : in.fields("type", "tags", "data", "dataBase64", "id", "metadata")) {
+        Map<String, Long> amounts = Map.of();
+        for (String field : in.fields("type", "tags", "data", "dataBase64", "id", "metadata", "amounts")) {
             switch (field) {
+                case "amounts" -> amounts = in.numberMap(Limits.TAGS_PER_EVENT);
                 case "type" -> type = in.string();
                 case "tags" -> tags = in.list(Limits.TAGS_PER_EVENT, JsonIn::string);
                 case "id" -> id = uuid(in);
@@ -104,7 +110,7 @@ final class FromJson {
                 }
             }
         }
-        return new Event(type, tags, data == null ? Data.EMPTY : data, id, metadata);
+        return new Event(type, tags, data == null ? Data.EMPTY : data, id, metadata, amounts);
     }
 
     private static Append readAppend(JsonIn in, @Nullable String headerKey, boolean lone) {
@@ -114,12 +120,14 @@ final class FromJson {
         String key = headerKey;
         boolean wantsMissed = false;
         AppendExtras extras = AppendExtras.NONE;
-        for (String field : in.fields("events", "condition", "limits", "key", "wantsMissed", "ack", "followUp")) {
+        for (String field :
+                in.fields("events", "condition", "limits", "notAfter", "key", "wantsMissed", "ack", "followUp")) {
             switch (field) {
                 case "events" -> events = in.list(Limits.EVENTS_PER_APPEND, FromJson::event);
                 case "condition" -> condition = condition(in);
                 case "limits" -> limits = in.list(Limits.QUERY_ITEMS, FromJson::limit);
                 case "key" -> key = key(in, headerKey);
+                case "notAfter" -> extras = extras.withNotAfter(in.instant());
                 case "followUp" -> extras = extras.withFollowUp(followUp(in));
                 case "ack" -> extras = extras.withAck(ConsumerJson.receipt(in));
                 default -> wantsMissed = in.flag();
@@ -147,15 +155,17 @@ final class FromJson {
         Query taken = new Query(List.of());
         Query returned = taken;
         Long atMost = null;
-        for (String field : in.fields("taken", "returned", "atMost")) {
+        boolean sum = false;
+        for (String field : in.fields("taken", "returned", "atMost", "sum")) {
             switch (field) {
+                case "sum" -> sum = in.flag();
                 case "taken" -> taken = query(in);
                 case "returned" -> returned = query(in);
                 default -> atMost = in.wholeNumber();
             }
         }
         if (atMost == null) throw in.malformed("has no atMost; say how high the balance may go");
-        return new Limit(taken, returned, atMost);
+        return new Limit(taken, returned, atMost, sum);
     }
 
     private static String key(JsonIn in, @Nullable String headerKey) {
@@ -168,12 +178,14 @@ final class FromJson {
     private static ReadRequest read(JsonIn in, SelectionFields single, String... known) {
         List<Selection> several = null;
         Boolean fresh = null;
+        boolean wholeAppends = false;
         Position atLeast = null;
         for (String field : in.fields(known)) {
             switch (field) {
                 case "queries" -> several = in.list(Limits.QUERY_ITEMS, FromJson::selection);
                 case "consistency" -> fresh = Reach.isFresh(in.string());
                 case "atLeast" -> atLeast = in.position();
+                case "wholeAppends" -> wholeAppends = in.flag();
                 default -> single.read(field, in);
             }
             if (several != null && single.given) {
@@ -182,12 +194,15 @@ final class FromJson {
             }
         }
         return new ReadRequest(
-                several == null ? List.of(single.selection()) : several, several != null, Reach.of(fresh, atLeast));
+                several == null ? List.of(single.selection()) : several,
+                several != null,
+                wholeAppends,
+                Reach.of(fresh, atLeast));
     }
 
     private static Selection selection(JsonIn in) {
         var fields = new SelectionFields();
-        for (String field : in.fields("query", "after", "before", "limit", "backwards", "count", "newest"))
+        for (String field : in.fields("query", "after", "before", "limit", "backwards", "count", "sum", "newest"))
             fields.read(field, in);
         return fields.selection();
     }
@@ -241,8 +256,10 @@ final class FromJson {
 
     private static final class SelectionFields {
         private Selection selection = Selection.events(Query.ALL);
-        private boolean count;
-        private boolean newest;
+
+        /** What is asked for in place of events. */
+        private Selection.@Nullable Mode figure;
+
         private boolean given;
 
         void read(String field, JsonIn in) {
@@ -254,20 +271,22 @@ final class FromJson {
                 case "before" -> selection = s.before(in.position());
                 case "limit" -> selection = s.limit(in.wholeNumber());
                 case "backwards" -> selection = in.flag() ? s.backwards() : s;
-                case "newest" -> newest = in.flag();
-                default -> count = in.flag();
+                default -> {
+                    if (in.flag()) askFor(field, in);
+                }
             }
-            if (count && newest) throw in.malformed("asks for both count and newest; give each a query of its own");
+        }
+
+        private void askFor(String field, JsonIn in) {
+            if (figure != null)
+                throw in.malformed("asks for both %s and %s; give each a query of its own"
+                        .formatted(figure.name().toLowerCase(Locale.ROOT), field));
+            figure = Selection.Mode.valueOf(field.toUpperCase(Locale.ROOT));
         }
 
         Selection selection() {
-            if (!count && !newest) return selection;
-            return new Selection(
-                    selection.query(),
-                    selection.after(),
-                    selection.before(),
-                    count ? Selection.Mode.COUNT : Selection.Mode.NEWEST,
-                    Selection.NO_LIMIT);
+            if (figure == null) return selection;
+            return new Selection(selection.query(), selection.after(), selection.before(), figure, Selection.NO_LIMIT);
         }
     }
 }

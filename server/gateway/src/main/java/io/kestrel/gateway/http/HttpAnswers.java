@@ -144,7 +144,7 @@ final class HttpAnswers {
             case MissingAmount(String rule, String tag) ->
                 out.field("rule", rule).field("tag", tag).field("missingAmount", true);
             case PastDeadline(Instant notAfter, Instant timestamp) ->
-                out.field("notAfter", notAfter.toString()).field("timestamp", timestamp.toString());
+                out.field("notAfter", notAfter).field("timestamp", timestamp);
             case AppendResult.StaleReceipt(String consumer) ->
                 out.field("consumer", consumer).field("staleReceipt", true);
             case Abandoned() -> out.field("abandoned", true);

@@ -19,6 +19,9 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -111,12 +114,20 @@ final class JsonIn {
     }
 
     Map<String, String> stringMap(int most) {
-        expect(JsonToken.START_OBJECT, "an object of strings");
-        Map<String, String> map = new HashMap<>();
+        return map(most, "an object of strings", JsonIn::string);
+    }
+
+    Map<String, Long> numberMap(int most) {
+        return map(most, "an object of whole numbers", JsonIn::wholeNumber);
+    }
+
+    private <T> Map<String, T> map(int most, String wanted, Function<JsonIn, T> value) {
+        expect(JsonToken.START_OBJECT, wanted);
+        Map<String, T> map = new HashMap<>();
         while (advance() != JsonToken.END_OBJECT) {
             if (map.size() == most) throw tooLarge("is one too many; there may be " + most);
             advance();
-            map.put(fieldName(), string());
+            map.put(fieldName(), value.apply(this));
         }
         return map;
     }
@@ -169,6 +180,14 @@ final class JsonIn {
             return parser.getLongValue();
         } catch (IOException e) {
             throw unreadable(e);
+        }
+    }
+
+    Instant instant() {
+        try {
+            return OffsetDateTime.parse(string()).toInstant();
+        } catch (DateTimeParseException _) {
+            throw malformed("must be a date and time with its offset, such as 2027-01-04T18:00:00Z");
         }
     }
 

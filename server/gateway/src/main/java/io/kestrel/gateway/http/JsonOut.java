@@ -11,6 +11,8 @@ import io.kestrel.model.StoredEvent;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Base64;
@@ -79,13 +81,20 @@ final class JsonOut {
         else field("dataBase64", Base64.getEncoder().encodeToString(data));
         if (event.id() != null) field("id", event.id());
         if (!event.metadata().isEmpty()) field("metadata", new TreeMap<>(event.metadata()));
+        if (!event.amounts().isEmpty()) field("amounts", new TreeMap<>(event.amounts()));
         return this;
     }
 
     JsonOut event(StoredEvent stored) {
-        return object(() -> field("position", stored.position())
-                .eventFields(stored.event())
-                .field("timestamp", TIMESTAMP.format(stored.timestamp())));
+        return event(stored, false);
+    }
+
+    /** Programs compare the events of different queries, so the one field that depends on the query is given only on request. */
+    JsonOut event(StoredEvent stored, boolean wholeAppends) {
+        return object(() -> {
+            field("position", stored.position()).eventFields(stored.event()).field("timestamp", stored.timestamp());
+            if (wholeAppends) field("lastOfAppend", stored.lastOfAppend());
+        });
     }
 
     JsonOut raw(String text) {
@@ -103,6 +112,8 @@ final class JsonOut {
             case Boolean flag -> write(() -> json.writeBoolean(flag));
             case Double fraction -> write(() -> json.writeNumber(fraction));
             case Float fraction -> write(() -> json.writeNumber(fraction));
+            case Instant time -> value(TIMESTAMP.format(time));
+            case BigInteger sum -> write(() -> json.writeNumber(sum));
             case Number whole -> write(() -> json.writeNumber(whole.longValue()));
             case Collection<?> list -> array(() -> list.forEach(this::value));
             case Map<?, ?> map -> object(() -> map.forEach((name, entry) -> field(String.valueOf(name), entry)));

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Rule;
 import java.util.List;
@@ -18,8 +19,10 @@ final class RuleJson {
         List<String> taken = List.of();
         List<String> returned = List.of();
         Long atMost = null;
-        for (String field : in.fields("name", "tag", "tagPrefix", "taken", "returned", "atMost")) {
+        boolean sum = false;
+        for (String field : in.fields("name", "tag", "tagPrefix", "taken", "returned", "atMost", "sum")) {
             switch (field) {
+                case "sum" -> sum = in.flag();
                 case "name" -> {
                     if (!in.string().equals(nameInUrl) && nameInUrl != null)
                         throw in.malformed("differs from the name in the URL; leave it out");
@@ -35,16 +38,20 @@ final class RuleJson {
             }
         }
         if (tag == null) throw InvalidRequestException.malformed("tag", "is missing; give either tag or tagPrefix");
+        if (atMost == null && sum) atMost = Limit.UNBOUNDED;
         if (atMost == null)
             throw InvalidRequestException.malformed("atMost", "is missing; say how high a balance may go");
-        return new Rule(Objects.requireNonNullElse(nameInUrl, "unnamed"), tag, isPrefix, taken, returned, atMost);
+        return new Rule(Objects.requireNonNullElse(nameInUrl, "unnamed"), tag, isPrefix, taken, returned, atMost, sum);
     }
 
     static void write(Rule rule, JsonOut out) {
-        out.object(() -> out.field("name", rule.name())
-                .field(rule.isPrefix() ? "tagPrefix" : "tag", rule.tag())
-                .field("taken", rule.taken())
-                .field("returned", rule.returned())
-                .field("atMost", rule.atMost()));
+        out.object(() -> {
+            out.field("name", rule.name())
+                    .field(rule.isPrefix() ? "tagPrefix" : "tag", rule.tag())
+                    .field("taken", rule.taken())
+                    .field("returned", rule.returned());
+            if (rule.hasUpperBound()) out.field("atMost", rule.atMost());
+            if (rule.sum()) out.field("sum", true);
+        });
     }
 }

@@ -106,12 +106,16 @@ record RuleRoutes(Administration admin) {
         RuleViolations page = call.checkRule(admin, rule, Objects.requireNonNullElse(request.parameter("after"), ""));
         response.json(out -> out.object(() -> {
             out.name("violations")
-                    .array(() -> page.violations()
-                            .forEach(found -> out.object(
-                                    () -> out.field("tag", found.tag()).field("balance", found.balance()))))
+                    .array(() -> page.violations().forEach(found -> out.object(() -> write(found, out))))
                     .field("checked", page.checked())
                     .field("head", page.head());
             if (!page.resumeAfter().isEmpty()) out.field("resumeAfter", page.resumeAfter());
         }));
+    }
+
+    private static void write(RuleViolations.Violation found, JsonOut out) {
+        out.field("tag", found.tag()).field("balance", found.balance());
+        if (found.missingAmounts() > 0)
+            out.field("missingAmounts", found.missingAmounts()).field("missingAt", found.missingAt());
     }
 }

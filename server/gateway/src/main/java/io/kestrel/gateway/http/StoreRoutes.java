@@ -37,14 +37,21 @@ final class StoreRoutes {
                 Route.post("/v1/read", (request, call, response) -> read(request.json(FromJson::read), call, response))
                         .needing(Grant.READ)
                         .nonBlocking(),
-                Route.post(
-                                "/v1/count",
-                                (request, call, response) -> read(request.json(FromJson::count), call, response))
-                        .needing(Grant.READ)
-                        .nonBlocking(),
+                figure("/v1/count", Selection.Mode.COUNT),
+                figure("/v1/sum", Selection.Mode.SUM),
                 Route.post("/v1/explain", StoreRoutes::explain).needing(Grant.READ),
                 Route.get("/v1/lookup", StoreRoutes::lookUp, "key", "consistency", "atLeast"),
-                Route.get("/v1/subscribe", EventStream::serve, "after", "history", "query", "progress"));
+                Route.get(
+                        "/v1/subscribe", EventStream::serve, "after", "history", "query", "progress", "wholeAppends"));
+    }
+
+    private static Route figure(String path, Selection.Mode mode) {
+        return Route.post(
+                        path,
+                        (request, call, response) ->
+                                read(request.json(in -> FromJson.figure(in, mode)), call, response))
+                .needing(Grant.READ)
+                .nonBlocking();
     }
 
     private static void append(Request request, Call call, Response response) {
@@ -118,7 +125,11 @@ final class StoreRoutes {
             Snapshot snapshot = read.reach().satisfy(call::snapshot, Snapshot::head);
             Iterator<Matches> counts =
                     count(call, read.selections(), snapshot.head()).iterator();
-            send(read, snapshot.head(), response, (each, out) -> select(call, snapshot, each, counts, out));
+            send(
+                    read,
+                    snapshot.head(),
+                    response,
+                    (each, out) -> select(call, snapshot, each, counts, read.wholeAppends(), out));
         } catch (RuntimeException e) {
             HttpAnswers.sendFailure(response, e);
         }
@@ -147,19 +158,26 @@ final class StoreRoutes {
     }
 
     private static void select(
-            Call call, Snapshot snapshot, Selection selection, Iterator<Matches> counts, JsonOut out) {
+            Call call,
+            Snapshot snapshot,
+            Selection selection,
+            Iterator<Matches> counts,
+            boolean wholeAppends,
+            JsonOut out) {
         if (!selection.mode().returnsEvents()) {
             writeShort(selection, counts.next(), out);
             return;
         }
         var truncated = new AtomicBoolean();
         out.name("events")
-                .array(() -> truncated.set(call.scan(snapshot, selection, (events, _) -> events.forEach(out::event))));
+                .array(() -> truncated.set(call.scan(
+                        snapshot, selection, (events, _) -> events.forEach(event -> out.event(event, wholeAppends)))));
         out.field("truncated", truncated.get());
     }
 
     private static void writeShort(Selection selection, Matches found, JsonOut out) {
         if (selection.mode() == Selection.Mode.COUNT) out.field("count", found.count());
+        else if (selection.mode() == Selection.Mode.SUM) out.field("sum", found.sum());
         else if (found.newest() instanceof Newest(Position position, String type))
             out.name("newest").object(() -> out.field("position", position).field("type", type));
     }

@@ -95,6 +95,7 @@ paths:
                   description: Instead of the six fields above.
                   type: array
                   items: {$ref: "#/components/schemas/Selection"}
+                wholeAppends: {type: boolean, description: Gives each event `lastOfAppend`.}
                 consistency: {$ref: "#/components/schemas/Consistency"}
                 atLeast: {$ref: "#/components/schemas/Position"}
       responses:
@@ -111,22 +112,20 @@ paths:
     post:
       operationId: count
       summary: Count the events that match a query
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              properties:
-                query: {$ref: "#/components/schemas/Query"}
-                after: {$ref: "#/components/schemas/Position"}
-                before: {$ref: "#/components/schemas/Position"}
-                consistency: {$ref: "#/components/schemas/Consistency"}
-                atLeast: {$ref: "#/components/schemas/Position"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Range"}}}}
       responses:
         "200":
           description: The count and its head.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Matches"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/sum:
+    post:
+      operationId: sum
+      summary: Sum the amounts that the matches give the query's one tag
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Range"}}}}
+      responses:
+        "200":
+          description: The sum and its head.
           content: {application/json: {schema: {$ref: "#/components/schemas/Matches"}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/explain:
@@ -173,6 +172,7 @@ paths:
         - {name: query, in: query, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
         - {name: history, in: query, description: The one that `after` belongs to., schema: {type: string, format: uuid}}
         - {name: progress, in: query, schema: {enum: [comments, events], default: comments}}
+        - {name: wholeAppends, in: query, description: Gives each event `lastOfAppend`., schema: {type: boolean}}
         - {name: Last-Event-ID, in: header, description: "An event's id, or a position. It overrides `after`.", schema: {type: string}}
       responses:
         "200":
@@ -388,7 +388,13 @@ paths:
                 properties:
                   violations:
                     type: array
-                    items: {type: object, properties: {tag: {type: string}, balance: {type: integer, format: int64}}}
+                    items:
+                      type: object
+                      properties:
+                        tag: {type: string}
+                        balance: {type: integer, format: int64}
+                        missingAmounts: {type: integer, format: int64, description: "Under a rule that sums: the events with no amount. Such a tag is listed whatever its balance."}
+                        missingAt: {type: array, description: The first ten., items: {$ref: "#/components/schemas/Position"}}
                   checked: {type: integer, format: int64, description: How many tags this page looked at.}
                   head: {$ref: "#/components/schemas/Position"}
                   resumeAfter: {type: string, description: Absent on the last page.}
@@ -583,12 +589,23 @@ components:
         dataBase64: {type: string, contentEncoding: base64, description: "Instead of `data`, for bytes that are not UTF-8."}
         id: {type: string, format: uuid}
         metadata: {type: object, maxProperties: 64, additionalProperties: {type: string}}
+        amounts: {type: object, description: For some of `tags`., additionalProperties: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}}
     StoredEvent:
       allOf: [{$ref: "#/components/schemas/Event"}]
       required: [position, timestamp]
       properties:
         position: {$ref: "#/components/schemas/Position"}
         timestamp: {type: string, format: date-time}
+        lastOfAppend: {type: boolean, description: "With `wholeAppends`: no later event of its append matches the query."}
+    Range:
+      type: object
+      additionalProperties: false
+      properties:
+        query: {$ref: "#/components/schemas/Query"}
+        after: {$ref: "#/components/schemas/Position"}
+        before: {$ref: "#/components/schemas/Position"}
+        consistency: {$ref: "#/components/schemas/Consistency"}
+        atLeast: {$ref: "#/components/schemas/Position"}
     Query:
       description: An item matches an event of any of its types that has all of its tags. With no items, everything matches.
       type: object
@@ -641,12 +658,13 @@ components:
         lagEvents: {type: integer, format: int64, readOnly: true, description: How many matching events are left.}
         lagMillis: {type: integer, format: int64, readOnly: true, description: The age of the oldest of those.}
         parked: {type: integer, format: int64, readOnly: true}
+        sum: {type: boolean, description: Sums amounts in place of counting events. Every item must then name one and the same tag.}
     RuleName: {type: string, maxLength: 128, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]*$"}
     Rule:
       description: A limit that the store applies to every append. Each tag that it covers has a balance of its own.
       type: object
       additionalProperties: false
-      required: [taken, atMost]
+      required: [taken]
       oneOf: [{required: [tag]}, {required: [tagPrefix]}]
       properties:
         name: {$ref: "#/components/schemas/RuleName"}
@@ -654,14 +672,18 @@ components:
         tagPrefix: {$ref: "#/components/schemas/Name"}
         taken: {type: array, minItems: 1, description: Event types., items: {$ref: "#/components/schemas/Name"}}
         returned: {type: array, description: Event types., items: {$ref: "#/components/schemas/Name"}}
-        atMost: {type: integer, format: int64, minimum: 0}
+        atMost: {type: integer, format: int64, minimum: 0, description: Only a rule that sums may leave it out.}
+        sum: {type: boolean, description: Sums amounts in place of counting events.}
     Declined:
-      description: Has one of `limit`, `rule` and `abandoned`.
+      description: Has one of `limit`, `rule`, `notAfter` and `abandoned`.
       type: object
       properties:
         limit: {type: integer, description: Counted from 0.}
         rule: {$ref: "#/components/schemas/RuleName"}
         abandoned: {type: boolean}
+        missingAmount: {type: boolean, description: "The rule sums, and an event has no amount for `tag`."}
+        notAfter: {type: string, format: date-time}
+        timestamp: {type: string, format: date-time, description: The one that a late append would have had.}
         staleReceipt: {type: boolean, description: "The receipt in `ack` had ended."}
         consumer: {$ref: "#/components/schemas/RuleName"}
         tag: {type: string, description: "For a limit, the first tag that every item of `taken` has, or empty."}
@@ -677,6 +699,7 @@ components:
         events: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Event"}}
         condition: {$ref: "#/components/schemas/Condition"}
         limits: {type: array, items: {$ref: "#/components/schemas/Limit"}}
+        notAfter: {type: string, format: date-time, description: It is Declined if its timestamp would be later.}
         key: {$ref: "#/components/schemas/Name"}
         ack:
           description: Acknowledges a consumer's message. Both commit or neither does.
@@ -728,12 +751,16 @@ components:
               matches: {type: integer, format: int64}
               after: {$ref: "#/components/schemas/Position"}
               tolerate: {type: integer, format: int64}
+        deadline:
+          type: object
+          required: [holds, notAfter, now]
+          properties: {holds: {type: boolean}, notAfter: {type: string, format: date-time}, now: {type: string, format: date-time}}
         balances:
           description: The limits, and then each rule on each tag that it counts. A Declined names the first that does not hold.
           type: array
           items:
             type: object
-            required: [holds, tag, balance, change, atMost]
+            required: [holds, tag, balance, change]
             properties:
               holds: {type: boolean}
               limit: {type: integer, description: Counted from 0.}
@@ -741,6 +768,7 @@ components:
               tag: {type: string}
               balance: {type: integer, format: int64, description: Before this append.}
               change: {type: integer}
+              missingAmount: {type: boolean}
               atMost: {type: integer, format: int64}
         head: {$ref: "#/components/schemas/Position"}
     GroupResult:
@@ -760,6 +788,7 @@ components:
         limit: {type: integer, format: int64, minimum: 0}
         backwards: {type: boolean}
         count: {type: boolean, description: Return only the number of matches.}
+        sum: {type: boolean, description: Return only the sum of their amounts.}
         newest: {type: boolean, description: Return only the type and position of the newest match.}
     Matches:
       type: object
@@ -767,6 +796,7 @@ components:
         events: {type: array, items: {$ref: "#/components/schemas/StoredEvent"}}
         truncated: {type: boolean, description: "More events match. `head` is then a safe `after` only for a decision that the rest cannot change, such as one on the latest event."}
         count: {type: integer, format: int64}
+        sum: {type: integer, description: It may need 128 bits.}
         newest:
           description: Absent if nothing matches.
           type: object

@@ -16,10 +16,10 @@ public final class ReasonSize {
 
     public static long of(AppendResult answer) {
         if (!(answer instanceof AppendResult.Declined declined) || !declined.duplicate()) return 0;
-        return Limits.utf8Bytes("tag", declined.tag())
-                + (declined.reason() instanceof AppendResult.BrokenRule broken
-                        ? broken.rule().length()
-                        : 0);
+        String rule = declined.reason() instanceof AppendResult.BrokenRule broken
+                ? broken.rule()
+                : declined.reason() instanceof AppendResult.MissingAmount missing ? missing.rule() : "";
+        return Limits.utf8Bytes("tag", declined.tag()) + rule.length();
     }
 
     /** @param reasonBytes of all the members together */

@@ -6,6 +6,7 @@ import io.kestrel.log.EventPack;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.BlockRange;
 import io.kestrel.log.batch.EventBlock;
+import io.kestrel.model.Amounts;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Newest;
@@ -83,6 +84,7 @@ public final class PageReader {
 
         if (selection.mode() == Selection.Mode.NEWEST)
             return Matches.ofNewest(newest(selection.query(), after, through));
+        if (selection.mode() == Selection.Mode.SUM) return sum(selection.query(), after, through);
         boolean backwards = selection.mode() == Selection.Mode.BACKWARDS;
         var events = new EventPack.Builder();
         while (true) {
@@ -114,6 +116,12 @@ public final class PageReader {
                 bytesLeft,
                 FRAMING_BYTES);
         return blocks.isEmpty() ? select(selection) : Matches.of(blocks.detached(), after + blocks.size() < through);
+    }
+
+    private Matches sum(Query query, long after, long through) {
+        return Matches.summed(view.sum(Amounts.tagOf(query), Amounts.typesOf(query), after, through)
+                .total()
+                .toBigInteger());
     }
 
     private @Nullable Newest newest(Query query, long after, long through) {

@@ -1,7 +1,9 @@
 package io.kestrel.node.read;
 
+import io.kestrel.index.api.AmountSum;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleViolations;
@@ -12,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Questions about rules, each answered a page at a time from one view of the index. */
 final class RuleReads {
@@ -55,14 +59,50 @@ final class RuleReads {
         int checked = 0;
         for (long chars = 0; checked < tags.size() && chars < PAGE_CHARS; ) {
             String tag = tags.get(checked++);
-            long balance = view.balance(tag, rule.taken(), rule.returned(), 0);
-            if (balance < 0 || balance > rule.atMost()) {
-                violations.add(new RuleViolations.Violation(tag, balance));
-                chars += tag.length();
+            if ((rule.sum() ? checkSum(view, rule, tag) : checkCount(view, rule, tag))
+                    instanceof RuleViolations.Violation found) {
+                violations.add(found);
+                chars += tag.length() + (long) Long.BYTES * found.missingAt().size();
             }
             if (System.nanoTime() - endNanos > 0) break;
         }
         boolean more = checked < tags.size() || tags.size() == TAGS_A_PAGE;
         return new RuleViolations(Position.of(view.head()), violations, checked, more ? tags.get(checked - 1) : "");
+    }
+
+    private static RuleViolations.@Nullable Violation checkCount(IndexView view, Rule rule, String tag) {
+        long balance = view.balance(tag, rule.taken(), rule.returned(), 0);
+        return rule.isInRange(balance) ? null : new RuleViolations.Violation(tag, balance);
+    }
+
+    private static RuleViolations.@Nullable Violation checkSum(IndexView view, Rule rule, String tag) {
+        AmountSum taken = view.sum(tag, rule.taken(), 0, view.head());
+        AmountSum returned =
+                rule.returned().isEmpty() ? AmountSum.ZERO : view.sum(tag, rule.returned(), 0, view.head());
+        long balance = taken.total().minus(returned.total()).saturated();
+        var counted = new Query.Item(
+                Stream.concat(rule.taken().stream(), rule.returned().stream()).toList(), List.of(tag));
+        long missing = view.count(Query.of(counted), 0, view.head()) - taken.events() - returned.events();
+        if (missing == 0 && rule.isInRange(balance)) return null;
+        List<Position> named = new ArrayList<>();
+        findMissingAmounts(view, counted, 0, view.head(), named);
+        return new RuleViolations.Violation(tag, balance, missing, named);
+    }
+
+    /** Halves the range until all of its events have an amount, or none has. */
+    private static void findMissingAmounts(
+            IndexView view, Query.Item counted, long after, long through, List<Position> named) {
+        int wanted = RuleViolations.MOST_NAMED - named.size();
+        if (wanted == 0) return;
+        long withAmounts = view.sum(counted.tags().getFirst(), counted.types(), after, through)
+                .events();
+        if (withAmounts == 0) {
+            for (long position : view.find(Query.of(counted), after, through, false, wanted))
+                named.add(Position.of(position));
+        } else if (withAmounts < view.count(Query.of(counted), after, through)) {
+            long middle = (after + through) >>> 1;
+            findMissingAmounts(view, counted, after, middle, named);
+            findMissingAmounts(view, counted, middle, through, named);
+        }
     }
 }

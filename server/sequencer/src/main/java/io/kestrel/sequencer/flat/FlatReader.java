@@ -3,6 +3,7 @@ package io.kestrel.sequencer.flat;
 import static io.kestrel.sequencer.flat.FlatGroup.NAME;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.kestrel.model.Amounts;
 import io.kestrel.model.AppendExtras;
 import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.FollowUp;
@@ -49,6 +50,7 @@ final class FlatReader {
     private int[] layout = SCRATCH.get();
     private int size;
     private long[] amounts = NO_AMOUNTS;
+    private int amountCount;
 
     private int queryItems;
     private int queryNames;
@@ -98,6 +100,7 @@ final class FlatReader {
         int member = take(FlatGroup.MEMBER_HEAD);
         int eventsAt = at;
         int eventsBefore = events;
+        int amountsBefore = amountCount;
         while (has(Wire.Append.EVENTS_FIELD_NUMBER)) event();
         layout[member + FlatGroup.EVENTS_AT] = eventsAt;
         layout[member + FlatGroup.EVENTS_LENGTH] = at - eventsAt;
@@ -119,6 +122,7 @@ final class FlatReader {
         if (deadline(member)) flags |= FlatGroup.HAS_EXTRAS;
         if (followUp(member)) flags |= FlatGroup.HAS_EXTRAS;
         if (receipt()) flags |= FlatGroup.HAS_EXTRAS | FlatGroup.HAS_RECEIPT;
+        if (amountCount > amountsBefore) flags |= FlatGroup.HAS_EXTRAS;
         layout[member + FlatGroup.FLAGS] = flags;
         layout[member + FlatGroup.END] = size;
         leave(outerEnd);
@@ -197,6 +201,24 @@ final class FlatReader {
         }
         if (has(Wire.Event.ID_FIELD_NUMBER)) id();
         metadata();
+        while (has(Wire.Event.AMOUNTS_FIELD_NUMBER)) amount(event + FlatGroup.ITEM_HEAD + NAME);
+        leave(outerEnd);
+    }
+
+    /** It must be the first for one of the tags that have just been laid out, from {@code firstTag} on. */
+    private void amount(int firstTag) {
+        int outerEnd = enter();
+        require(has(ENTRY_KEY));
+        int length = length();
+        int tag = firstTag;
+        while (tag < size && !Arrays.equals(bytes, at, at + length, bytes, layout[tag], layout[tag] + layout[tag + 1]))
+            tag += NAME;
+        at += length;
+        long amount = number(ENTRY_VALUE);
+        if (tag / NAME >= amounts.length) amounts = Arrays.copyOf(amounts, (size + size / 2) / NAME + 1);
+        require(tag < size && amount <= Amounts.MOST && amounts[tag / NAME] == 0);
+        amounts[tag / NAME] = amount + 1;
+        amountCount++;
         leave(outerEnd);
     }
 
@@ -241,7 +263,7 @@ final class FlatReader {
         query(Wire.Limit.TAKEN_FIELD_NUMBER);
         query(Wire.Limit.RETURNED_FIELD_NUMBER);
         put(limit + FlatGroup.FIRST_NUMBER, number(Wire.Limit.AT_MOST_FIELD_NUMBER));
-        layout[limit + FlatGroup.LIMIT_SUMS] = 0;
+        layout[limit + FlatGroup.LIMIT_SUMS] = Long.signum(number(Wire.Limit.SUM_FIELD_NUMBER));
         layout[limit] = size;
         leave(outerEnd);
     }
@@ -314,6 +336,8 @@ final class FlatReader {
     private void finish(FlatGroup group, int member) {
         isPlain &= group.isLone() || !group.neverSent(member);
         for (int limit = group.firstLimit(member); limit < group.endOfLimits(member); limit = group.end(limit)) {
+            boolean sums = group.sums(limit);
+            isPlain &= !sums || group.isLimitOnOneTag(limit);
             int taken = 0;
             int returned = 0;
             for (int event = group.firstEvent(member); event < group.endOfEvents(member); event = group.next(event)) {
@@ -322,6 +346,9 @@ final class FlatReader {
                 if (takes) taken++;
                 if (returns) returned++;
                 isPlain &= !(takes && returns);
+                if (isPlain && sums && (takes || returns))
+                    isPlain = group.amount(event, group.tag(group.firstItem(group.taken(limit)), 0))
+                            != FlatGroup.NO_AMOUNT;
             }
             isPlain &= group.hasItems(group.taken(limit)) && taken + returned > 0;
             layout[limit + FlatGroup.LIMIT_CHANGE] = taken - returned;

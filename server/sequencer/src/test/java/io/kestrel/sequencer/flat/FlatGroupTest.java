@@ -3,6 +3,7 @@ package io.kestrel.sequencer.flat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.kestrel.model.Amounts;
 import io.kestrel.model.Append;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
@@ -17,6 +18,7 @@ import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.sequencer.Groups;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -39,13 +41,29 @@ class FlatGroupTest {
             .onlyIf(new Clause(SOLD.or(Query.ofTypes("A", "B")), Position.of(1L << 40), 2), Clause.noneEver(Query.ALL))
             .within(Limit.atMost(6, SOLD).less(Query.typeAndTags("Back", "fan:b")))
             .askingForMissed();
+    private static final Append WITH_AMOUNTS = Append.of(
+                    EVENT.withAmount("seat:é", 300).withAmount("fan:b", 0),
+                    Event.of("Back", "fan:a", "fan:b").withAmount("fan:a", Amounts.MOST))
+            .withKey("k3")
+            .within(Limit.atMost(600, SOLD).summing())
+            .notAfter(Instant.ofEpochSecond(1_800_000_000));
     private static final Group GROUP = new Group(APPEND.condition(), List.of(APPEND, APPEND.withKey("k2")));
 
     @Test
     void whateverPassesAsPlainIsValidAndMeansTheSame() throws IOException {
+        mutate(APPEND, GROUP);
+    }
+
+    @Test
+    void soItIsWithAmountsAndDeadlines() throws IOException {
+        assertThat(plain(ToWire.append(WITH_AMOUNTS).toByteArray(), true)).isNotNull();
+        mutate(WITH_AMOUNTS, new Group(Condition.NONE, List.of(APPEND, WITH_AMOUNTS)));
+    }
+
+    private static void mutate(Append lone, Group several) throws IOException {
         byte[][] seeds = {
-            ToWire.append(APPEND.withNeverSent(true)).toByteArray(),
-            ToWire.group(GROUP).toByteArray()
+            ToWire.append(lone.withNeverSent(true)).toByteArray(),
+            ToWire.group(several).toByteArray()
         };
         Random random = new Random(1);
         int plain = 0;
@@ -169,6 +187,11 @@ class FlatGroupTest {
             assertThat(flat.text(flat.key(member))).isEqualTo(append.key());
             assertThat(flat.wantsMissed(member)).isEqualTo(append.wantsMissed());
             assertThat(flat.neverSent(member)).isEqualTo(append.neverSent());
+            assertThat(flat.notAfter(member))
+                    .isEqualTo(
+                            append.extras().notAfter() instanceof Instant deadline
+                                    ? deadline.toEpochMilli()
+                                    : FlatGroup.NO_DEADLINE);
             assertThat(Wire.Append.parser().parseFrom(flat.bytes(), flat.eventsAt(member), flat.eventsLength(member)))
                     .isEqualTo(Wire.Append.newBuilder()
                             .addAllEvents(ToWire.append(append).getEventsList())
@@ -179,6 +202,9 @@ class FlatGroupTest {
             for (Event event : append.events()) {
                 assertThat(Decoded.item(flat, at)).isEqualTo(new Query.Item(List.of(event.type()), event.tags()));
                 assertThat(flat.hash(flat.type(at, 0))).isEqualTo(NameHash.of(event.type()));
+                for (int tag = 0; tag < event.tags().size(); tag++)
+                    assertThat(flat.amount(flat.tag(at, tag)))
+                            .isEqualTo(event.amounts().getOrDefault(event.tags().get(tag), FlatGroup.NO_AMOUNT));
                 tags += event.tags().size();
                 at = flat.next(at);
             }

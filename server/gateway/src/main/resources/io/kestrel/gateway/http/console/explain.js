@@ -60,7 +60,7 @@ const code = text => element("code", {}, text);
 
 async function explain(text) {
   const answer = await call("v1/explain", text);
-  const { wouldBe, key, clauses, balances, head } = answer;
+  const { wouldBe, key, clauses, deadline, balances, head } = answer;
   const append = JSON.parse(text);
   const [verdict, tone] = VERDICTS[wouldBe];
   const keyIsUsed = key.committed || key.declined;
@@ -71,16 +71,18 @@ async function explain(text) {
     quiet(`As of position ${whole(head)}. The store checks in the order below, and names the first that fails.`),
     ...(append.key ? [element("h2", {}, "Key"), keyCheck(append.key, answer)] : []),
     ...section("Condition", await clauseChecks(clauses, append.condition, head)),
+    ...section("Deadline", deadline ? [check(deadline.holds, code(deadline.notAfter), quiet(`It is ${deadline.now} on this node.`))] : []),
     ...section("Limits", balances.filter(each => !each.rule).map(each => balanceCheck(each, append.limits[each.limit]))),
     ...section("Rules", balances.filter(each => each.rule).map(each => balanceCheck(each))),
   ];
 }
 
-function reason({ wouldBe, key, clauses, balances }) {
+function reason({ wouldBe, key, clauses, deadline, balances }) {
   if (wouldBe === "duplicate") return ["Sending it again would give the same positions, and append nothing."];
   if (wouldBe === "key_reused") return ["Its key has committed other events."];
   if (key.declined) return ["Its key is closed."];
   if (wouldBe === "conflict") return [`Committed events break clause ${clauses.findIndex(clause => !clause.holds)}.`];
+  if (deadline && !deadline.holds) return ["Its deadline has passed."];
   const broken = balances.find(balance => !balance.holds);
   if (!broken) return ["Nothing stops it now. Another append may still get there first."];
   return [`It would break ${broken.rule ? `the rule ${broken.rule}` : `limit ${broken.limit}`}.`];
@@ -113,12 +115,13 @@ async function clauseChecks(clauses, condition, head) {
   });
 }
 
-function balanceCheck({ holds, rule, limit, tag, balance, change, atMost }, queries) {
+function balanceCheck({ holds, rule, limit, tag, balance, change, atMost, missingAmount }, queries) {
   const counted = query => link({ query: spellQuery(query) }, code(spellQuery(query)));
   const subject = rule ? [chip("tag", tag)]
     : [counted(queries.taken), ...(queries.returned?.items?.length ? [" less ", counted(queries.returned)] : [])];
   const movement = change ? `would go from ${whole(balance)} to ${whole(balance + change)}` : `would stay at ${whole(balance)}`;
+  const bound = change < 0 || atMost === undefined ? "It may not fall below 0." : `It may not rise above ${whole(atMost)}.`;
   return check(holds,
     element("div", {}, element("b", {}, `${rule ?? `Limit ${limit}`} `), ...subject),
-    quiet(`The balance ${movement}. `, change < 0 ? "It may not fall below 0." : `It may not rise above ${whole(atMost)}.`));
+    quiet(missingAmount ? "The rule sums amounts, and an event has none for this tag." : `The balance ${movement}. ${bound}`));
 }

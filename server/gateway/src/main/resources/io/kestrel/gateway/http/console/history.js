@@ -2,6 +2,7 @@
 
 import { call } from "./api.js";
 import { element, plural, whole } from "./dom.js";
+import { amountOf } from "./table.js";
 
 const RULES_SHOWN = 6;
 
@@ -14,12 +15,13 @@ export async function tagHistory(tag, { rules, truncated }, { events, head }) {
 
   // One read answers them all. Each count is a function that gives its number once the answer is here.
   const queries = [];
-  const count = (counted, before) => {
-    const index = queries.push({ query: { items: [{ types: counted, tags: [tag] }] }, before, count: true }) - 1;
-    return () => results[index].count;
+  const count = (counted, before, sum) => {
+    const wanted = sum ? "sum" : "count";
+    const index = queries.push({ query: { items: [{ types: counted, tags: [tag] }] }, before, [wanted]: true }) - 1;
+    return () => results[index][wanted];
   };
-  const balance = ({ taken, returned }, before) => {
-    const [plus, minus] = [count(taken, before), returned.length ? count(returned, before) : () => 0];
+  const balance = ({ taken, returned, sum }, before) => {
+    const [plus, minus] = [count(taken, before, sum), returned.length ? count(returned, before, sum) : () => 0];
     return () => plus() - minus();
   };
   const total = count([], head + 1);
@@ -36,7 +38,7 @@ export async function tagHistory(tag, { rules, truncated }, { events, head }) {
       ...(rules.length ? [] : [figure("Balances", { class: "quiet" }, ["No rule covers this tag."], "")]),
       ...(truncated ? [figure("More rules", { class: "quiet" }, ["'kestrel rule list' shows them all."], "")] : []),
     ],
-    columns: balances.map(({ rule, atTop }) => ({ heading: rule.name, cells: runningBalance(rule, events, atTop()) })),
+    columns: balances.map(({ rule, atTop }) => ({ heading: rule.name, cells: runningBalance(rule, tag, events, atTop()) })),
   };
 }
 
@@ -45,15 +47,16 @@ const figure = (heading, attributes, contents, note) =>
 
 function balanceFigure({ name, taken, returned, atMost }, balance) {
   return figure(name, balance >= atMost || balance < 0 ? { class: "full-up" } : {},
-    [element("b", {}, whole(balance)), `of at most ${whole(atMost)}`,
-      element("progress", { max: Math.max(1, atMost), value: atMost ? Math.max(0, balance) : 1 })],
+    [element("b", {}, whole(balance)), ...(atMost === undefined ? [] : [`of at most ${whole(atMost)}`,
+      element("progress", { max: Math.max(1, atMost), value: atMost ? Math.max(0, balance) : 1 })])],
     [...taken.map(type => `+${type}`), ...returned.map(type => `−${type}`)].join(" "));
 }
 
-function runningBalance({ taken, returned }, events, afterNewest) {
+function runningBalance({ taken, returned, sum }, tag, events, afterNewest) {
   let balance = afterNewest;
-  return events.map(({ type }) => {
-    const change = taken.includes(type) ? 1 : returned.includes(type) ? -1 : 0;
+  return events.map(event => {
+    const units = sum ? amountOf(event, tag) ?? 0 : 1;
+    const change = taken.includes(event.type) ? units : returned.includes(event.type) ? -units : 0;
     const cell = element("td", { class: change ? "number balance" : "number balance quiet" }, whole(balance));
     balance -= change;
     return cell;

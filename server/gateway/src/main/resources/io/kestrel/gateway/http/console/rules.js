@@ -5,6 +5,8 @@ import { chip } from "./links.js";
 
 export const RULES_SHOWN = 8;
 const TAGS_SHOWN = 3;
+/** The status gives this as `atMost` for a rule that has no upper bound. */
+const UNBOUNDED = 2 ** 63;
 
 /** `listed` are the first few rules by name, and `activity` is from the leader's status. */
 export function showRules(listed, activity, rates) {
@@ -22,7 +24,7 @@ function row({ name, tag, tagPrefix, taken, returned, atMost, declined, hotTags 
   return element("tr", {},
     cell(element("b", {}, name)),
     element("td", { class: "covers" }, tag ?? (tagPrefix ? `${tagPrefix}*` : ""), element("small", {}, counted)),
-    numberCell(atMost ?? hotTags[0]?.atMost),
+    numberCell(atMost ?? hotTags.find(hot => hot.atMost < UNBOUNDED)?.atMost),
     element("td", { class: "number" }, figure(declinedPerSecond ?? 0)),
     numberCell(declined ?? 0),
     cell(...hotTags.slice(0, TAGS_SHOWN).map(gauge)));
@@ -31,6 +33,6 @@ function row({ name, tag, tagPrefix, taken, returned, atMost, declined, hotTags 
 function gauge({ tag, balance, atMost }) {
   return element("span", { class: balance >= atMost ? "gauge full-up" : "gauge" },
     chip("tag", tag),
-    element("progress", { max: Math.max(1, atMost), value: atMost ? Math.max(0, balance) : 1 }),
+    atMost < UNBOUNDED ? element("progress", { max: Math.max(1, atMost), value: atMost ? Math.max(0, balance) : 1 }) : " ",
     whole(balance));
 }

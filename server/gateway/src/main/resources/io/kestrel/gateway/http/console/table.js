@@ -21,10 +21,14 @@ export function eventTable(events, { isMarked = () => false, columns = [], opene
       element("td", { class: "number" }, positionLink(event.position)),
       element("td", { class: "quiet" }, event.timestamp.replace("T", " ").replace("Z", "")),
       cell(chip("type", event.type)),
-      cell(...event.tags.map(tag => chip("tag", tag))),
+      cell(...event.tags.flatMap(tag => [chip("tag", tag), ...amount(amountOf(event, tag))])),
       ...columns.map(column => column.cells[i]),
       cell(contents(event, opened))))));
 }
+
+export const amountOf = ({ amounts = {} }, tag) => (Object.hasOwn(amounts, tag) ? amounts[tag] : undefined);
+
+const amount = value => (value === undefined ? [] : [element("b", { class: "amount" }, `${value.toLocaleString("en-US")} `)]);
 
 function contents(event, opened) {
   const text = event.data ?? `base64: ${event.dataBase64}`;
