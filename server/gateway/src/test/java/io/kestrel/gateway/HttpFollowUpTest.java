@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class HttpFollowUpTest extends HttpAppendFixture {
     private static final String HOLD =
-            "{'events':[{'type':'Held'}],'followUp':{'afterMillis':300000,'events':[{'type':'Released'}],'unless':{'items':[{'tags':['seat:A1']}]}}}";
+            "{'events':[{'type':'SeatHeld'}],'followUp':{'afterMillis':300000,'events':[{'type':'Released'}],'unless':{'items':[{'tags':['seat:A1']}]}}}";
 
     @Test
     void aMistakeInAFollowUpNamesItsField() {

@@ -8,11 +8,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.kestrel.cli.remote.EventFormat;
+import io.kestrel.log.batch.ControlRecord.FollowUpEnded.Outcome;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Query;
 import io.kestrel.node.importing.SourceEvent;
+import io.kestrel.node.importing.SourceLine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -20,11 +24,13 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +41,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class LineParser {
     private static final List<String> FIELDS = List.of(
-            "position", "timestamp", "type", "tags", "data", "key", "appendSize", "id", "metadata", "dataBase64");
+            "position",
+            "timestamp",
+            "type",
+            "tags",
+            "data",
+            "key",
+            "appendSize",
+            "id",
+            "metadata",
+            "dataBase64",
+            "followUp");
+    private static final List<String> NOT_IN_A_FOLLOW_UP =
+            List.of("position", "timestamp", "key", "appendSize", "followUp");
+    private static final String ENDED = "followUpEnded";
     private static final int LONGEST_ECHO = 200;
     private static final char BYTE_ORDER_MARK = 0xFEFF;
 
@@ -56,7 +75,7 @@ final class LineParser {
      * @throws InvalidRequestException which names the field and the fix
      */
     @Nullable
-    SourceEvent parse(byte[] bytes, int from, int to) {
+    SourceLine parse(byte[] bytes, int from, int to) {
         if (line.length < to - from) {
             line = new char[to - from];
             dataBytes = ByteBuffer.allocate(line.length);
@@ -68,7 +87,8 @@ final class LineParser {
         if (text.position() > 0 && line[0] == BYTE_ORDER_MARK) line[0] = ' ';
         try (JsonParser json = factory.createParser(line, 0, text.position())) {
             if (json.nextToken() == null) return null;
-            SourceEvent event = event(json);
+            expect(json, JsonToken.START_OBJECT, "line", "a JSON object");
+            SourceLine event = ENDED.equals(json.nextFieldName()) ? followUpEnd(json) : sourceEvent(json);
             if (json.nextToken() != null)
                 throw malformed("line", "has more after its event; give each a line of its own");
             return event;
@@ -79,32 +99,47 @@ final class LineParser {
         }
     }
 
-    private SourceEvent event(JsonParser json) throws IOException {
-        expect(json, JsonToken.START_OBJECT, "line", "a JSON object");
-        long position = 0;
+    /** What a line says beside its event. */
+    private static final class Envelope {
+        long position;
         long appendSize = 1;
-        String timestamp = null;
-        String key = null;
+
+        @Nullable
+        String timestamp;
+
+        @Nullable
+        String key;
+
+        @Nullable
+        FollowUp followUp;
+    }
+
+    private SourceEvent sourceEvent(JsonParser json) throws IOException {
+        var envelope = new Envelope();
+        Event event = event(json, envelope, List.of());
+        if (envelope.timestamp == null) throw malformed("timestamp", "is missing; " + Timestamps.HINT);
+        var source = SourceEvent.of(
+                envelope.position, Timestamps.millisOf(envelope.timestamp), envelope.key, envelope.appendSize, event);
+        return envelope.followUp == null ? source : source.followedBy(envelope.followUp);
+    }
+
+    /** The parser is at the object's first field. */
+    private Event event(JsonParser json, Envelope envelope, List<String> misplaced) throws IOException {
         String type = "";
         List<String> tags = List.of();
         Data data = null;
         UUID id = null;
         Map<String, String> metadata = Map.of();
-        int seen = 0;
-        while (json.nextToken() == JsonToken.FIELD_NAME) {
-            String field = json.currentName();
-            int number = FIELDS.indexOf(field);
-            if (number < 0) throw malformed(excerpt(field), "is not a known field; use " + String.join(", ", FIELDS));
-            if ((seen & (1 << number)) != 0) throw malformed(field, "is given twice");
-            seen |= 1 << number;
-            if (json.nextToken() == JsonToken.VALUE_NULL) continue;
+        for (var fields = new LineFields(json, FIELDS); fields.next() instanceof String field; ) {
+            if (misplaced.contains(field)) throw malformed(field, "is no field of a follow-up's event; leave it out");
             switch (field) {
-                case "position" -> position = positive(json, field);
-                case "appendSize" -> appendSize = positive(json, field);
-                case "timestamp" -> timestamp = string(json, field);
-                case "key" -> key = string(json, field);
+                case "position" -> envelope.position = positive(json, field);
+                case "appendSize" -> envelope.appendSize = positive(json, field);
+                case "timestamp" -> envelope.timestamp = string(json, field);
+                case "key" -> envelope.key = string(json, field);
+                case "followUp" -> envelope.followUp = followUp(json);
                 case "type" -> type = string(json, field);
-                case "tags" -> tags = tags(json);
+                case "tags" -> tags = strings(json, field);
                 case "id" -> id = uuid(string(json, field));
                 case "metadata" -> metadata = metadata(json);
                 default -> {
@@ -113,9 +148,59 @@ final class LineParser {
                 }
             }
         }
-        if (timestamp == null) throw malformed("timestamp", "is missing; " + Timestamps.HINT);
-        var event = new Event(type, tags, data == null ? Data.EMPTY : data, id, metadata);
-        return SourceEvent.of(position, Timestamps.millisOf(timestamp), key, appendSize, event);
+        return new Event(type, tags, data == null ? Data.EMPTY : data, id, metadata);
+    }
+
+    private FollowUp followUp(JsonParser json) throws IOException {
+        long afterMillis = 0;
+        List<Event> events = new ArrayList<>();
+        Query unless = null;
+        for (var fields = LineFields.ofObject(json, "followUp", "afterMillis", "events", "unless");
+                fields.next() instanceof String field; ) {
+            switch (field) {
+                case "afterMillis" -> afterMillis = positive(json, "followUp.afterMillis");
+                case "unless" -> unless = query(json);
+                default -> {
+                    expect(json, JsonToken.START_ARRAY, "followUp.events", "a list of events");
+                    while (json.nextToken() != JsonToken.END_ARRAY) {
+                        expect(json, JsonToken.START_OBJECT, "followUp.events", "a list of events");
+                        json.nextToken();
+                        events.add(event(json, new Envelope(), NOT_IN_A_FOLLOW_UP));
+                    }
+                }
+            }
+        }
+        return new FollowUp(Duration.ofMillis(afterMillis), events, unless);
+    }
+
+    private static Query query(JsonParser json) throws IOException {
+        List<Query.Item> items = new ArrayList<>();
+        for (var query = LineFields.ofObject(json, "followUp.unless", "items"); query.next() != null; ) {
+            expect(json, JsonToken.START_ARRAY, "followUp.unless.items", "a list");
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                Map<String, List<String>> names = new HashMap<>();
+                for (var item = LineFields.ofObject(json, "followUp.unless.items", "types", "tags");
+                        item.next() instanceof String field; ) names.put(field, strings(json, field));
+                items.add(
+                        new Query.Item(names.getOrDefault("types", List.of()), names.getOrDefault("tags", List.of())));
+            }
+        }
+        return new Query(items);
+    }
+
+    private static SourceLine followUpEnd(JsonParser json) throws IOException {
+        long position = 0;
+        Map<String, String> texts = new HashMap<>();
+        for (var fields = new LineFields(json, List.of(ENDED, "outcome", "reason"));
+                fields.next() instanceof String field; ) {
+            if (field.equals(ENDED)) position = positive(json, field);
+            else texts.put(field, string(json, field));
+        }
+        for (Outcome outcome : Outcome.values()) {
+            if (outcome.name().toLowerCase(Locale.ROOT).equals(texts.get("outcome")))
+                return new SourceLine.FollowUpEnd(position, outcome, texts.getOrDefault("reason", ""));
+        }
+        throw malformed("outcome", "must be committed, dropped or declined");
     }
 
     /** An object or a list is taken as the line spells it, which spares an exporter the quoting. */
@@ -141,11 +226,11 @@ final class LineParser {
         }
     }
 
-    private static List<String> tags(JsonParser json) throws IOException {
-        expect(json, JsonToken.START_ARRAY, "tags", "a list of strings");
+    private static List<String> strings(JsonParser json, String field) throws IOException {
+        expect(json, JsonToken.START_ARRAY, field, "a list of strings");
         List<String> tags = new ArrayList<>(4);
         while (json.nextToken() != JsonToken.END_ARRAY) {
-            expect(json, JsonToken.VALUE_STRING, "tags", "a list of strings");
+            expect(json, JsonToken.VALUE_STRING, field, "a list of strings");
             tags.add(json.getText());
         }
         return tags;
@@ -191,7 +276,7 @@ final class LineParser {
         if (json.currentToken() != token) throw malformed(field, "must be " + wanted);
     }
 
-    private static String excerpt(String text) {
+    static String excerpt(String text) {
         return EventFormat.printable(text.length() > LONGEST_ECHO ? text.substring(0, LONGEST_ECHO) + "..." : text);
     }
 }

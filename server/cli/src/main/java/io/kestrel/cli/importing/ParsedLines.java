@@ -2,7 +2,7 @@ package io.kestrel.cli.importing;
 
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.node.importing.Importer;
-import io.kestrel.node.importing.SourceEvent;
+import io.kestrel.node.importing.SourceLine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +13,7 @@ final class ParsedLines {
     final SourceFile file;
     final boolean beginsFile;
     final Importer.KeyLookUps lookUps;
-    final List<SourceEvent> events = new ArrayList<>();
+    final List<SourceLine> events = new ArrayList<>();
     private int[] lineOfEvent = new int[1024];
     private int lines;
     private @Nullable String fault;
@@ -31,7 +31,7 @@ final class ParsedLines {
         try {
             for (int from = 0, to; from < length; from = to + 1, lines++) {
                 to = endOfLine(bytes, from, length);
-                if (parser.parse(bytes, from, to) instanceof SourceEvent event) add(event);
+                if (parser.parse(bytes, from, to) instanceof SourceLine event) add(event);
             }
         } catch (InvalidRequestException e) {
             fault = e.getMessage();
@@ -54,7 +54,7 @@ final class ParsedLines {
         return fault;
     }
 
-    private void add(SourceEvent event) {
+    private void add(SourceLine event) {
         if (events.size() == lineOfEvent.length) lineOfEvent = Arrays.copyOf(lineOfEvent, 2 * events.size());
         lineOfEvent[events.size()] = lines + 1;
         events.add(event);

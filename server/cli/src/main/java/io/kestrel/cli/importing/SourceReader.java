@@ -4,6 +4,7 @@ import io.kestrel.model.Causes;
 import io.kestrel.node.importing.Importer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,9 @@ final class SourceReader implements AutoCloseable {
 
     /** The largest event fits, even if JSON spells each of its bytes with six. */
     private static final int MOST_LINE_BYTES = 8 << 20;
+
+    /** An export begins a line so if it may hold a whole append, which is eight times the largest event. */
+    private static final byte[] WITH_FOLLOW_UP = "{\"followUp\":".getBytes(StandardCharsets.UTF_8);
 
     private final Importer importer;
     private final ExecutorService parsers;
@@ -119,13 +123,19 @@ final class SourceReader implements AutoCloseable {
             int end = endOfWholeLines();
             if (end > 0) {
                 send(end, null);
-            } else if (filled < MOST_LINE_BYTES) {
-                buffer = Arrays.copyOf(buffer, Math.min(2 * filled, MOST_LINE_BYTES));
+            } else if (filled < mostLineBytes()) {
+                buffer = Arrays.copyOf(buffer, Math.min(2 * filled, mostLineBytes()));
             } else {
-                send(0, "is longer than " + MOST_LINE_BYTES + " bytes, which no event within the limits needs");
+                send(0, "is longer than " + mostLineBytes() + " bytes, which no event within the limits needs");
                 return false;
             }
             return true;
+        }
+
+        private int mostLineBytes() {
+            return Arrays.equals(buffer, 0, WITH_FOLLOW_UP.length, WITH_FOLLOW_UP, 0, WITH_FOLLOW_UP.length)
+                    ? 8 * MOST_LINE_BYTES
+                    : MOST_LINE_BYTES;
         }
 
         private int endOfWholeLines() {
@@ -140,7 +150,7 @@ final class SourceReader implements AutoCloseable {
             put(CompletableFuture.supplyAsync(() -> Optional.of(lines.parse(bytes, length, faultAfter)), parsers));
             beginsFile = false;
             filled -= length;
-            buffer = new byte[Math.clamp(2L * filled, PIECE_BYTES, MOST_LINE_BYTES)];
+            buffer = new byte[Math.clamp(2L * filled, PIECE_BYTES, Math.max(filled, MOST_LINE_BYTES))];
             System.arraycopy(bytes, length, buffer, 0, filled);
         }
     }

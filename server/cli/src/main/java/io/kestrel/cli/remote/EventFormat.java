@@ -40,12 +40,15 @@ public final class EventFormat {
 
     /** As {@code kestrel import} reads it. */
     public static ObjectNode toJson(StoredEvent stored) {
-        Event event = stored.event();
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
                 .put("position", stored.position().value())
-                .put("timestamp", stored.timestamp().toString())
-                .put("type", event.type());
+                .put("timestamp", stored.timestamp().toString());
+        return addFields(stored.event(), json);
+    }
+
+    static ObjectNode addFields(Event event, ObjectNode json) {
+        json.put("type", event.type());
         event.tags().forEach(json.putArray("tags")::add);
         text(event.data())
                 .ifPresentOrElse(

@@ -8,14 +8,19 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.log.batch.AppendKey;
+import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
+import io.kestrel.protocol.FromWire;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -46,10 +51,13 @@ record Export(ConnectOptions connection, Output output) {
                     connection.timeoutOr(TIMEOUT));
         }
         try (source) {
-            // This is later than every real head at that position, so the first batch is the one with the next event.
-            ChainHead reached = new ChainHead(after, UNKNOWN_HASH, Long.MAX_VALUE);
-            while (reached.position() < head) {
-                for (Batch batch : source.after(reached, true, false).batches()) {
+            // This is later than every real head at its position, so the first batch is the one with the event at
+            // `after`.
+            // Follow-ups may have ended between that and the next event, and after the last one.
+            ChainHead reached = new ChainHead(Math.max(0, after - 1), UNKNOWN_HASH, Long.MAX_VALUE);
+            for (boolean more = reached.position() < head; more; ) {
+                BatchSource.Page page = source.after(reached, reached.position() < head, false);
+                for (Batch batch : page.batches()) {
                     boolean follows = reached.hash().equals(UNKNOWN_HASH)
                             ? batch.firstPosition() <= after + 1
                             : reached.accepts(batch);
@@ -61,15 +69,23 @@ record Export(ConnectOptions connection, Output output) {
                     print(batch, after, head, output);
                     reached = batch.head();
                 }
+                more = reached.position() < head
+                        || (reached.position() == head
+                                && !page.batches().isEmpty()
+                                && !page.headHash().equals(reached.hash().toString()));
             }
         }
         output.note("head " + head);
     }
 
-    /** The events of that batch that lie after {@code after}, and not beyond {@code head}. */
+    /** The events of that batch that lie after {@code after}, and not beyond {@code head}, and then the ends of follow-ups. */
     static void print(Batch batch, long after, long head, Output output) {
         Map<Long, AppendKey> keys = AppendKey.allIn(batch).stream()
                 .collect(Collectors.toMap(AppendKey::firstPosition, Function.identity()));
+        Map<Long, FollowUp> followUps = new HashMap<>();
+        batch.forEachPart(
+                AppendPart.FOLLOW_UP,
+                (_, position, bytes, at, length) -> followUps.put(position, FromWire.followUp(bytes, at, length)));
         var lines = new StringBuilder(2 * batch.plainBytes());
         long last = Math.min(head, batch.lastPosition());
         for (long position = Math.max(after + 1, batch.firstPosition()); position <= last; position++) {
@@ -78,7 +94,14 @@ record Export(ConnectOptions connection, Output output) {
                 json.put("key", append.key());
                 if (append.eventCount() > 1) json.put("appendSize", append.eventCount());
             }
+            if (followUps.get(position) instanceof FollowUp followUp) json = FollowUpFormat.addedTo(json, followUp);
             lines.append(json).append('\n');
+        }
+        if (batch.lastPosition() >= after && batch.lastPosition() <= head) {
+            batch.forEachControlRecord(record -> {
+                if (record instanceof ControlRecord.FollowUpEnded ended)
+                    lines.append(FollowUpFormat.toJson(ended)).append('\n');
+            });
         }
         output.jsonLines(lines);
         if (output.isClosed())

@@ -19,7 +19,7 @@ public final class BatchBuilder {
     /** Begins with the events of a batch that was sealed too early, so that more can join them. */
     public void reopen(Batch batch) {
         check(isEmpty() && batch.firstPosition() == afterPosition + 1, "only the next batch can be reopened");
-        check(batch.controlRecords().isEmpty(), "no event may follow a control record");
+        batch.forEachControlRecord(this::add);
         long position = afterPosition;
         for (EncodedEvent event : EncodedEvent.allIn(batch)) {
             position++;
@@ -31,6 +31,11 @@ public final class BatchBuilder {
         check(eventMillis >= timestampMillis, "timestamp %d is before %d", eventMillis, timestampMillis);
         timestampMillis = eventMillis;
         event.addTo(writer, eventMillis);
+    }
+
+    /** For records whose place among the batch's events does not matter. */
+    public void add(ControlRecord record) {
+        writer.add(record);
     }
 
     public boolean isEmpty() {
@@ -48,7 +53,7 @@ public final class BatchBuilder {
                 "a batch after %d cannot follow %d",
                 afterPosition,
                 previous.position());
-        check(previous.timestampMillis() <= timestampMillis, "timestamps never decrease");
+
         return writer.seal(previous, term, timestampMillis, EntryFormat.COMPRESSED_BATCHES);
     }
 }

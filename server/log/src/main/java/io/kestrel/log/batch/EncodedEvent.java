@@ -16,7 +16,15 @@ public final class EncodedEvent {
     private final byte @Nullable [] key;
     private final int appendSize;
 
+    /** A {@link FollowUpMessage}, which only the last event of an append has. */
+    private final byte @Nullable [] followUp;
+
     private EncodedEvent(byte[] bytes, byte @Nullable [] key, int appendSize) {
+        this(bytes, key, appendSize, null);
+    }
+
+    private EncodedEvent(byte[] bytes, byte @Nullable [] key, int appendSize, byte @Nullable [] followUp) {
+        this.followUp = followUp;
         this.bytes = bytes;
         this.key = key;
         this.appendSize = key == null ? 0 : appendSize;
@@ -45,17 +53,33 @@ public final class EncodedEvent {
             byte[] key = append.key().getBytes(StandardCharsets.UTF_8);
             events.set(first, new EncodedEvent(events.get(first).bytes, key, append.eventCount()));
         }
+        batch.forEachPart(AppendPart.FOLLOW_UP, (_, position, section, at, length) -> {
+            int last = (int) (position - batch.firstPosition());
+            events.set(last, events.get(last).followedBy(Arrays.copyOfRange(section, at, at + length)));
+        });
         return events;
     }
 
-    /** Whether it is this very event, with the same key. */
+    public EncodedEvent followedBy(byte[] message) {
+        return new EncodedEvent(bytes, key, appendSize, message);
+    }
+
+    public byte @Nullable [] followUp() {
+        return followUp;
+    }
+
+    /** Whether it is this very event, with the same key and follow-up. */
     public boolean isSameAs(EncodedEvent other) {
-        return Arrays.equals(bytes, other.bytes) && Arrays.equals(key, other.key) && appendSize == other.appendSize;
+        return Arrays.equals(bytes, other.bytes)
+                && Arrays.equals(key, other.key)
+                && appendSize == other.appendSize
+                && Arrays.equals(followUp, other.followUp);
     }
 
     void addTo(BatchWriter writer, long timestampMillis) {
         if (key != null) writer.beginAppend(key, 0, key.length, appendSize);
         writer.stampNextEvent(timestampMillis);
         writer.addEvents(bytes, 0, bytes.length, 1);
+        if (followUp != null) writer.addPart(AppendPart.FOLLOW_UP, followUp, 0, followUp.length);
     }
 }

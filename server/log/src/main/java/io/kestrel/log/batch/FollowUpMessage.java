@@ -1,6 +1,8 @@
 package io.kestrel.log.batch;
 
 import io.kestrel.log.field.FieldWriter;
+import io.kestrel.model.FollowUp;
+import io.kestrel.model.Query;
 
 /**
  * A follow-up as the protobuf message {@code kestrel.v1.FollowUp}, which is how the log keeps it. Its fields are in the order
@@ -9,6 +11,7 @@ import io.kestrel.log.field.FieldWriter;
 public final class FollowUpMessage {
     private static final int UNLESS = 0x12;
     private static final int AFTER_MILLIS = 0x18;
+    private static final int ITEM = 0x0a;
 
     // Of kestrel.v1.Append and kestrel.v1.Clause.
     private static final int CONDITION = 0x12;
@@ -20,6 +23,25 @@ public final class FollowUpMessage {
     private static final int MOST_FRAMING_BYTES = 32;
 
     private FollowUpMessage() {}
+
+    /** Equal follow-ups give equal bytes, as an import needs. */
+    public static byte[] encode(FollowUp followUp) {
+        var out = new FieldWriter(0);
+        out.raw(EventMessage.encode(followUp.events()));
+        if (followUp.unless() instanceof Query unless) {
+            int query = out.beginMessage(UNLESS);
+            for (Query.Item item : unless.items()) {
+                int start = out.beginMessage(ITEM);
+                for (String type : item.types()) out.text(EventMessage.TYPE, type);
+                for (String tag : item.tags()) out.text(EventMessage.TAG, tag);
+                out.endMessage(start);
+            }
+            out.endMessage(query);
+        }
+        out.varint(AFTER_MILLIS);
+        out.varlong(followUp.delay().toMillis());
+        return out.toArray();
+    }
 
     public static long afterMillis(byte[] bytes, int at, int length) {
         var in = new FieldReader(bytes, at, at + length);

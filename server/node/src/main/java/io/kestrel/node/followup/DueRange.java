@@ -36,7 +36,7 @@ public record DueRange(long dueMillis, long first, long last, int count, int byt
     }
 
     /** The first few after a turn that are due by a time, in order. It may read the disk. */
-    static List<DueRange> between(FollowUpTurn turn, long throughMillis, IndexView view, int limit) {
+    public static List<DueRange> between(FollowUpTurn turn, long throughMillis, IndexView view, int limit) {
         return view.rows(key(turn.dueMillis(), turn.position() + 1), key(throughMillis, Long.MAX_VALUE), limit).stream()
                 .map(DueRange::of)
                 .toList();
@@ -46,7 +46,7 @@ public record DueRange(long dueMillis, long first, long last, int count, int byt
         return between(turn, Long.MAX_VALUE, view, 1).stream().findFirst().orElse(null);
     }
 
-    FollowUpTurn turn() {
+    public FollowUpTurn turn() {
         return new FollowUpTurn(dueMillis, last);
     }
 

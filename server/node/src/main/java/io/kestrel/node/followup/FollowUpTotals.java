@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a log's follow-ups add up to. It is one row of the index's table, which every batch that changes it sets anew.
@@ -33,11 +32,6 @@ public record FollowUpTotals(FollowUpTurn cursor, long scheduled, long committed
 
     static ControlRecord lastDecline(String text) {
         return new ControlRecord.RowSet(LAST_DECLINE_KEY, text.getBytes(StandardCharsets.UTF_8));
-    }
-
-    /** Null if the record sets something else. */
-    public static @Nullable FollowUpTotals setBy(ControlRecord record) {
-        return record instanceof ControlRecord.RowSet row && Arrays.equals(row.key(), KEY) ? decode(row.value()) : null;
     }
 
     public long pending() {

@@ -85,8 +85,8 @@ record ImportedIndex(Path folder, IndexOptions options, SegmentLog log, ImportPr
         try {
             ChainHead head = index.furthestHead();
             if (end.isBefore(head)
-                    || (head.position() > 0
-                            && !log.batchAt(head.position()).head().equals(head)))
+                    || !(head.equals(log.head())
+                            || (log.batchesAfter(head).next() instanceof Batch next && head.accepts(next))))
                 throw new DamagedIndexException("it does not end on a batch of this log");
             for (BatchCursor rest = log.batchesAfter(index.head());
                     !index.head().equals(end); ) {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +60,8 @@ final class ImportedLog {
     @Nullable
     Batch shortBatch() {
         if (log.lastIndex() == 0) return null;
-        Batch last = log.batchAt(log.head().position());
+        Batch last = Objects.requireNonNull(
+                log.batchesAfter(log.chainAt(log.lastIndex() - 1)).next());
         return last.plainBytes() < BATCH_BYTES ? last : null;
     }
 

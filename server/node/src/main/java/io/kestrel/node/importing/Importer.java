@@ -47,7 +47,7 @@ public final class Importer implements AutoCloseable {
             this.view = view;
         }
 
-        public void make(List<SourceEvent> events) {
+        public void make(List<? extends SourceLine> events) {
             if (view != null) usedAt = KeyCheck.lookUp(events, view);
         }
     }
@@ -61,6 +61,7 @@ public final class Importer implements AutoCloseable {
     private final Settings settings;
     private final EventIndex index;
     private final BatchPipeline pipeline;
+    private final ImportedFollowUps followUps;
     private final KeyCheck keys = new KeyCheck();
 
     /** The last position that earlier runs took. */
@@ -72,6 +73,7 @@ public final class Importer implements AutoCloseable {
     private BatchBuilder builder;
     private long appendBytes;
     private boolean begun;
+    private boolean tookAnEnd;
     private volatile boolean reachedNewEvents;
     private @Nullable Batch compared;
     private List<EncodedEvent> comparedEvents = List.of();
@@ -95,6 +97,12 @@ public final class Importer implements AutoCloseable {
             for (AppendKey key : AppendKey.allIn(last)) keys.take(key.key(), key.firstPosition());
         }
         index = folder.index.openAt(folder.batches.endOfFullBatches());
+        try {
+            followUps = new ImportedFollowUps(index.view(), folder.batches.shortBatch());
+        } catch (RuntimeException failure) {
+            index.close();
+            throw failure;
+        }
         pipeline = new BatchPipeline(folder, index);
     }
 
@@ -105,13 +113,16 @@ public final class Importer implements AutoCloseable {
     }
 
     /** Takes the source's next events, or those before one that it rejects. After a rejection, only {@link #save} is left. */
-    public @Nullable Rejection add(List<SourceEvent> events, KeyLookUps lookUps) {
+    public @Nullable Rejection add(List<? extends SourceLine> events, KeyLookUps lookUps) {
         latestAllowedMillis = settings.clock().millis() + CLOCK_TOLERANCE.toMillis();
         long[] usedAt = lookUps.usedAt;
         if (lookUps.view != null) keys.forgetThrough(lookUps.view.head());
         for (int i = 0; i < events.size(); i++) {
             try {
-                SourceEvent event = events.get(i);
+                if (!(events.get(i) instanceof SourceEvent event)) {
+                    endFollowUp((SourceLine.FollowUpEnd) events.get(i));
+                    continue;
+                }
                 long millis = place(event);
                 if (position <= held) compare(event, millis);
                 else if (event.key() instanceof String key) {
@@ -142,7 +153,7 @@ public final class Importer implements AutoCloseable {
 
     /** Syncs every whole append that has been taken. Nothing can be added afterwards. */
     public void save() {
-        if (taken > held && !builder.isEmpty()) endBatch();
+        if ((taken > held || tookAnEnd) && !builder.isEmpty()) endBatch();
         pipeline.drain();
         check(
                 folder.head().position() == taken,
@@ -248,6 +259,11 @@ public final class Importer implements AutoCloseable {
         if (!append.isEmpty() && next.event().key() != null)
             throw malformed("key", "begins a new append, but " + describeUnfinishedAppend(position - 1));
         append.add(next);
+        SourceEvent first = append.getFirst().event();
+        if (position > held
+                && next.event().encoded().followUp() != null
+                && (first.key() == null || append.size() < first.appendSize()))
+            throw malformed("followUp", "belongs on the last event of an append that has a key");
         appendBytes += next.event().limitBytes();
         if (appendBytes > Limits.APPEND_BYTES)
             throw tooLarge("appendSize", "an append may hold " + Limits.APPEND_BYTES + " bytes; leave its key out");
@@ -260,8 +276,22 @@ public final class Importer implements AutoCloseable {
     private void takeAppend() {
         check(position - append.size() == taken, "an append that ends at %d does not follow %d", position, taken);
         for (Timed timed : append) builder.add(timed.event().encoded(), timed.timestampMillis());
+        if (append.getLast().event().encoded().followUp() instanceof byte[] message)
+            followUps.schedule(position, timestampMillis, message, builder::add);
         taken = position;
         if (builder.sizeBytes() >= ImportedLog.BATCH_BYTES) endBatch();
+    }
+
+    /** Where the source overlaps what earlier runs took, they may have taken this end too. */
+    private void endFollowUp(SourceLine.FollowUpEnd end) {
+        if (!append.isEmpty())
+            throw malformed("followUpEnded", "belongs between appends, but " + describeUnfinishedAppend(position));
+        if (followUps.end(end, builder::add)) {
+            tookAnEnd = true;
+            if (builder.sizeBytes() >= ImportedLog.BATCH_BYTES) endBatch();
+        } else if (position > held || end.position() > held) {
+            throw malformed("followUpEnded", "names position " + end.position() + ", which has no pending follow-up");
+        }
     }
 
     private void endBatch() {
@@ -272,7 +302,7 @@ public final class Importer implements AutoCloseable {
     private void requireComplete(OptionalLong expected) {
         if (!append.isEmpty())
             throw new ImportException("The source ends, but " + describeUnfinishedAppend(position) + ".");
-        if (!begun && expected.isEmpty())
+        if (!begun && !tookAnEnd && expected.isEmpty())
             throw new ImportException("The source is empty. If that is right, say so with --expect " + held + ".");
         if (begun && position < held) {
             throw new ImportException(

@@ -21,11 +21,12 @@ final class KeyCheck {
     private final ArrayDeque<Taken> inOrder = new ArrayDeque<>();
 
     /** For each event, where the index has an append with its key. Any thread may ask. */
-    static long[] lookUp(List<SourceEvent> events, IndexView view) {
+    static long[] lookUp(List<? extends SourceLine> events, IndexView view) {
         long[] positions = new long[events.size()];
         for (int i = 0; i < positions.length; i++) {
-            if (events.get(i).key() instanceof String key && view.lookUp(key) instanceof KeyRange used)
-                positions[i] = used.first();
+            if (events.get(i) instanceof SourceEvent event
+                    && event.key() instanceof String key
+                    && view.lookUp(key) instanceof KeyRange used) positions[i] = used.first();
         }
         return positions;
     }

@@ -4,7 +4,9 @@ import static io.kestrel.model.InvalidRequestException.malformed;
 import static io.kestrel.model.InvalidRequestException.tooLarge;
 
 import io.kestrel.log.batch.EncodedEvent;
+import io.kestrel.log.batch.FollowUpMessage;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import org.jspecify.annotations.Nullable;
@@ -18,18 +20,15 @@ import org.jspecify.annotations.Nullable;
  * @param limitBytes what it counts towards {@link Limits#APPEND_BYTES}
  */
 public record SourceEvent(
-        long position,
-        long timestampMillis,
-        @Nullable String key,
-        int appendSize,
-        int limitBytes,
-        EncodedEvent encoded) {
+        long position, long timestampMillis, @Nullable String key, int appendSize, int limitBytes, EncodedEvent encoded)
+        implements SourceLine {
 
     /** @throws InvalidRequestException if a node would not take it from a client */
     public static SourceEvent of(
             long position, long timestampMillis, @Nullable String key, long appendSize, Event event) {
         if (timestampMillis < 0) throw malformed("timestamp", "is before 1970");
-        if (key != null) Limits.validateKey(key);
+        // The store's own keys are as valid as others here, but for the zero that they begin with.
+        if (key != null) Limits.validateKey(FollowUp.isKeyOfOne(key) ? key.substring(1) : key);
         if (key == null && appendSize != 1)
             throw malformed("appendSize", "belongs with a key, on the first event of an append");
         if (appendSize < 1) throw malformed("appendSize", "must be 1 or more");
@@ -39,5 +38,19 @@ public record SourceEvent(
         int size = (int) appendSize;
         return new SourceEvent(
                 position, timestampMillis, key, size, Limits.sizeOf(event), EncodedEvent.of(event, key, size));
+    }
+
+    /** For the last event of an append. */
+    public SourceEvent followedBy(FollowUp followUp) {
+        Limits.validate(followUp);
+        int bytes =
+                limitBytes + followUp.events().stream().mapToInt(Limits::sizeOf).sum();
+        return new SourceEvent(
+                position,
+                timestampMillis,
+                key,
+                appendSize,
+                bytes,
+                encoded.followedBy(FollowUpMessage.encode(followUp)));
     }
 }

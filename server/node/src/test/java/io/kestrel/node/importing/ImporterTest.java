@@ -15,15 +15,18 @@ import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.rocks.SortedFile;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -76,6 +79,37 @@ class ImporterTest {
 
         assertThat(check(folder)).isEqualTo(atOnce);
         assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    void followUpsAndTheirEndsGiveOneHashHoweverTheRunsCutThem() throws IOException {
+        List<SourceLine> lines = new ArrayList<>();
+        FollowUp expiry = FollowUp.after(Duration.ofSeconds(1), Event.of("Released"));
+        for (SourceEvent event : events(1, 4000)) lines.add(event.key() == null ? event.followedBy(expiry) : event);
+        // Enough to fill batches with no event.
+        for (int position = 2; position < 4000; position += 2) lines.add(end(position));
+        lines.addAll(events(4001, 4002));
+        ChainHead atOnce = run(root.resolve("once"), lines);
+
+        Path folder = root.resolve("stepwise");
+        int taken = 10;
+        for (int cut : List.of(4000, 4005, 5500, 5999, lines.size())) {
+            run(folder, lines.subList(taken - 10, cut));
+            taken = cut;
+        }
+
+        assertThat(check(folder)).isEqualTo(atOnce);
+        assertThat(warnings).isEmpty();
+        try (var open = ImportFolder.open(folder, OPTIONS, progress);
+                var importer = new Importer(open, SETTINGS)) {
+            assertThat(addAll(importer, events(4003, 4004))).isNull();
+            assertThat(addAll(importer, List.of(end(4000)))).isNull();
+            assertThat(addAll(importer, List.of(end(3998)))).contains("no pending follow-up");
+        }
+    }
+
+    private static SourceLine end(long position) {
+        return new SourceLine.FollowUpEnd(position, ControlRecord.FollowUpEnded.Outcome.DROPPED, "");
     }
 
     /** Each run loses its power one file operation later than the last, until one gets through. */
@@ -306,7 +340,7 @@ class ImporterTest {
                 .toList();
     }
 
-    private ChainHead run(Path path, List<SourceEvent> source) throws IOException {
+    private ChainHead run(Path path, List<? extends SourceLine> source) throws IOException {
         try (var folder = ImportFolder.open(path, OPTIONS, progress);
                 var importer = new Importer(folder, SETTINGS)) {
             assertThat(addAll(importer, source)).isNull();
@@ -316,10 +350,10 @@ class ImporterTest {
     }
 
     /** As in a real run, each piece's keys are looked up before the piece ahead of it has been taken. */
-    private static @Nullable String addAll(Importer importer, List<SourceEvent> source) {
+    private static @Nullable String addAll(Importer importer, List<? extends SourceLine> source) {
         Importer.KeyLookUps next = importer.newLookUps();
         for (int from = 0; from < source.size(); from += EVENTS_AT_ONCE) {
-            List<SourceEvent> piece = source.subList(from, Math.min(source.size(), from + EVENTS_AT_ONCE));
+            List<? extends SourceLine> piece = source.subList(from, Math.min(source.size(), from + EVENTS_AT_ONCE));
             Importer.KeyLookUps lookUps = next;
             lookUps.make(piece);
             next = importer.newLookUps();

@@ -1,0 +1,77 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Append;
+import io.kestrel.model.Condition;
+import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
+import io.kestrel.model.Group;
+import io.kestrel.model.Query;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ExportedFollowUpsTest extends RealProcessTest {
+    @Test
+    void anImportLeavesPendingOnlyWhatItsExportDoesNotEnd() throws IOException {
+        start(1);
+        Append paid = hold("seat:A2", Duration.ofMillis(1));
+        committed(client().append(hold("seat:A1", Duration.ofMillis(1))));
+        client().append(new Group(Condition.NONE, List.of(paid, Append.of(Event.of("Paid", "seat:A2")))));
+        committed(client().append(hold("seat:A3", Duration.ofMillis(86_400_000))));
+        awaitTotals(1, 1);
+        String exported = kestrel("read", "--export").succeeded().out();
+        assertThat(exported).contains("{\"followUpEnded\":1,\"outcome\":\"committed\"}", "\"outcome\":\"dropped\"");
+        cluster.killAllAndLoseSeals();
+
+        Path source = Files.writeString(dir.resolve("export"), exported.replace("86400000", "2"));
+        cluster = closedAfterwards(LocalCluster.prepare(
+                ClusterOptions.in(dir.resolve("imported")).nodes(1).light()));
+        CommandRun.of(
+                        "import",
+                        source.toString(),
+                        "--data",
+                        cluster.node("n1").dataDir().toString())
+                .succeeded();
+        cluster.startAll();
+        cluster.node("n1").await("an answer", _ -> true);
+        kestrel("init").succeeded();
+        cluster.awaitReady();
+
+        awaitTotals(0, 2);
+        assertThat(logOfEveryNode())
+                .filteredOn(stored -> stored.event().type().equals("Released"))
+                .extracting(stored -> stored.event().tags().getFirst())
+                .containsExactly("seat:A1", "seat:A3");
+        assertThat(committed(client().append(paid)).duplicate()).isTrue();
+        assertThat(kestrel("read", "--export").succeeded().out().lines()).containsAll(Files.readAllLines(source));
+        kestrel("verify").succeeded();
+    }
+
+    private static Append hold(String seat, Duration time) {
+        return Append.of(Event.of("Held", seat))
+                .followedBy(FollowUp.after(time, Event.of("Released", seat).withData("é"))
+                        .unless(Query.tagged(seat)));
+    }
+
+    private void awaitTotals(int pending, int committed) {
+        KestrelClient client = client();
+        await(
+                "the follow-ups' ends",
+                () -> client.status().details().get("followUps") instanceof Map<?, ?> totals
+                        && totals.get("pending") instanceof Number left
+                        && left.intValue() == pending
+                        && totals.get("committed") instanceof Number fired
+                        && fired.intValue() == committed
+                        && totals.get("dropped") instanceof Number dropped
+                        && dropped.intValue() == 1);
+    }
+}
