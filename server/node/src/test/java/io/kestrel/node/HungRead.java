@@ -7,21 +7,15 @@ import io.kestrel.node.work.ColdLookUps;
 import java.util.concurrent.CompletableFuture;
 
 /** A cold look-up whose disk does not answer. */
-record HungRead(CompletableFuture<Void> begun, CompletableFuture<Void> end) implements PageLoad, ColdLookUps.Request {
-    /** Returns once it hangs. */
+record HungRead(CompletableFuture<Void> end) implements PageLoad, ColdLookUps.Request {
+    /** Returns once all its threads hang. */
     static void holdUp(ColdLookUps lookUps, CompletableFuture<Void> end) {
-        var read = new HungRead(new CompletableFuture<>(), end);
-        // On a busy machine one may be overdue before it is begun.
-        ScriptedNode.await(() -> {
-            lookUps.offer(new OutOfTimeException(read), ScriptedNode.caller(), read);
-            return read.begun.isDone();
-        });
+        var read = new HungRead(end);
+        ScriptedNode.await(() -> !lookUps.offer(new OutOfTimeException(read), ScriptedNode.caller(), read));
     }
 
     @Override
-    public void start() {
-        begun.complete(null);
-    }
+    public void start() {}
 
     @Override
     public void finish() {

@@ -35,7 +35,7 @@ public record Workers(
         return new Workers(
                 new FairPool("read", threads, failures),
                 new FairPool("resolve", threads, APPENDS_PER_TURN, failures, DiskWait::ofThisThread),
-                new ColdLookUps(deadlines, onFatal),
+                new ColdLookUps(threads, deadlines, onFatal),
                 newExecutor("answers", Math.max(1, threads / 4)),
                 newExecutor("verdicts", 1),
                 deadlines,

@@ -31,7 +31,7 @@ class ColdLookUpsTest {
     private final AtomicLong sweepNanos = new AtomicLong(System.nanoTime());
 
     private final Deadlines deadlines = new Deadlines(sweepNanos::get, fatal::add);
-    private final ColdLookUps lookUps = new ColdLookUps(deadlines, fatal::add);
+    private ColdLookUps lookUps = new ColdLookUps(1, deadlines, fatal::add);
     private final MemoryAccount memory = new MemoryAccount(1 << 30, 0);
     private final MemoryAccount.Share share = memory.newGroup(false).newShare();
 
@@ -70,14 +70,34 @@ class ColdLookUpsTest {
 
         assertThat(flood).allMatch(request -> request.end.join() == End.DONE);
         assertThat(ended.indexOf(modest)).isBetween(1, 2);
-        assertThat(mostUnderWay).hasValue(2 * ColdLookUps.BATCH);
+        assertThat(mostUnderWay).hasValue(2 * ColdLoop.BATCH);
+    }
+
+    @Test
+    void aSecondThreadTakesWhatTheFirstHasNoTimeFor() {
+        lookUps.close();
+        lookUps = new ColdLookUps(2, deadlines, fatal::add);
+        diskAnswers.complete(null);
+        var first = new Request(1, 1);
+        var beyondABatch = new Request(1, 1);
+
+        // The first thread is busy with this until the second has served that request.
+        var served = first.end.thenApply(_ -> {
+            for (int i = 0; i < ColdLoop.BATCH; i++) new Request(1, 1).offer();
+            beyondABatch.offer();
+            beyondABatch.end.join();
+            return List.copyOf(ended);
+        });
+        first.offer();
+
+        assertThat(served).succeedsWithin(Duration.ofSeconds(50)).isEqualTo(List.of(first, beyondABatch));
     }
 
     @Test
     void aRequestThatLacksManyPagesGoesToThePool() {
         diskAnswers.complete(null);
-        var few = new Request(1, ColdLookUps.MOST_LOADS_OF_A_REQUEST);
-        var many = new Request(1, ColdLookUps.MOST_LOADS_OF_A_REQUEST + 1);
+        var few = new Request(1, ColdLoop.MOST_LOADS_OF_A_REQUEST);
+        var many = new Request(1, ColdLoop.MOST_LOADS_OF_A_REQUEST + 1);
         few.offer();
         many.offer();
 
