@@ -103,7 +103,7 @@ public final class EventIndex implements AutoCloseable {
                 database,
                 files,
                 memory,
-                new MemtableWriter(database, files, typeCodes, options),
+                new MemtableWriter(database, files, summaries::countFlushed, typeCodes, options),
                 derived,
                 options,
                 log,

@@ -1,5 +1,6 @@
 package io.kestrel.index.flush;
 
+import java.util.function.ToLongFunction;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.derived.DerivedStructure;
 import io.kestrel.index.encoding.Name;
@@ -39,6 +40,7 @@ public final class MemtableWriter implements AutoCloseable {
 
     private final IndexStore database;
     private final IndexFiles files;
+    private final ToLongFunction<byte[]> mostFlushed;
     private final TypeCodes typeCodes;
     private final NewFilesCheck check;
     private final int blockPostings;
@@ -48,9 +50,10 @@ public final class MemtableWriter implements AutoCloseable {
 
     private final @Nullable ExecutorService helpers;
 
-    public MemtableWriter(IndexStore database, IndexFiles files, TypeCodes typeCodes, IndexOptions options) {
+    public MemtableWriter(IndexStore database, IndexFiles files, ToLongFunction<byte[]> mostFlushed, TypeCodes typeCodes, IndexOptions options) {
         this.database = database;
         this.files = files;
+        this.mostFlushed = mostFlushed;
         this.typeCodes = typeCodes;
         this.check = new NewFilesCheck(database);
         this.blockPostings = options.blockPostings();
@@ -163,7 +166,7 @@ public final class MemtableWriter implements AutoCloseable {
             for (int share = 0; share < shares; share++) {
                 int[] terms = Arrays.copyOfRange(
                         elected, elected.length * share / shares, elected.length * (share + 1) / shares);
-                tasks.start(() -> TailSealer.of(memtable, terms, files, blockPostings));
+                tasks.start(() -> TailSealer.of(memtable, terms, files, mostFlushed, blockPostings));
             }
             tasks.results().forEach(sealing::addAll);
         }

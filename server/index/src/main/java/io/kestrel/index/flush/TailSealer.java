@@ -1,5 +1,6 @@
 package io.kestrel.index.flush;
 
+import java.util.function.ToLongFunction;
 import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.encoding.PostingRun;
 import io.kestrel.index.encoding.Varints;
@@ -54,13 +55,18 @@ record TailSealer(NavigableMap<byte[], byte[]> blocks, Map<Integer, byte[]> tail
         return replaced.get(number) ? tails.get(number) : null;
     }
 
-    /** Reads the tails of these terms, so on a long log it mostly waits for the disk. */
-    static TailSealer of(Memtable memtable, int[] elected, IndexFiles files, int blockPostings) {
+    /**
+     * Reads the tails of these terms, so on a long log it mostly waits for the disk.
+     *
+     * @param mostFlushed a bound on a term's postings in the files. It costs one read or none, where a tail costs one in each run that has a part.
+     */
+    static TailSealer of(Memtable memtable, int[] elected, IndexFiles files, ToLongFunction<byte[]> mostFlushed, int blockPostings) {
         TailSealer sealing = empty();
         var out = new Varints.Writer();
         for (int number : elected) {
             PostingRun run = memtable.run(number, Long.MAX_VALUE);
             byte[] term = memtable.terms.name(number);
+            if (run.size() <= blockPostings && mostFlushed.applyAsLong(term) <= blockPostings - run.size()) continue;
             PostingBlock stored = files.readTail(term);
             if (stored.size() + run.size() <= blockPostings) continue;
             PostingBlock tail = stored.extended(

@@ -81,22 +81,21 @@ public final class TagSummaries implements DerivedStructure {
      */
     public long lookUp(TermProbe probe, Layers layers, boolean mayRead) {
         if (cache.get(probe)) return Math.max(layers.flushedThrough(), probe.found.newest());
-        Chain chain = directory.chain();
-        if (directory.isOrigin(chain.start())) {
-            try {
-                return lookUp(probe, chain, mayRead);
-            } catch (DamagedRunException damage) {
-                directory.onDamage(damage);
-            } catch (IOException e) {
-                LOG.debug("A run of tag summaries has just been merged away, or cannot be read now", e);
-            }
-            probe.found.clear();
-        }
-        if (!mayRead) return UNKNOWN;
+        long through = lookUpInDirectory(probe, mayRead);
+        if (through != UNKNOWN || !mayRead) return through;
         Tail tail = files.tail(probe.toName(), layers);
         if (!PostingSummary.fillFromTail(tail.block(), tail.completeThrough(), probe.found)) return UNKNOWN;
         cache.offer(probe, tail.completeThrough());
         return tail.completeThrough();
+    }
+
+    /** How many postings of the term have been flushed, or {@link Long#MAX_VALUE} if only the postings can tell. */
+    public long countFlushed(byte[] term) {
+        TermProbe probe = new TermProbe().aimAt(term, 0, term.length);
+        if (!cache.get(probe) && lookUpInDirectory(probe, true) == UNKNOWN) return Long.MAX_VALUE;
+        long count = 0;
+        for (int row = 0; row < probe.found.size(); row++) count += probe.found.count(row);
+        return count;
     }
 
     /** Starts loading what {@link #lookUp} reads first into the processor's cache. */
@@ -104,10 +103,20 @@ public final class TagSummaries implements DerivedStructure {
         cache.touch(probe);
     }
 
-    private long lookUp(TermProbe probe, Chain chain, boolean mayRead) throws IOException {
-        if (!search.sum(chain.runs(), probe, mayRead)) return UNKNOWN;
-        cache.offer(probe, chain.end().position());
-        return chain.end().position();
+    private long lookUpInDirectory(TermProbe probe, boolean mayRead) {
+        Chain chain = directory.chain();
+        try {
+            if (directory.isOrigin(chain.start()) && search.sum(chain.runs(), probe, mayRead)) {
+                cache.offer(probe, chain.end().position());
+                return chain.end().position();
+            }
+        } catch (DamagedRunException damage) {
+            directory.onDamage(damage);
+        } catch (IOException e) {
+            LOG.debug("A run of tag summaries has just been merged away, or cannot be read now", e);
+        }
+        probe.found.clear();
+        return UNKNOWN;
     }
 
     /**
