@@ -35,6 +35,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,56 @@ class TagDirectoryTest {
             assertThat(summary.last()).isEqualTo(78);
             assertThat(index.fileReads()).isEqualTo(2);
         }
+    }
+
+    @Test
+    void aFlushReadsNoTailThatItsSummaryShowsToBeShort() {
+        try (var index = open(HALF_COLD)) {
+            Event[] sales = IntStream.range(0, 5000).mapToObj(n -> Event.of("Sold", "fan:" + n)).toArray(Event[]::new);
+            index.add(history.append("sales", sales));
+            assertThat(index.flusher().flushOne(random)).isTrue();
+
+            long tailsRead = index.fileReads() - index.summaries().reads();
+            assertThat(tailsRead).as("only that of the type").isOne();
+        }
+    }
+
+    /** With so little memory, a fan has any number of runs whose fences or blocks are missing. */
+    @ParameterizedTest
+    @ValueSource(ints = {128, 512, 2048})
+    @EnabledOnOs(OS.LINUX)
+    void loadsLeaveTrueSummariesAlsoWhenAFlushOvertakesThem(int memoryKib) throws IOException {
+        sellToEveryFan();
+        List<String> fans = random.ints(200, 0, FANS).mapToObj(n -> "fan:" + n).toList();
+        int finished = 0;
+        try (var index = open(TINY.withMemoryBytes(memoryKib << 10))) {
+            for (int round = 0; round < 10; round++) {
+                index.summaries().settle();
+                List<String> asked = fans.subList(20 * round, 20 * round + 20);
+                List<PageLoad> overtaken = new ArrayList<>();
+                for (String fan : asked.subList(0, 10)) {
+                    if (summarize(index.view().withoutFileReads(), fan) == Outcome.NEEDS_DISK)
+                        overtaken.add(summary.missing());
+                }
+                index.add(history.append(
+                        "more" + round,
+                        fans.stream()
+                                .filter(_ -> random.nextInt(3) == 0)
+                                .map(fan -> Event.of(random.nextBoolean() ? "Sold" : "Held", fan))
+                                .toArray(Event[]::new)));
+                assertThat(index.flusher().flushOne(random)).isTrue();
+                for (boolean more = true; more; ) more = index.flusher().flushOne(random);
+                for (PageLoad load : overtaken) load.finish();
+
+                for (String fan : asked) {
+                    for (int tries = 0;
+                            tries < 20 && summarize(index.view().withoutFileReads(), fan) == Outcome.NEEDS_DISK;
+                            tries++, finished++) summary.missing().finish();
+                    SummaryCheck.require(index.view(), history, fan, 0);
+                }
+            }
+        }
+        assertThat(finished).isGreaterThan(20);
     }
 
     @ParameterizedTest

@@ -1,6 +1,5 @@
 package io.kestrel.index.flush;
 
-import java.util.function.ToLongFunction;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.derived.DerivedStructure;
 import io.kestrel.index.encoding.Name;
@@ -20,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,12 @@ public final class MemtableWriter implements AutoCloseable {
 
     private final @Nullable ExecutorService helpers;
 
-    public MemtableWriter(IndexStore database, IndexFiles files, ToLongFunction<byte[]> mostFlushed, TypeCodes typeCodes, IndexOptions options) {
+    public MemtableWriter(
+            IndexStore database,
+            IndexFiles files,
+            ToLongFunction<byte[]> mostFlushed,
+            TypeCodes typeCodes,
+            IndexOptions options) {
         this.database = database;
         this.files = files;
         this.mostFlushed = mostFlushed;

@@ -1,6 +1,5 @@
 package io.kestrel.index.flush;
 
-import java.util.function.ToLongFunction;
 import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.encoding.PostingRun;
 import io.kestrel.index.encoding.Varints;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,8 @@ record TailSealer(NavigableMap<byte[], byte[]> blocks, Map<Integer, byte[]> tail
      *
      * @param mostFlushed a bound on a term's postings in the files. It costs one read or none, where a tail costs one in each run that has a part.
      */
-    static TailSealer of(Memtable memtable, int[] elected, IndexFiles files, ToLongFunction<byte[]> mostFlushed, int blockPostings) {
+    static TailSealer of(
+            Memtable memtable, int[] elected, IndexFiles files, ToLongFunction<byte[]> mostFlushed, int blockPostings) {
         TailSealer sealing = empty();
         var out = new Varints.Writer();
         for (int number : elected) {

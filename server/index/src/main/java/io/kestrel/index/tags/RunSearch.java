@@ -10,16 +10,21 @@ import io.kestrel.log.io.PageLoad;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ObjLongConsumer;
 
 /** Looks a name up in runs: in what they hold in memory, then in the cache of pages, and then on the disk. */
 final class RunSearch {
     private static final ThreadLocal<byte[]> PAGE = ThreadLocal.withInitial(() -> new byte[PAGE_BYTES]);
+    private static final RunPageCache.Search SEARCH_BLOCK = RunSearch::searchBlock;
 
     private final IndexStore database;
+    private final ObjLongConsumer<TermProbe> onLoaded;
     private final RunPageCache cache;
     private final LongAdder reads = new LongAdder();
 
-    RunSearch(IndexStore database, long cacheBytes) {
+    /** @param onLoaded gets each summary that a {@link PageLoad} has completed, and the position at which its runs end */
+    RunSearch(IndexStore database, long cacheBytes, ObjLongConsumer<TermProbe> onLoaded) {
+        this.onLoaded = onLoaded;
         this.database = database;
         this.cache = new RunPageCache(cacheBytes);
     }
@@ -32,15 +37,26 @@ final class RunSearch {
     boolean sum(List<Run> runs, TermProbe probe, boolean mayRead) throws IOException {
         long hash = PartitionFilter.hash(probe.name(), probe.length());
         byte[] places = placesIn(runs, probe, hash);
+        probe.missing = null;
+        int unread = 0;
         for (int i = 0; i < runs.size(); i++) {
             Run run = runs.get(i);
             if (run.partitions().isEmpty()) continue;
             RunPartition partition = run.partitions().get(Sections.intAt(places, i * Integer.BYTES));
             if (partition.held(Part.FILTER) instanceof byte[] filter && !PartitionFilter.mayHold(filter, hash))
                 continue;
-            if (!search(run, partition, probe, mayRead)) return false;
+            if (!search(run, partition, probe, mayRead) && ++unread > 1) return false;
         }
-        return true;
+        if (unread == 1 && probe.missing instanceof Load load && load.isBlock)
+            probe.missing = new LastLoad(
+                    load, copyOf(probe), runs.getLast().span().through().position());
+        return unread == 0;
+    }
+
+    private static TermProbe copyOf(TermProbe probe) {
+        TermProbe copy = new TermProbe().aimAt(probe.name(), 0, probe.length());
+        copy.found.add(probe.found);
+        return copy;
     }
 
     /** Returns the number of the name's partition in each run. It touches their filters, so that those misses in the processor's cache overlap. */
@@ -71,8 +87,7 @@ final class RunSearch {
         int at = (int) (block >>> Integer.SIZE);
         long searched = partition.held(Part.BLOCKS) instanceof byte[] blocks
                 ? searchBlock(blocks, at, probe)
-                : searchSection(
-                        run, partition.offset(Part.BLOCKS) + at, (int) block, RunSearch::searchBlock, probe, mayRead);
+                : searchSection(run, partition.offset(Part.BLOCKS) + at, (int) block, SEARCH_BLOCK, probe, mayRead);
         return searched != MISS;
     }
 
@@ -94,7 +109,8 @@ final class RunSearch {
         long found = cache.search(run, offset, search, probe);
         if (found != MISS) return found;
         if (mayRead) return search.in(read(run, offset, length, false), 0, probe);
-        if (length <= PAGE_BYTES && run.canPrefetch()) probe.missing = new Load(this, run, offset, length);
+        if (length <= PAGE_BYTES && run.canPrefetch())
+            probe.missing = new Load(this, run, offset, length, search.equals(SEARCH_BLOCK));
         return MISS;
     }
 
@@ -112,7 +128,7 @@ final class RunSearch {
         return section;
     }
 
-    private record Load(RunSearch search, Run run, long offset, int length) implements PageLoad {
+    private record Load(RunSearch search, Run run, long offset, int length, boolean isBlock) implements PageLoad {
         @Override
         public void start() {
             int noted = search.database.pendingReads().begin();
@@ -126,6 +142,21 @@ final class RunSearch {
         @Override
         public void finish() throws IOException {
             search.read(run, offset, length, true);
+        }
+    }
+
+    /** Of the one block that a summary lacks. It spares the look-up a second search of the other runs, whose sum is in {@code others}. */
+    private record LastLoad(Load block, TermProbe others, long through) implements PageLoad {
+        @Override
+        public void start() {
+            block.start();
+        }
+
+        @Override
+        public void finish() throws IOException {
+            TermProbe whole = copyOf(others);
+            searchBlock(block.search.read(block.run, block.offset, block.length, false), 0, whole);
+            block.search.onLoaded.accept(whole, through);
         }
     }
 }

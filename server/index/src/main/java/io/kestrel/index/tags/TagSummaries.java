@@ -63,7 +63,7 @@ public final class TagSummaries implements DerivedStructure {
         long pageCacheBytes = options.tagDirectoryBytes() / 4;
         this.files = files;
         this.cache = new SummaryCache(options.summaryCacheBytes(), flushed.through());
-        this.search = new RunSearch(database, pageCacheBytes);
+        this.search = new RunSearch(database, pageCacheBytes, cache::offer);
         this.residency = new Residency(options, options.tagDirectoryBytes() - pageCacheBytes);
         try {
             this.directory = new TagDirectory(database.folder(), Boundary.of(origin), Boundary.of(flushed));

@@ -64,7 +64,7 @@ class RunTest {
 
         for (List<Run> chain : List.of(runs, List.of(merged))) {
             for (var load : new Residency(IndexOptions.TINY, (seed - 1) * 300_000).plan(chain)) load.perform();
-            var search = new RunSearch(new SimulatedFiles().open(IndexOptions.TINY), 200_000);
+            var search = new RunSearch(new SimulatedFiles().open(IndexOptions.TINY), 200_000, (_, _) -> {});
             for (byte[] known : all.keySet()) {
                 for (byte[] name : List.of(known, name(random))) {
                     TermProbe probe = new TermProbe().aimAt(name, 0, name.length);

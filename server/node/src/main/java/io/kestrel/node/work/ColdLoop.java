@@ -1,10 +1,9 @@
 package io.kestrel.node.work;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.kestrel.node.work.ColdLookUps.Request;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.log.io.PageLoad;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.work.ColdLookUps.Request;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jctools.queues.MpscUnboundedArrayQueue;
