@@ -115,7 +115,9 @@ class TagDirectoryTest {
     @Test
     void aFlushReadsNoTailThatItsSummaryShowsToBeShort() {
         try (var index = open(HALF_COLD)) {
-            Event[] sales = IntStream.range(0, 5000).mapToObj(n -> Event.of("Sold", "fan:" + n)).toArray(Event[]::new);
+            Event[] sales = IntStream.range(0, 5000)
+                    .mapToObj(n -> Event.of("Sold", "fan:" + n))
+                    .toArray(Event[]::new);
             index.add(history.append("sales", sales));
             assertThat(index.flusher().flushOne(random)).isTrue();
 

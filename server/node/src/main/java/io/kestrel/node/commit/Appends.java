@@ -84,8 +84,7 @@ public final class Appends implements AutoCloseable {
                 this::resolveAgain,
                 workers.deadlines(),
                 workers.onFatal());
-        this.resolver = new Resolver(
-                state.indexed(), state.applied(), readIndex, workers.resolves(), workers.failures(), commitLoop);
+        this.resolver = new Resolver(state.indexed(), state.applied(), readIndex, workers, commitLoop);
 
         var largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
         this.asLeader = largeAppends::pass;

@@ -11,15 +11,18 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Position;
 import io.kestrel.model.RuleSet;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.work.ColdLookUps;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.CheckProgress;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.History;
@@ -42,23 +45,19 @@ final class Resolver {
     private final AppliedLog applied;
     private final ReadIndex readIndex;
     private final FairPool pool;
+    private final ColdLookUps coldLookUps;
     private final Failures failures;
     private final CommitLoop commitLoop;
     private final UnfinishedChecks unfinished =
             new UnfinishedChecks(HeapLimits.UNFINISHED_CHECKS_BYTES, System::nanoTime);
 
-    Resolver(
-            IndexedLog indexed,
-            AppliedLog applied,
-            ReadIndex readIndex,
-            FairPool pool,
-            Failures failures,
-            CommitLoop commitLoop) {
+    Resolver(IndexedLog indexed, AppliedLog applied, ReadIndex readIndex, Workers workers, CommitLoop commitLoop) {
         this.indexed = indexed;
         this.applied = applied;
         this.readIndex = readIndex;
-        this.pool = pool;
-        this.failures = failures;
+        this.pool = workers.resolves();
+        this.coldLookUps = workers.coldLookUps();
+        this.failures = workers.failures();
         this.commitLoop = commitLoop;
     }
 
@@ -66,12 +65,34 @@ final class Resolver {
     void resolve(PendingAppend pending) {
         try {
             if (pending.isInItsTurn()) resolveInTurn(pending, false);
-            else if (commitLoop.isBacklogged() || !pending.isSmall()) resolveInPool(pending, false);
-            else passOn(pending, pending.isResolved ? pending.findings() : advanceBriefly(pending), false);
-        } catch (OutOfTimeException _) {
-            resolveInPool(pending, false);
+            else resolveWithoutBlocking(pending);
+        } catch (OutOfTimeException miss) {
+            if (!coldLookUps.offer(miss, pending.caller, new Cold(this, pending))) resolveInPool(pending, false);
         } catch (RuntimeException failure) {
             giveUp(pending, failure);
+        }
+    }
+
+    private void resolveWithoutBlocking(PendingAppend pending) {
+        if (commitLoop.isBacklogged() || !pending.isSmall()) resolveInPool(pending, false);
+        else passOn(pending, pending.isResolved ? pending.findings() : advanceBriefly(pending), false);
+    }
+
+    private record Cold(Resolver resolver, PendingAppend pending) implements ColdLookUps.Request {
+        @Override
+        public void tryAgain() {
+            try {
+                resolver.resolveWithoutBlocking(pending);
+            } catch (OutOfTimeException miss) {
+                throw miss;
+            } catch (RuntimeException failure) {
+                resolver.giveUp(pending, failure);
+            }
+        }
+
+        @Override
+        public void goToPool(Caller hurried) {
+            resolver.resolveInPool(pending, false);
         }
     }
 
