@@ -51,6 +51,7 @@ public final class NappingIo implements IoHandler {
     private final IoHandler io;
     private final LongConsumer nap;
     private final AtomicInteger tasksFromOutside = new AtomicInteger();
+    private final Tick tick = new Tick();
     private long wokeNanos = System.nanoTime();
     /** How many more events the latest passes found than lone calls would have caused. */
     private int surplus;
@@ -70,13 +71,15 @@ public final class NappingIo implements IoHandler {
         boolean busy = surplus >= SURPLUS_TO_NAP;
         boolean waits = context.canBlock();
         if (busy) {
-            long leftNanos = TICK_NANOS - (System.nanoTime() - wokeNanos);
+            long nowNanos = System.nanoTime();
+            long leftNanos = TICK_NANOS + tick.stretchNanos() - (nowNanos - wokeNanos);
             // Even a loop that has work takes the shortest nap now and then, or Linux would never move it to a free
             // core.
             waits |= leftNanos < -TICK_NANOS;
             if (waits) {
                 nap.accept(Math.max(1, leftNanos));
                 wokeNanos = System.nanoTime();
+                tick.napped(Math.max(1, leftNanos), wokeNanos - nowNanos);
             }
         }
         int ready = io.run(busy ? WITHOUT_WAITING : context);

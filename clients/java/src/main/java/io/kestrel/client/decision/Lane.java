@@ -213,9 +213,10 @@ final class Lane {
         long sentNanos = System.nanoTime();
         decider.store.append(group, false, lastDeadline(members), answers -> {
             try {
-                if (lostAClause(answers.get(0)) && System.nanoTime() - sentNanos > HELD_NANOS)
-                    roundSize = Math.max(roundSize, LEAST_IN_A_TURN);
-                settle(group, members, answers, freshHead != null);
+                boolean hasTheTurn =
+                        lostAClause(answers.get(0)) && queue.size() > 1 && System.nanoTime() - sentNanos > HELD_NANOS;
+                if (hasTheTurn) roundSize = Math.max(roundSize, LEAST_IN_A_TURN);
+                settle(group, members, answers, freshHead != null, hasTheTurn);
             } catch (Throwable bug) {
                 fail(bug);
             }
@@ -281,8 +282,13 @@ final class Lane {
         claims = List.of();
     }
 
+    /** @param hasTheTurn its Conflict then names the latest win, which any later read of this client includes */
     private void settle(
-            Group group, List<PendingDecision<?>> members, List<AppendResult> answers, boolean readWasFresh) {
+            Group group,
+            List<PendingDecision<?>> members,
+            List<AppendResult> answers,
+            boolean readWasFresh,
+            boolean hasTheTurn) {
         boolean caughtUp = answers.get(0) instanceof Conflict conflict && catchUp(group, conflict);
         if (!caughtUp) readings = Readings.NONE;
         boolean lostToARival = false;
@@ -295,7 +301,7 @@ final class Lane {
             if (answer instanceof Conflict) {
                 lostToARival |= lostAClause(answer);
                 if (lostToARival) call.conflicts++;
-                call.needsFreshRead = !caughtUp;
+                call.needsFreshRead = !caughtUp && !hasTheTurn;
             } else if (answer instanceof Invalid invalid
                     && invalid.kind() != Invalid.Kind.KEY_REUSED
                     && members.size() > 1) {
