@@ -129,6 +129,20 @@ groups:
         annotations:
           summary: "The consumer {{ $labels.consumer }} has parked messages. `kestrel consumer show` says why."
 
+      - alert: KestrelClockHeldBack
+        expr: max by (job) (kestrel_clock_held_back_seconds) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The voters' clocks have stepped forward. Correct them, or run `kestrel confirm-clock`."
+
+      - alert: KestrelFollowUpsOverdue
+        expr: min by (job) (kestrel_follow_ups_overdue_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Follow-ups have been due for over a minute. Does the cluster commit?"
+
       - alert: KestrelViewNotRunning
         expr: max by (job, view, version) (kestrel_view_running) == 0
         for: 2m

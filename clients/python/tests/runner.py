@@ -5,7 +5,7 @@ import json
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import kestrel_client as k
@@ -32,6 +32,13 @@ def limit(json: Json) -> k.Limit:
     return k.Limit(query(json["taken"]), returned, at_most=json["atMost"], sum=json["sum"])
 
 
+def release(c: Json) -> k.FollowUp | None:
+    if "releaseAfterMillis" not in c:
+        return None
+    after = timedelta(milliseconds=c["releaseAfterMillis"])
+    return k.FollowUp(k.Event("SeatReleased", [c["seat"]]), after=after, unless=k.Query.of(tags=c["seat"]))
+
+
 def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
     """Returns the result, or for an `AsyncClient` a coroutine."""
     key, timeout = c.get("key"), c["timeoutMillis"] / 1000
@@ -40,7 +47,7 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
             events = [k.Event(e["type"], e["tags"], e["data"], metadata=c.get("metadata"), amounts=e["amounts"]) for e in c["events"]]
             deadline = datetime.fromtimestamp(c["notAfterMillis"] / 1000, UTC) if "notAfterMillis" in c else None
             condition = [k.Clause(query(e["query"]), e["after"], e["tolerate"]) for e in c["condition"]]
-            return client.append(events, condition=condition, limits=map(limit, c["limits"]), not_after=deadline, key=key, timeout=timeout)
+            return client.append(events, condition=condition, limits=map(limit, c["limits"]), not_after=deadline, follow_up=release(c), key=key, timeout=timeout)
         case "abandon":
             return client.abandon(c["key"], timeout=timeout)
         case "read":
@@ -60,7 +67,7 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
                 return k.Event("SeatSold", [c["seat"], c["fan"]], metadata=c.get("metadata"))
 
             two = k.Limit(k.Query.of("SeatSold", c["fan"]), at_most=2)
-            return client.decide([sold, newest], buy, limits=[two], key=key, timeout=timeout)
+            return client.decide([sold, newest], buy, limits=[two], follow_up=lambda _: release(c), key=key, timeout=timeout)
         case "number":
             count = k.Fact.count(k.Query.of("Numbered", c["series"]))
 

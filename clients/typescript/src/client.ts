@@ -101,7 +101,7 @@ export class Kestrel {
     events: model.NewEvent | readonly model.NewEvent[],
     options: model.AppendOptions = {},
   ): Promise<model.AppendResult> {
-    encode.checkFields("options", options, [...CALL, "condition", "limits", "notAfter", "ack", "key"]);
+    encode.checkFields("options", options, [...CALL, "condition", "limits", "notAfter", "followUp", "ack", "key"]);
     const { condition = [], limits, key = encode.newKey() } = options;
     const request = {
       key: encode.key(key),
@@ -110,6 +110,7 @@ export class Kestrel {
       limits: encode.limits(limits),
       ack: options.ack === undefined ? undefined : { consumer: options.ack.consumer, receipt: options.ack.token },
       notAfterMillis: encode.notAfter(options.notAfter),
+      followUp: encode.followUp(options.followUp),
     };
     return append(this.#cluster, request, this.#deadline(options));
   }

@@ -6,14 +6,20 @@ import * as encode from "./encode.js";
 import { InvalidError } from "./errors.js";
 import { Fact, type Facts, type Values } from "./facts.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
-import type { Committed, Declined, Invalid, Limit, NewEvent, Refused, StoredEvent, Unknown } from "./model.js";
+import type { Committed, Declined, FollowUp, Invalid, Limit, NewEvent, Refused, StoredEvent, Unknown } from "./model.js";
 import { ask, read } from "./read.js";
 import { abandon, append, invalid } from "./write.js";
 
 /** What a decision's logic returns: the events to append, within some limits, or its reason for saying no. */
 export type Verdict<R> =
-  | { append: NewEvent | readonly NewEvent[]; limits?: readonly Limit[]; notAfter?: Date; reject?: never }
-  | { reject: R; append?: never; limits?: never; notAfter?: never };
+  | {
+      append: NewEvent | readonly NewEvent[];
+      limits?: readonly Limit[];
+      notAfter?: Date;
+      followUp?: FollowUp;
+      reject?: never;
+    }
+  | { reject: R; append?: never; limits?: never; notAfter?: never; followUp?: never };
 
 /** It may run several times, so it must have no side effects. */
 export type Logic<F extends Facts, R> = (facts: Values<F>) => Verdict<R> | Promise<Verdict<R>>;
@@ -88,14 +94,18 @@ export class Decision<F extends Facts, R> {
   async #verdictOn(matches: wire.Matches[]) {
     const values = Object.fromEntries(this.#facts.map(([name, fact], index) => [name, fact.from(matches[index]!)]));
     const verdict = await this.logic(values as Values<F>);
-    encode.checkFields("a verdict", verdict, ["append", "limits", "notAfter", "reject"]);
+    encode.checkFields("a verdict", verdict, ["append", "limits", "notAfter", "followUp", "reject"]);
     if ((verdict.append === undefined) === (verdict.reject === undefined)) {
       throw new TypeError("a verdict must have either append or reject");
     }
     if (verdict.append === undefined) return { reason: verdict.reject as R };
     const { append, limits } = verdict;
-    const notAfterMillis = encode.notAfter(verdict.notAfter);
-    return { events: encode.listOf(append).map(encode.event), limits: encode.limits(limits), notAfterMillis };
+    return {
+      events: encode.listOf(append).map(encode.event),
+      limits: encode.limits(limits),
+      notAfterMillis: encode.notAfter(verdict.notAfter),
+      followUp: encode.followUp(verdict.followUp),
+    };
   }
 
   /**

@@ -5,7 +5,7 @@ import { randomUUID } from "node:crypto";
 import { isDate } from "node:util/types";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { showsAllItHolds, wholeJson } from "./json.js";
-import type { Clause, Limit, NewEvent, Query, ReadOptions } from "./model.js";
+import type { Clause, FollowUp, Limit, NewEvent, Query, ReadOptions } from "./model.js";
 
 /** A Map or a Promise has no fields, and would pass for an empty object. */
 export function plain<T extends object>(name: string, value: T): T {
@@ -120,6 +120,16 @@ function limit(value: Limit): wire.Limit {
     returned: query(returned),
     atMost: wholeNumber("atMost", atMost),
     sum,
+  });
+}
+
+export function followUp(value: FollowUp | undefined): wire.FollowUp | undefined {
+  if (value === undefined) return undefined;
+  const { afterMillis, events, unless } = checkFields("followUp", value, ["afterMillis", "events", "unless"]);
+  return create(wire.FollowUpSchema, {
+    afterMillis: wholeNumber("afterMillis", afterMillis),
+    events: listOf(events).map(event),
+    unless: unless === undefined ? undefined : query(unless),
   });
 }
 

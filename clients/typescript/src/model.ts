@@ -54,6 +54,14 @@ export interface Limit {
   sum?: boolean;
 }
 
+/** Events that the store appends by itself, once the log's time is `afterMillis` past the append that carries them. */
+export interface FollowUp {
+  afterMillis: number;
+  events: NewEvent | readonly NewEvent[];
+  /** They are dropped if an event after that append matches this. */
+  unless?: Query;
+}
+
 /** Synced to disk on a majority. After a resend, even a call's own commit may be marked `duplicate`. */
 export interface Committed {
   kind: "committed";
@@ -159,6 +167,7 @@ export interface AppendOptions extends CallOptions {
   limits?: readonly Limit[];
   /** It is declined if its timestamp would be later. */
   notAfter?: Date;
+  followUp?: FollowUp;
   /** Applied at most once for the life of the log. The client makes one if it is absent. */
   key?: string;
 }

@@ -11,12 +11,13 @@ import type { AbandonResult, AppendResult, Invalid } from "./model.js";
 
 const MOST_DATA_BYTES = 8 << 20;
 
-type Append = Pick<wire.Append, "key" | "events" | "condition" | "limits" | "notAfterMillis">;
+type Append = Pick<wire.Append, "key" | "events" | "condition" | "limits" | "notAfterMillis" | "followUp">;
 
 /** It is never marked as `neverSent`, so the log records every Declined, and each one is final whoever sees the key. */
 export async function append(cluster: Cluster, request: Append, deadline: Deadline): Promise<AppendResult> {
   // gRPC cuts off a far larger message without an answer, which would look like Unknown.
-  if (request.events.reduce((bytes, event) => bytes + event.data.length, 0) > MOST_DATA_BYTES) {
+  const events = request.followUp ? [...request.events, ...request.followUp.events] : request.events;
+  if (events.reduce((bytes, event) => bytes + event.data.length, 0) > MOST_DATA_BYTES) {
     return invalid(request.key, new InvalidError("TOO_LARGE", "events", "events: hold over 8 MiB; split the append"));
   }
   return settle(cluster, wire.Store.method.append, request, deadline);

@@ -34,10 +34,16 @@ function describe(result: AppendResult | Outcome<string>, success = "committed")
   }
 }
 
-function buy({ seat, fan, key, metadata, timeoutMillis: timeout }: Json): Promise<Outcome<string>> {
+function release({ seat, releaseAfterMillis: afterMillis }: Json) {
+  return afterMillis && { afterMillis, events: { type: "SeatReleased", tags: [seat] }, unless: { tags: [seat] } };
+}
+
+function buy(command: Json): Promise<Outcome<string>> {
+  const { seat, fan, key, metadata, timeoutMillis: timeout } = command;
   const sale = {
     append: { type: "SeatSold", tags: [seat, fan], metadata },
     limits: [{ taken: { types: ["SeatSold"], tags: [fan] }, atMost: 2 }],
+    followUp: release(command),
   };
   const sales = { types: ["SeatSold"], tags: [seat] };
   return kestrel.decide(
@@ -82,7 +88,8 @@ async function run(command: Json): Promise<Json | undefined> {
       }));
       const events = command.events.map((event: Json) => ({ ...event, metadata: command.metadata }));
       const notAfter = "notAfterMillis" in command ? new Date(command.notAfterMillis) : undefined;
-      return describe(await kestrel.append(events, { condition, limits, notAfter, key, timeout }));
+      const followUp = release(command);
+      return describe(await kestrel.append(events, { condition, limits, notAfter, followUp, key, timeout }));
     }
     case "abandon":
       return describe(await kestrel.abandon(key, { timeout }));

@@ -14,7 +14,7 @@ from ._base import CHANNEL_OPTIONS, BaseClient
 from ._consumer_calls import ConsumerCalls
 from ._consumers import AsyncConsumers
 from ._facts import Fact, Limits, Logic
-from ._model import Clause, Committed, Delivery, Event, Limit, Query, ReadResult, Receipt, StoredEvent
+from ._model import Clause, Committed, Delivery, Event, FollowUp, Limit, Query, ReadResult, Receipt, StoredEvent
 from ._steps import Call, Calls, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
@@ -39,6 +39,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         ack: Receipt | None = None,
         condition: Iterable[Clause] = (),
         limits: Iterable[Limit] = (),
+        follow_up: FollowUp | None = None,
         not_after: datetime | None = None,
         key: str | None = None,
         timeout: float | None = None,
@@ -47,7 +48,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
 
         See `Client.append`.
         """
-        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after, ack=ack)
+        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after, ack, follow_up)
         return await self._run(_calls.settle(self._cluster, request, self._budget(timeout)))
 
     async def decide(
@@ -56,6 +57,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         logic: Logic,
         *,
         limits: Limits = (),
+        follow_up: _decide.FollowUpOf = None,
         not_after: datetime | None = None,
         key: str | None = None,
         timeout: float | None = None,
@@ -65,7 +67,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         See `Client.decide`.
         """
         budget = self._budget(timeout)
-        return await self._run(_decide.decide(self._cluster, facts, logic, limits, key, budget, not_after))
+        return await self._run(_decide.decide(self._cluster, facts, logic, limits, key, budget, not_after, follow_up))
 
     async def abandon(self, key: str, *, timeout: float | None = None) -> Committed | None:
         """Cancels an `Unknown`. Returns None if nothing ever will commit with this key, or else what has."""

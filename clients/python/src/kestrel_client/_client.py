@@ -16,7 +16,7 @@ from ._base import CHANNEL_OPTIONS, BaseClient
 from ._consumer_calls import ConsumerCalls
 from ._consumers import Consumers
 from ._facts import Fact, Limits, Logic
-from ._model import Clause, Committed, Delivery, Event, Limit, Query, ReadResult, Receipt, StoredEvent
+from ._model import Clause, Committed, Delivery, Event, FollowUp, Limit, Query, ReadResult, Receipt, StoredEvent
 from ._steps import Call, Calls, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
@@ -42,6 +42,7 @@ class Client(BaseClient[grpc.Channel]):
         ack: Receipt | None = None,
         condition: Iterable[Clause] = (),
         limits: Iterable[Limit] = (),
+        follow_up: FollowUp | None = None,
         not_after: datetime | None = None,
         key: str | None = None,
         timeout: float | None = None,
@@ -51,7 +52,7 @@ class Client(BaseClient[grpc.Channel]):
         Raises `Conflict` if the condition does not hold, and `Declined` if a limit or a rule would be broken, or if
         its timestamp would be later than `not_after`.
         """
-        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after, ack=ack)
+        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after, ack, follow_up)
         return self._run(_calls.settle(self._cluster, request, self._budget(timeout)))
 
     def decide(
@@ -60,6 +61,7 @@ class Client(BaseClient[grpc.Channel]):
         logic: Logic,
         *,
         limits: Limits = (),
+        follow_up: _decide.FollowUpOf = None,
         not_after: datetime | None = None,
         key: str | None = None,
         timeout: float | None = None,
@@ -71,7 +73,8 @@ class Client(BaseClient[grpc.Channel]):
         nothing ever will. If the key has committed already, the decision is made again on the facts as they were then.
         That returns a `duplicate` if it gives the same events, and otherwise raises `KeyReused`.
         """
-        return self._run(_decide.decide(self._cluster, facts, logic, limits, key, self._budget(timeout), not_after))
+        budget = self._budget(timeout)
+        return self._run(_decide.decide(self._cluster, facts, logic, limits, key, budget, not_after, follow_up))
 
     def abandon(self, key: str, *, timeout: float | None = None) -> Committed | None:
         """Cancels an `Unknown`. Returns None if nothing ever will commit with this key, or else what has."""

@@ -1,6 +1,6 @@
 """Reads facts, runs the application's logic, and appends on the condition that the facts still hold."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from datetime import datetime
 from typing import Any
 
@@ -8,9 +8,11 @@ from . import _calls, _wire
 from ._cluster import Cluster
 from ._errors import Conflict, Invalid, KeyReused, Refused, Rejected, Unknown
 from ._facts import Fact, Facts, Limits, Logic
-from ._model import Committed, Event
+from ._model import Committed, Event, FollowUp
 from ._proto import store_pb2 as pb
 from ._steps import Budget, Steps
+
+FollowUpOf = FollowUp | Callable[[Facts], FollowUp | None] | None
 
 # These describe an attempt and not what happened, so each retry may have new values.
 _TRACE_CONTEXT = ("traceparent", "tracestate", "baggage")
@@ -24,6 +26,7 @@ def decide(
     own_key: str | None,
     budget: Budget,
     not_after: datetime | None = None,
+    follow_up: FollowUpOf = None,
 ) -> Steps[Committed]:
     key = _wire.key(own_key)
     facts = list(given)
@@ -38,7 +41,9 @@ def decide(
         try:
             values = Facts(dict(zip(facts, found.matches, strict=True)))
             events = _wire.listed(logic(values))
-            request = _wire.append(events, condition, limits(values) if callable(limits) else limits, key, not_after)
+            bounds = limits(values) if callable(limits) else limits
+            later = follow_up(values) if callable(follow_up) else follow_up
+            request = _wire.append(events, condition, bounds, key, not_after, follow_up=later)
         except Rejected:
             # Each attempt with a key of our own has had a Conflict, after which no copy of it can commit.
             # A caller's key may be on its way from an earlier call, or have committed already.

@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import secrets
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import datetime, timedelta
 from uuid import UUID
 
 
@@ -178,6 +178,26 @@ class Limit:
     returned: Query | None = None
     at_most: int = field(kw_only=True)
     sum: bool = field(default=False, kw_only=True)
+
+
+@dataclass(frozen=True)
+class FollowUp:
+    """Events that the store appends by itself, once the log's time is `after` past the append that carries them.
+
+    They are dropped if an event after that append matches `unless`.
+    """
+
+    events: Event | Sequence[Event]
+    after: timedelta = field(kw_only=True)
+    unless: Query | None = field(default=None, kw_only=True)
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.after, timedelta):
+            raise TypeError("after must be a timedelta, such as timedelta(minutes=5)")
+        if self.after <= timedelta(0):
+            raise ValueError("after must be longer than zero")
+        if not isinstance(self.events, Event):
+            object.__setattr__(self, "events", tuple(self.events))
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 
 from ._errors import Declined, Invalid, KeyReused
-from ._model import Clause, Committed, Event, Limit, Newest, Query, Receipt, StoredEvent, new_key, text
+from ._model import Clause, Committed, Event, FollowUp, Limit, Newest, Query, Receipt, StoredEvent, new_key, text
 from ._proto import store_pb2 as pb
 
 MAX_MESSAGE_BYTES = 32 << 20
@@ -35,15 +35,18 @@ def append(
     key: str,
     not_after: datetime | None = None,
     ack: Receipt | None = None,
+    follow_up: FollowUp | None = None,
 ) -> pb.Append:
     """Never marks it `never_sent`, so the store records every Declined, and no delayed copy can commit after one."""
     request = pb.Append(condition=condition, key=key, not_after_millis=_millis(not_after))
     if ack is not None:
         request.ack.CopyFrom(pb.Ack(consumer=ack.consumer, receipt=ack.token))
-    for e in listed(events):
-        added = request.events.add(type=e.type, tags=e.tags, data=e.data, id=str(e.id or ""), metadata=e.metadata)
-        if e.amounts:
-            added.amounts.update(e.amounts)
+    _add_events(request, events)
+    if follow_up is not None:
+        _add_events(request.follow_up, follow_up.events)
+        request.follow_up.after_millis = -(-follow_up.after // _MILLISECOND)
+        if follow_up.unless is not None:
+            request.follow_up.unless.CopyFrom(query(follow_up.unless))
     for limit in limits:
         returned = None if limit.returned is None else query(limit.returned)
         request.limits.add(taken=query(limit.taken), returned=returned, at_most=limit.at_most, sum=limit.sum)
@@ -59,6 +62,13 @@ def _millis(deadline: datetime | None) -> int | None:
     if not isinstance(deadline, datetime) or deadline.utcoffset() is None:
         raise TypeError("not_after must be a datetime with a time zone, such as datetime.now(UTC)")
     return (deadline - _EPOCH) // _MILLISECOND
+
+
+def _add_events(message: pb.Append | pb.FollowUp, events: Event | Iterable[Event]) -> None:
+    for e in listed(events):
+        added = message.events.add(type=e.type, tags=e.tags, data=e.data, id=str(e.id or ""), metadata=e.metadata)
+        if e.amounts:
+            added.amounts.update(e.amounts)
 
 
 def listed(events: Event | Iterable[Event]) -> list[Event]:

@@ -5,6 +5,7 @@ import io.kestrel.model.AppendExtras;
 import io.kestrel.model.AppendResult.BrokenLimit;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Limit;
 import java.time.Instant;
 import java.util.List;
@@ -123,6 +124,22 @@ public final class Decision<R> {
                 explanation,
                 key,
                 values -> extras.apply(values).withNotAfter(deadline.apply(values)));
+    }
+
+    /** The store appends these events later, if the decision's own commit. */
+    public Decision<R> followedBy(FollowUp followUp) {
+        return followedBy(new Constant<>(followUp));
+    }
+
+    /** For a follow-up that depends on the facts. If the key has committed already, its first follow-up stands. */
+    public Decision<R> followedBy(Function<Facts, FollowUp> followUp) {
+        return new Decision<>(
+                facts,
+                logic,
+                lastBound,
+                explanation,
+                key,
+                values -> extras.apply(values).withFollowUp(followUp.apply(values)));
     }
 
     /**

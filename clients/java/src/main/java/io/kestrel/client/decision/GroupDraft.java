@@ -4,6 +4,7 @@ import io.kestrel.model.Append;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
@@ -100,6 +101,12 @@ final class GroupDraft implements Facts {
                 isFirst && wantsMissed,
                 isFirst && keyIsNew,
                 decision.extras.apply(this)));
+        addDataOf(events);
+        FollowUp followUp = members.get(members.size() - 1).extras().followUp();
+        if (followUp != null) addDataOf(followUp.events());
+    }
+
+    private void addDataOf(List<Event> events) {
         for (int i = 0; i < events.size(); i++)
             dataBytes += events.get(i).data().size();
     }

@@ -15,17 +15,20 @@ import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.process.ClientProxy.Fault;
 import io.kestrel.cli.process.DrivenClient.Reply;
 import io.kestrel.cli.process.DrivenClient.Subscribed;
+import io.kestrel.client.KestrelClient;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.Amounts;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.StoredEvent;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -37,9 +40,40 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** What every client must do. A subclass for each client says how to start its runner; see clients/README.md. */
 abstract class ClientScenarios extends HistoryScenarios {
+    @Scenario
+    void anAppendOrADecisionCarriesAFollowUp() {
+        connect();
+        String other = tag("seat:2");
+        client.append(sold(other))
+                .with("seat", other)
+                .with("releaseAfterMillis", 1)
+                .with("key", key)
+                .expect("committed");
+        client.buy(seat, fan).with("releaseAfterMillis", 50).expect("accepted");
+
+        RealProcessTest.await(
+                "both releases",
+                () -> Stream.of(seat, other)
+                        .allMatch(tag -> client.read(Query.tagged(tag))
+                                .expect("events")
+                                .json()
+                                .findValuesAsText("type")
+                                .equals(List.of("SeatSold", "SeatReleased"))));
+        // The store compares a resend's follow-up with the logged one, so this shows that all of it arrived.
+        FollowUp release = FollowUp.after(Duration.ofMillis(1), Event.of("SeatReleased", other))
+                .unless(Query.tagged(other));
+        try (KestrelClient java = KestrelClient.builder(cluster.addresses())
+                .timeout(RealProcessTest.PATIENCE)
+                .build()) {
+            assertThat(java.append(Append.of(sold(other)).followedBy(release).withKey(key)))
+                    .isInstanceOf(AppendResult.Committed.class);
+        }
+    }
+
     @Scenario
     void sumsAmountsKeepsDeadlinesAndSeesWhereAppendsEnd() {
         connect();

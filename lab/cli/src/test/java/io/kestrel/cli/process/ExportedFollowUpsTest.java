@@ -26,8 +26,21 @@ class ExportedFollowUpsTest extends RealProcessTest {
         Append paid = hold("seat:A2", Duration.ofMillis(1));
         committed(client().append(hold("seat:A1", Duration.ofMillis(1))));
         client().append(new Group(Condition.NONE, List.of(paid, Append.of(Event.of("Paid", "seat:A2")))));
-        committed(client().append(hold("seat:A3", Duration.ofMillis(86_400_000))));
+        kestrel(
+                        "append",
+                        "Held",
+                        "--tag",
+                        "seat:A3",
+                        "--follow-up",
+                        "Released",
+                        "--follow-up-after",
+                        "86400",
+                        "--follow-up-unless",
+                        "tag=seat:A3")
+                .succeeded();
         awaitTotals(1, 1);
+        assertThat(kestrel("status").succeeded().out())
+                .contains("Follow-ups: 1 pending, 1 committed, 1 dropped, 0 declined.");
         String exported = kestrel("read", "--export").succeeded().out();
         assertThat(exported).contains("{\"followUpEnded\":1,\"outcome\":\"committed\"}", "\"outcome\":\"dropped\"");
         cluster.killAllAndLoseSeals();

@@ -16,6 +16,7 @@ import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
@@ -70,7 +71,10 @@ final class JavaRunner implements Runner {
                         .put(
                                 "sum",
                                 timed(command).sum(query(command.get("query"))).toString());
-            case "buy" -> decide(command, buy(command));
+            case "buy" ->
+                decide(
+                        command,
+                        command.has("releaseAfterMillis") ? buy(command).followedBy(release(command)) : buy(command));
             case "number" -> decide(command, number(command));
             case "subscribe" -> subscribe(command, replies);
             case "state" ->
@@ -104,6 +108,7 @@ final class JavaRunner implements Runner {
         if (command.has("notAfterMillis"))
             append = append.notAfter(
                     Instant.ofEpochMilli(command.get("notAfterMillis").asLong()));
+        if (command.has("releaseAfterMillis")) append = append.followedBy(release(command));
         if (command.has("key")) append = append.withKey(command.get("key").asText());
         return json(timed(command).append(append), append.key());
     }
@@ -128,6 +133,13 @@ final class JavaRunner implements Runner {
                 : client.subscribe(query, after(command))) {
             while (true) subscription.next().events().forEach(event -> replies.accept(json(event)));
         }
+    }
+
+    private static FollowUp release(JsonNode command) {
+        String seat = command.get("seat").asText();
+        return FollowUp.after(
+                        Duration.ofMillis(command.get("releaseAfterMillis").asLong()), Event.of("SeatReleased", seat))
+                .unless(Query.tagged(seat));
     }
 
     private static Decision<String> buy(JsonNode command) {

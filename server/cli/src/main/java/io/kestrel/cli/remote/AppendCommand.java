@@ -92,6 +92,10 @@ public final class AppendCommand implements Callable<Integer> {
     @ArgGroup(exclusive = false, multiplicity = "0..*")
     List<LimitOptions> limits = new ArrayList<>();
 
+    @ArgGroup(exclusive = false)
+    @Nullable
+    FollowUpOptions followUp;
+
     @Option(
             names = {"-k", "--key"},
             paramLabel = "KEY",
@@ -145,6 +149,7 @@ public final class AppendCommand implements Callable<Integer> {
                 .onlyIf(condition())
                 .within(limits.stream().map(LimitOptions::toLimit).toList())
                 .withKey(key);
+        if (followUp != null) append = append.followedBy(followUp.following(event));
         if (notAfter != null) append = append.notAfter(notAfter.toInstant());
         try (KestrelClient client = connection.open()) {
             return AnswerReport.of(client.append(append), key).print(output, key);

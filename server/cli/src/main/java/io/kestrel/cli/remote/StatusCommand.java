@@ -74,6 +74,7 @@ public final class StatusCommand implements Callable<Integer> {
         }
         return table
                 + zones(probe)
+                + probe.bestInformed().map(StatusCommand::followUps).orElse("")
                 + probe.addressList().map(list -> "\n\nConnect with " + list).orElse("")
                 + probe.statuses().stream()
                         .filter(status -> status.waitingFor() != null)
@@ -95,6 +96,16 @@ public final class StatusCommand implements Callable<Integer> {
         var table = new Table("ZONE", "VOTERS");
         byZone.forEach((zone, voters) -> table.add(zone, String.join(", ", voters)));
         return "\n\n" + table;
+    }
+
+    private static String followUps(NodeStatus status) {
+        if (!(status.details().get("followUps") instanceof Map<?, ?> totals)) return "";
+        List<String> counts = Stream.of("pending", "committed", "dropped", "declined")
+                .map(state -> (totals.get(state) instanceof Number count ? count.longValue() : 0) + " " + state)
+                .toList();
+        if (counts.stream().allMatch(count -> count.startsWith("0 "))) return "";
+        return "\n\nFollow-ups: " + String.join(", ", counts) + "."
+                + (totals.get("lastDeclined") instanceof String last ? "\n" + EventFormat.printable(last) + "." : "");
     }
 
     private static String diskFullIn(NodeStatus status) {

@@ -13,6 +13,7 @@ final class ConsoleRoutes {
             "rules",
             "views",
             "consumers",
+            "follow-ups",
             "rates",
             "chart",
             "events",

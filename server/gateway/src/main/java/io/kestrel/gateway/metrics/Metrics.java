@@ -46,6 +46,7 @@ public final class Metrics {
         addReplication();
         addDiskAndHealing();
         addArchive();
+        addFollowUps();
         addJvm();
         ConsumerGauge.all(() -> figures).forEach(registry.getPrometheusRegistry()::register);
         ViewGauge.all(() -> views.list(figures.status().head())).forEach(registry.getPrometheusRegistry()::register);
@@ -162,6 +163,25 @@ public final class Metrics {
 
     private void archiveGauge(String name, String help, Supplier<Number> value) {
         gauge(name, help, () -> figures.find("archive") == null ? Double.NaN : value.get());
+    }
+
+    private void addFollowUps() {
+        gauge("follow_ups_pending", "Follow-ups that have not ended", detail("followUps.pending"));
+        for (String outcome : List.of("committed", "dropped", "declined"))
+            counter(
+                    "follow_ups",
+                    "Follow-ups that have ended in this log, by outcome",
+                    detail("followUps." + outcome),
+                    "outcome",
+                    outcome);
+        gauge(
+                "follow_ups_overdue_seconds",
+                "For how long the next follow-up has been due",
+                () -> figures.number("followUps.overdueMs") / 1000);
+        gauge(
+                "clock_held_back_seconds",
+                "A step forward of the clocks that waits for `kestrel confirm-clock`",
+                () -> figures.number("clockHeldBackMs") / 1000);
     }
 
     private void addJvm() {

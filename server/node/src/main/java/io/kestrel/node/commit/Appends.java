@@ -96,7 +96,8 @@ public final class Appends implements AutoCloseable {
         this.disputes = new IndexDisputes(consensus, network, state.indexer(), workers.deadlines());
         this.spotChecks = new SpotChecks(
                 consensus, commitLoop.epochs()::current, state.indexed(), workers.resolves(), disputes::raiseWith);
-        this.followUps = new FollowUpTimer(state, this::followUpStep, clock::millis, commitLoop::signal, workers);
+        this.followUps = new FollowUpTimer(
+                state, this::followUpStep, writableFormat, clock::millis, commitLoop::signal, workers);
 
         state.indexed().onAdvance(() -> withDealer(Dealer::onIndexed));
 
@@ -237,12 +238,8 @@ public final class Appends implements AutoCloseable {
         pending.giveUp(Unavailable.noLeader());
     }
 
-    /** A cluster that was founded on a backup or an import may have follow-ups before it has agreed on their format. */
     private @Nullable FollowUpStep followUpStep() {
-        return writableFormat.getAsInt() >= EntryFormat.APPEND_EXTRAS
-                        && commitLoop.epochs().current() instanceof Epoch epoch
-                ? epoch.followUps
-                : null;
+        return commitLoop.epochs().current() instanceof Epoch epoch ? epoch.followUps : null;
     }
 
     private boolean tryToCatchUp(PendingAppend pending) {

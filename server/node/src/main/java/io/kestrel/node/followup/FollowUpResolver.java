@@ -56,7 +56,7 @@ final class FollowUpResolver {
 
     /** Returns the milliseconds until there may be more to do. If it throws, nothing is lost, and it may be called again. */
     long offerNextPage(IndexView view, LongSupplier clock) {
-        if (step.totals().scheduled() == 0) return Long.MAX_VALUE;
+
         if (!step.hasEnded(endOfPageBefore)) return AWAIT_STEP_MILLIS;
 
         long logMillis = view.end().chain().timestampMillis();

@@ -2,6 +2,7 @@ package io.kestrel.node.followup;
 
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Loop;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public final class FollowUpTimer implements AutoCloseable {
 
     private final LocalState state;
     private final Supplier<@Nullable FollowUpStep> leading;
+    private final IntSupplier writableFormat;
     private final LongSupplier clock;
     private final Runnable wakeCommitLoop;
     private final Failures failures;
@@ -42,11 +45,13 @@ public final class FollowUpTimer implements AutoCloseable {
     public FollowUpTimer(
             LocalState state,
             Supplier<@Nullable FollowUpStep> leading,
+            IntSupplier writableFormat,
             LongSupplier clock,
             Runnable wakeCommitLoop,
             Workers workers) {
         this.state = state;
         this.leading = leading;
+        this.writableFormat = writableFormat;
         this.clock = clock;
         this.wakeCommitLoop = wakeCommitLoop;
         this.failures = workers.failures();
@@ -86,6 +91,10 @@ public final class FollowUpTimer implements AutoCloseable {
                 || !step.load(view)
                 || !state.readiness().isReady()
                 || !state.log().hasRoom()) return LONGEST_REST_MILLIS;
+
+        // A cluster that was founded on a backup or an import may have follow-ups before it has agreed on their format.
+        if (step.totals().scheduled() == 0 || writableFormat.getAsInt() < EntryFormat.APPEND_EXTRAS)
+            return LONGEST_REST_MILLIS;
 
         if (resolver == null) resolver = new FollowUpResolver(step, state.applied(), pool, costlyThread);
         long restMillis = resolver.offerNextPage(view, clock);
