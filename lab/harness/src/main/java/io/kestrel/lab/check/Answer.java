@@ -49,6 +49,8 @@ public sealed interface Answer {
             long atMost,
             long position) {
         public static final Ground ABANDONED = new Ground(null, null, null, 0, 0, 0);
+        /** {@link ConsumerCheck} judges the receipt. */
+        public static final Ground STALE_RECEIPT = new Ground(null, null, "", 0, 0, 0);
     }
 
     record Missed(Seen events, long head, boolean truncated) {}

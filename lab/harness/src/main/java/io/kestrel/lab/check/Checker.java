@@ -40,8 +40,10 @@ public final class Checker {
         var rules = new RuleHistory(log, survey);
         var declines = new DeclineCheck(log, survey, rules, verdict);
         var readFailures = new ReadFailureCheck(survey);
+        var consumers = new ConsumerCheck(log, survey, verdict);
         history.forEachFact(fact -> {
             readFailures.take(fact);
+            consumers.take(fact);
             switch (fact) {
                 case Fact.Request request -> {
                     new RequestCheck(request, log, survey, run.faultsKnown(), verdict).run();
@@ -65,6 +67,7 @@ public final class Checker {
         });
         rules.judgeLog(verdict);
         readFailures.judge(verdict);
+        consumers.judge();
         survey.closedKeys().judge(survey, verdict);
         return verdict;
     }

@@ -104,6 +104,8 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
     /** Whether the store, judging this member at some moment between two times, can rightly have given this ground. */
     private boolean isTrue(Answer.Ground ground, Judged judged, long start, long end) {
         Fact.Member member = judged.member();
+        if (ground.equals(Answer.Ground.STALE_RECEIPT))
+            return member.labels().stream().anyMatch(event -> event.type().equals(ConsumerCheck.HANDLED));
         long position = ground.position();
         if (position < survey.knownBefore(start) || position > survey.furthestAt(end)) return false;
         // The condition comes first, then the limits, then the rules.

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Fact.Reading.class),
     @JsonSubTypes.Type(Fact.LookUp.class),
     @JsonSubTypes.Type(Fact.Delivered.class),
+    @JsonSubTypes.Type(Fact.Consumed.class),
+    @JsonSubTypes.Type(Fact.Received.class),
+    @JsonSubTypes.Type(Fact.Acknowledgement.class),
     @JsonSubTypes.Type(Fact.Unanswered.class),
     @JsonSubTypes.Type(Fact.Ready.class),
     @JsonSubTypes.Type(Fact.Copy.class),
@@ -140,6 +143,25 @@ public sealed interface Fact {
 
     /** A subscription that had come as far as {@code after} moved on to {@code through}. */
     record Delivered(Call call, Filter filter, long after, long through, Seen events) implements Fact {}
+
+    /** A consumer, and the furthest position that its status has shown. */
+    record Consumed(String name, Filter filter, long after, long settledThrough) implements Fact {}
+
+    /** One delivery of a message to a consumer's worker. */
+    record Received(Call call, String consumer, String receipt, List<String> orderKeys, Seen events) implements Fact {}
+
+    /** One use of a receipt for the message at this position. */
+    record Acknowledgement(
+            Call call, String consumer, long position, String receipt, boolean byAppend, Redeemed outcome)
+            implements Fact {}
+
+    enum Redeemed {
+        YES,
+        NO,
+        PERHAPS,
+        /** It was no acknowledgement, but a nack, and that was answered. */
+        GIVEN_BACK
+    }
 
     /**
      * A call other than an append that failed.

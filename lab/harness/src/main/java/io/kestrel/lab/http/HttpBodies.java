@@ -17,6 +17,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Receipt;
 import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
@@ -44,6 +45,8 @@ public final class HttpBodies {
         json.put("condition", condition(append.condition()));
         json.put("key", append.key());
         json.put("wantsMissed", append.wantsMissed());
+        if (append.extras().ack() instanceof Receipt receipt)
+            json.put("ack", Map.of("consumer", receipt.consumer(), "receipt", receipt.token()));
         if (!append.limits().isEmpty())
             json.put("limits", append.limits().stream().map(HttpBodies::limit).toList());
         return json;
@@ -115,6 +118,8 @@ public final class HttpBodies {
         long balance = answer.path("balance").asLong();
         long atMost = answer.path("atMost").asLong();
         AppendResult.Reason reason = new AppendResult.Abandoned();
+        if (answer.has("staleReceipt"))
+            reason = new AppendResult.StaleReceipt(answer.path("consumer").asText());
         if (answer.has("limit"))
             reason = new AppendResult.BrokenLimit(answer.get("limit").asInt(), tag, balance, atMost);
         if (answer.has("rule"))

@@ -2,6 +2,7 @@ package io.kestrel.lab.cli.bench;
 
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.lab.bench.aged.AgedScenario;
+import io.kestrel.lab.bench.consumers.ConsumersScenario;
 import io.kestrel.lab.bench.fleet.FleetScenario;
 import io.kestrel.lab.bench.fleet.Host;
 import io.kestrel.lab.bench.floor.FloorScenario;
@@ -198,6 +199,11 @@ public final class BenchCommand {
     @Command(description = "The on-sale feeds a read view in PostgreSQL on two instances, and one is killed.")
     int views(@Mixin BenchRunner runner) {
         return runner.run(new ViewsScenario());
+    }
+
+    @Command(description = "Eight workers take every hold of the on-sale, in order by fan, and one is killed.")
+    int consumers(@Mixin BenchRunner runner) {
+        return runner.run(new ConsumersScenario());
     }
 
     @Command(description = "Each operation through each client and protocol, and import, export, backup and restore.")

@@ -2,6 +2,7 @@ package io.kestrel.lab.cli.torture;
 
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.Fault;
+import io.kestrel.lab.torture.load.Edition;
 import java.util.List;
 
 /** A mistake that real stores have made, the fault that brings it out, and the promise that it breaks. */
@@ -26,6 +27,28 @@ enum Bug {
             // commit.
             new Gutted("consensus.folder.Witness", "isIn", 1),
             new Gutted("consensus.rejoin.Rejoin", "raiseFloor")),
+    NEW_LEADER_FORGETS_OPEN_MESSAGES(
+            Edition.V7,
+            Fault.LEADER_TRANSFER,
+            Promise.CONSUMERS_SKIP_NOTHING,
+            new Gutted("node.consumer.Dispatcher", "restore")),
+
+    MESSAGES_WAIT_FOR_NOBODY(
+            Edition.V7,
+            Fault.DELAY,
+            Promise.CONSUMERS_KEEP_ORDER,
+            new Gutted("node.consumer.OrderKeys", "join"),
+            new Gutted("node.consumer.OrderKeys", "leave")),
+
+    ANY_RECEIPT_WILL_DO(
+            Edition.V7,
+            Fault.DELAY,
+            Promise.STALE_RECEIPTS_ARE_DECLINED,
+            new Gutted("node.consumer.Dispatcher", "isCurrent", 1)),
+
+    APPEND_IGNORES_ITS_RECEIPT(
+            Edition.V7, Fault.DELAY, Promise.ACKNOWLEDGED_ONCE, new Gutted("sequencer.flat.FlatGroup", "receipt")),
+
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
     /** It shows once the keys' memtables have left memory, as they do at a restart. */
     FILTER_MISSES_KEYS(
@@ -114,6 +137,7 @@ enum Bug {
         }
     }
 
+    final Edition edition;
     final Fault broughtOutBy;
     final Promise breaks;
 
@@ -121,6 +145,11 @@ enum Bug {
     final List<Change> changes;
 
     Bug(Fault broughtOutBy, Promise breaks, Change... changes) {
+        this(Edition.V6, broughtOutBy, breaks, changes);
+    }
+
+    Bug(Edition edition, Fault broughtOutBy, Promise breaks, Change... changes) {
+        this.edition = edition;
         this.broughtOutBy = broughtOutBy;
         this.breaks = breaks;
         this.changes = List.of(changes);

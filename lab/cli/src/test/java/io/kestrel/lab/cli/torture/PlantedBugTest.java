@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.lab.check.Verdict;
 import io.kestrel.lab.torture.Torture;
 import io.kestrel.lab.torture.TortureOptions;
-import io.kestrel.lab.torture.load.Edition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,7 +48,7 @@ class PlantedBugTest {
         var options = new TortureOptions(
                 folder,
                 Duration.ofSeconds(3),
-                Edition.LATEST,
+                bug.edition,
                 seed,
                 3,
                 0,

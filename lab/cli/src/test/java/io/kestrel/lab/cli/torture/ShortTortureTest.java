@@ -27,6 +27,20 @@ class ShortTortureTest {
     }
 
     @Test
+    void consumersKeepTheirPromisesWhileLeadersComeAndGo() {
+        var output = new StringWriter();
+        var out = new PrintWriter(output);
+        String command =
+                "torture --edition v7 --minutes 0.25 --rate 200 --faults kill,leader_isolated,leader_transfer --dir target/torture";
+
+        assertThat(Main.run(out, out, command.split(" "))).as(output.toString()).isZero();
+        assertThat(output.toString())
+                .containsPattern("appends with a receipt +[1-9]")
+                .containsPattern("receipts declined +[1-9]")
+                .containsPattern("CONSUMERS_KEEP_ORDER .* held");
+    }
+
+    @Test
     void aRunCanUseTlsAndTokens() {
         var output = new StringWriter();
         var out = new PrintWriter(output);

@@ -16,9 +16,11 @@ public enum Edition {
     /** With disks and reads that hang, and a leader that cannot be called. */
     V5,
     /** With fronts that lag, stall, die or hold a wrong index. */
-    V6;
+    V6,
+    /** With consumers. */
+    V7;
 
-    public static final Edition LATEST = V6;
+    public static final Edition LATEST = V7;
 
     /** The last that leaves enough slack for busy cores. */
     public static final Edition DEFAULT = V4;

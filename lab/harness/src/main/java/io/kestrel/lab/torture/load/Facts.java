@@ -119,7 +119,7 @@ final class Facts {
                 new Answer.Ground(null, rule, tag, balance, atMost, position);
             case AppendResult.MissingAmount _, AppendResult.PastDeadline _ ->
                 throw new IllegalStateException("no call can be declined so: " + declined);
-            case AppendResult.StaleReceipt _ -> throw new IllegalStateException("no call has a receipt: " + declined);
+            case AppendResult.StaleReceipt _ -> Answer.Ground.STALE_RECEIPT;
             case AppendResult.Abandoned _ -> Answer.Ground.ABANDONED;
         };
     }

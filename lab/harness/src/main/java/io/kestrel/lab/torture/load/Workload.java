@@ -59,6 +59,9 @@ public final class Workload implements AutoCloseable {
     private final Dice dice;
 
     private final List<Subscriber> subscribers = new ArrayList<>();
+    private final List<ConsumerLoad> consumers = new ArrayList<>();
+    private final AtomicInteger workersUnderWay = new AtomicInteger();
+    private volatile boolean consuming = true;
     private final List<Subscription> neverRead = new ArrayList<>();
     private final AtomicInteger errandsUnderWay = new AtomicInteger();
     private final AtomicInteger subscribersUnderWay = new AtomicInteger();
@@ -103,6 +106,24 @@ public final class Workload implements AutoCloseable {
         pace(varied / 4, quotas::anyErrand);
         quotas.admins(this::goesOn, dice).forEach(admin -> spawn(errandsUnderWay, admin));
         if (edition.includes(Edition.V3)) pace(RUSHES_PER_SECOND, quotas::rushALimit);
+        if (edition.includes(Edition.V7)) startConsumers(earlierEvents);
+    }
+
+    private void startConsumers(long after) {
+        for (boolean strict : new boolean[] {false, true})
+            consumers.add(new ConsumerLoad(doors, calls, words, history, after, strict));
+        for (ConsumerLoad consumer : consumers)
+            consumer.tasks(this::goesOn, () -> consuming, dice).forEach(task -> spawn(workersUnderWay, task));
+        Patience.within(Duration.ofMinutes(1), () -> consumers.stream().allMatch(ConsumerLoad::isUnderWay));
+    }
+
+    /** Their workers append too, so this comes before the calls are given up. */
+    private void awaitConsumers(Duration limit) {
+        long end = calls.highestSeen();
+        Patience.within(limit, () -> consumers.stream().allMatch(consumer -> consumer.settledThrough() >= end));
+        consuming = false;
+        Patience.within(limit, () -> workersUnderWay.get() == 0);
+        consumers.forEach(consumer -> consumer.record(end));
     }
 
     public boolean hasLimits() {
@@ -187,8 +208,9 @@ public final class Workload implements AutoCloseable {
                 Promise.EVERY_CALL_SETTLES,
                 settled,
                 errandsUnderWay + " errands had not ended " + limit.toSeconds() + " s after the load");
+        awaitConsumers(limit);
         calls.giveUp();
-        Patience.within(limit, () -> errandsUnderWay.get() == 0);
+        Patience.within(limit, () -> errandsUnderWay.get() + workersUnderWay.get() == 0);
         calls.recordRemembered();
         history.record(offered());
     }
@@ -228,6 +250,7 @@ public final class Workload implements AutoCloseable {
     public void close() {
         running = false;
         calls.giveUp();
+        consuming = false;
         subscribers.forEach(Subscriber::stop);
         doors.close();
         if (failure.get() != null) throw new IllegalStateException("a client of the run failed", failure.get());

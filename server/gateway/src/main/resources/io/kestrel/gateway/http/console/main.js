@@ -10,6 +10,7 @@ import { leaderOf, showHealth, showOverview } from "./overview.js";
 import { ratesBetween } from "./rates.js";
 import { RULES_SHOWN, showRules } from "./rules.js";
 import { startViews } from "./views.js";
+import { startConsumers } from "./consumers.js";
 
 const charts = [
   new Chart(byId("appends"), [
@@ -55,6 +56,7 @@ async function listRules() {
 onSignIn(showLinkedPage);
 startEvents();
 startViews(reported => (views = reported));
+startConsumers();
 startExplain();
 startLinks({ cluster() {}, events: showEvents, explain: showExplanation });
 repeat(1000, survey);
