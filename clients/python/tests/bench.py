@@ -8,10 +8,11 @@ import zlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing
+from datetime import timedelta
 from typing import Any
 from uuid import UUID
 
-from kestrel_client import AsyncClient, Event, Fact, Facts, Query, StoredEvent
+from kestrel_client import AsyncClient, Event, Fact, Facts, FollowUp, Query, StoredEvent
 
 TIMEOUT_SECONDS = 30
 
@@ -32,6 +33,12 @@ def event(draft: Json, prefix: str = "") -> Event:
 
 async def append(client: AsyncClient, call: Json) -> str:
     return str((await client.append([event(draft) for draft in call["events"]])).last)
+
+
+async def follow_up(client: AsyncClient, call: Json) -> str:
+    events = [event(draft) for draft in call["events"]]
+    later = FollowUp(events, after=timedelta(milliseconds=call["after"]), unless=Query.of(tags=call["tag"]))
+    return str((await client.append(events, follow_up=later)).last)
 
 
 async def decide(client: AsyncClient, call: Json) -> str:
@@ -102,6 +109,7 @@ OPERATIONS: dict[str, Callable[[AsyncClient, Json], Awaitable[str]]] = {
     "read": read,
     "subscribe": subscribe,
     "follow": follow,
+    "follow-up": follow_up,
 }
 
 

@@ -77,6 +77,9 @@ let feed: Feed | undefined;
 const operations: Record<string, (call: Call) => Promise<string>> = {
   append: async ({ events }) => lastPosition(await kestrel.append(events)),
 
+  "follow-up": async ({ events, tag, after }) =>
+    lastPosition(await kestrel.append(events, { followUp: { afterMillis: after, events, unless: { tags: [tag] } } })),
+
   async decide({ events, tag, history }) {
     const draft = events[0]!;
     const following = (last: StoredEvent | undefined, found: StoredEvent[]) => {

@@ -14,6 +14,7 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
@@ -21,6 +22,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.UnavailableException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +48,7 @@ public final class BoxOffice {
     private final Rules rules;
     private final Checks checks;
     private final @Nullable Supplier<String> keys;
+    private final @Nullable Duration holdTime;
 
     public BoxOffice(AsyncClient client, Rules rules) {
         this(client, rules, Checks.CONDITIONS);
@@ -57,15 +60,40 @@ public final class BoxOffice {
 
     /** @param keys makes the key of a call whose order has none. If null, the client does, and its keys cost the store least. */
     public BoxOffice(AsyncClient client, Rules rules, Checks checks, @Nullable Supplier<String> keys) {
+        this(client, rules, checks, keys, null);
+    }
+
+    private BoxOffice(
+            AsyncClient client,
+            Rules rules,
+            Checks checks,
+            @Nullable Supplier<String> keys,
+            @Nullable Duration holdTime) {
+        this.holdTime = holdTime;
         this.keys = keys;
         this.checks = checks;
         this.client = client;
         this.rules = rules;
     }
 
+    /** The same office, but the store releases each of its holds that is neither paid for nor released within this time. */
+    public BoxOffice withHoldTime(Duration time) {
+        return new BoxOffice(client, rules, checks, keys, time);
+    }
+
+    /** Null if its holds last until they are released. */
+    public @Nullable Duration holdTime() {
+        return holdTime;
+    }
+
     /** Takes the seats until they are paid for or released. */
     public CompletableFuture<Outcome<Refusal>> hold(Order order) {
-        return client.decide(take(order, TicketEvents.held(order)));
+        List<Event> held = TicketEvents.held(order);
+        if (holdTime == null) return client.decide(take(order, held));
+        // Every step of an order is on all of its seats, so one of them tells whether there has been another.
+        FollowUp expiry = FollowUp.after(holdTime, TicketEvents.released(order))
+                .unless(Query.tagged(TicketEvents.seatOf(held.get(0))));
+        return client.decide(take(order, held).followedBy(expiry));
     }
 
     /** Takes the seats and the payment in one step. */

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** At a tiny scale, on real processes. What it measures is not judged here, only that it does. */
 @Tag("slow")
 class InterfacesBenchTest {
-    private static final List<String> OPERATIONS = List.of("append", "decide", "read", "subscribe", "follow");
+    private static final List<String> OPERATIONS =
+            List.of("append", "decide", "read", "subscribe", "follow", "follow-up");
     private static final List<String> INTERFACES = List.of("Java", "Python", "TypeScript", "HTTP", "UmaDB");
     private static final List<String> COMMANDS = List.of("export", "import", "backup", "restore");
 
@@ -41,6 +42,7 @@ class InterfacesBenchTest {
         for (String size : List.of("small", "large")) {
             for (String operation : OPERATIONS) {
                 List<JsonNode> rows = INTERFACES.stream()
+                        .filter(name -> !(name.equals("UmaDB") && operation.equals("follow-up")))
                         .map(name -> table.required(operation + " " + size + " " + name))
                         .toList();
                 assertThat(rows)

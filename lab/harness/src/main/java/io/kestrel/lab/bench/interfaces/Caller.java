@@ -1,5 +1,6 @@
 package io.kestrel.lab.bench.interfaces;
 
+import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.StoredEvent;
 import java.time.Duration;
@@ -10,6 +11,11 @@ import java.util.function.Predicate;
 interface Caller extends AutoCloseable {
     /** Returns the position of the last event, as does {@link #decide}. */
     long append(List<Event> events);
+
+    /** For an {@linkplain Operation#isNative operation of our own API}. */
+    default long append(Append append) {
+        throw new UnsupportedOperationException("this interface appends only events");
+    }
 
     /** Reads the call's facts, appends on the condition that they still hold, and starts again after a conflict. */
     long decide(Deciding.Count call);

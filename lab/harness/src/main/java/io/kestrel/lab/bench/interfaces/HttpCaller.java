@@ -46,7 +46,12 @@ final class HttpCaller implements Caller {
 
     @Override
     public long append(List<Event> events) {
-        return position(send(Append.of(events), deadline()));
+        return append(Append.of(events));
+    }
+
+    @Override
+    public long append(Append append) {
+        return position(send(append, deadline()));
     }
 
     @Override

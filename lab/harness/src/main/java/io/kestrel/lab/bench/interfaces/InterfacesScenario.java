@@ -39,7 +39,8 @@ public final class InterfacesScenario implements Scenario {
                 new Deciding(inputs, ledger, observer),
                 new Fetching(inputs, ledger, false),
                 new Fetching(inputs, ledger, true),
-                new Following(inputs, ledger));
+                new Following(inputs, ledger),
+                new Scheduling(inputs, ledger, observer));
     }
 
     /** The clients find the leader by themselves, so the others are given it. */
@@ -93,8 +94,10 @@ public final class InterfacesScenario implements Scenario {
             for (Operation<?> operation : operations(inputs, bed.ledger(), observer)) {
                 String group = operation.name() + " " + inputs.size().label();
                 List<Trial<?>> trials = new ArrayList<>();
-                drivers.forEach((name, driver) ->
-                        trials.add(new Trial<>(operation, driver, inputs, new Cell(group + " " + name, group))));
+                drivers.forEach((name, driver) -> {
+                    if (!operation.isNative() || !name.equals("UmaDB"))
+                        trials.add(new Trial<>(operation, driver, inputs, new Cell(group + " " + name, group)));
+                });
                 measure(run, trials, inputs);
                 trials.forEach(trial -> cells.add(trial.cell()));
                 missing.forEach((name, reason) -> {

@@ -25,7 +25,12 @@ import java.util.function.Predicate;
 record JavaCaller(KestrelClient client) implements Caller {
     @Override
     public long append(List<Event> events) {
-        AppendResult answer = client.append(Append.of(events));
+        return append(Append.of(events));
+    }
+
+    @Override
+    public long append(Append append) {
+        AppendResult answer = client.append(append);
         if (answer instanceof AppendResult.Committed committed)
             return committed.last().value();
         throw new ClusterException(answer.toString());

@@ -6,6 +6,11 @@ import java.util.List;
 interface Operation<C extends Call> {
     String name();
 
+    /** Whether only Kestrel's own API has it, and not UmaDB's protocol. */
+    default boolean isNative() {
+        return false;
+    }
+
     C next();
 
     /** Tells the ledger what the log must now hold, and which answers are wrong. There is one for each call. */

@@ -15,6 +15,7 @@ import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Refusal;
 import io.kestrel.tickets.Rules;
 import io.kestrel.tickets.TicketEvents;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,11 @@ public final class MeteredClient {
     void hold(Order order, long intendedNanos, Receipt receipt) {
         Pending hold = begin(meter.beginHold(intendedNanos, receipt.cohort().audience()), Step.HOLD, order, receipt);
         if (hold != null) office.hold(order).whenComplete(hold);
+    }
+
+    @Nullable
+    Duration holdTime() {
+        return office.holdTime();
     }
 
     /** For an order with no code. */
@@ -128,6 +134,11 @@ public final class MeteredClient {
                 case Outcome.Declined<?> declined -> {
                     ledger.refused(order, (Refusal) declined.reason(), declined.head(), rules, acknowledgedBefore);
                     call.declined(declined.conflicts());
+                    receipt.declined();
+                }
+                case AppendResult.Conflict _
+                when step == Step.PAYMENT && holdTime() != null -> {
+                    call.declined(0);
                     receipt.declined();
                 }
                 case Outcome.Failed<?> failed -> unanswered(failed.answer());

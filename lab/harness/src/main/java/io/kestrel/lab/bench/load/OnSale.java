@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,13 @@ public final class OnSale implements AutoCloseable {
 
     record Findings(List<PhaseExtract> phases, Map<String, Long> failures) {}
 
-    private OnSale(TestBed bed, OnSalePlan plan, Checks checks, @Nullable Supplier<String> keys, List<Ids> ids) {
+    private OnSale(
+            TestBed bed,
+            OnSalePlan plan,
+            Checks checks,
+            @Nullable Supplier<String> keys,
+            List<Ids> ids,
+            UnaryOperator<BoxOffice> office) {
         this.bed = bed;
         this.plan = plan;
         machines = bed.machines();
@@ -79,7 +86,11 @@ public final class OnSale implements AutoCloseable {
         int mostInFlight = (int) (plan.rate() * LONGEST_BACKLOG_SECONDS + plan.crowd()) / share.count() + 10_000;
         meter = new Meter(bed.timeline(), bed.processes(), mostInFlight);
         servers = new ApplicationServers(
-                bed, share.of(plan.servers()), rules, client -> new BoxOffice(client, rules, checks, keys), meter);
+                bed,
+                share.of(plan.servers()),
+                rules,
+                client -> office.apply(new BoxOffice(client, rules, checks, keys)),
+                meter);
         subscribers = new Subscribers(plan, catalogues, servers.clients(), meter, bed);
         var payloads = new Payloads(ownSeed, plan.dataBytes());
         for (ScheduledExecutorService loop : servers.loops()) {
@@ -96,7 +107,12 @@ public final class OnSale implements AutoCloseable {
     }
 
     public static OnSale start(TestBed bed, OnSalePlan plan, Checks checks) {
-        return start(new OnSale(bed, plan, checks, null, List.of(Ids.startingWith(bed.idPrefix()))));
+        return start(bed, plan, checks, UnaryOperator.identity());
+    }
+
+    /** @param office changes each server's */
+    public static OnSale start(TestBed bed, OnSalePlan plan, Checks checks, UnaryOperator<BoxOffice> office) {
+        return start(new OnSale(bed, plan, checks, null, List.of(Ids.startingWith(bed.idPrefix())), office));
     }
 
     /**
@@ -104,7 +120,8 @@ public final class OnSale implements AutoCloseable {
      * none of the measured ones when {@link #measureWithHotShow} turns to them.
      */
     public static OnSale startCold(TestBed bed, OnSalePlan plan, Ids ofWarmUp, Ids measured) {
-        return start(new OnSale(bed, plan, Checks.CONDITIONS, RandomKeys::next, List.of(ofWarmUp, measured)));
+        return start(new OnSale(
+                bed, plan, Checks.CONDITIONS, RandomKeys::next, List.of(ofWarmUp, measured), UnaryOperator.identity()));
     }
 
     private static OnSale start(OnSale sale) {

@@ -4,6 +4,7 @@ import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Step;
 import io.kestrel.model.Position;
 import io.kestrel.tickets.Order;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -176,6 +177,12 @@ final class Shoppers implements AutoCloseable {
                 return;
             }
             if (step == Step.HOLD && origin == Origin.ON_TOP) holdsOwed.decrementAndGet();
+            if ((fate == Fate.RELEASED || fate == Fate.ABANDONED)
+                    && Objects.requireNonNull(lastServer).holdTime() instanceof Duration holdTime) {
+                // The store releases it. A seat map would show that a moment later.
+                pacer.at(System.nanoTime() + holdTime.toNanos() + SECOND_NANOS / 4, _ -> show.giveUp(seats));
+                return;
+            }
             if (step == Step.HOLD ? fate == Fate.ABANDONED : fate != Fate.REFUNDED) return;
             lastStepAt = last;
             // A next step cannot be meant to start before the answer that it depends on has come.
