@@ -13,8 +13,8 @@ import java.time.Duration;
 final class Checkout {
     enum Result {
         BOUGHT,
-HELD,
-REFUSED,
+        HELD,
+        REFUSED,
         /** It may have been sold. The same order with the same key finds out, and cannot buy twice. */
         UNKNOWN
     }
@@ -22,9 +22,9 @@ REFUSED,
     record Answer(Result result, String message) {}
 
     /** Short enough to watch. A real shop would give some minutes. */
-static final Duration HOLD_TIME = Duration.ofSeconds(20);
+    static final Duration HOLD_TIME = Duration.ofSeconds(20);
 
-private static final Duration WAIT_FOR_THE_VIEW = Duration.ofSeconds(10);
+    private static final Duration WAIT_FOR_THE_VIEW = Duration.ofSeconds(10);
 
     private final BoxOffice boxOffice;
     private final RunningView view;
@@ -36,27 +36,34 @@ private static final Duration WAIT_FOR_THE_VIEW = Duration.ofSeconds(10);
 
     Answer buy(Order order) throws InterruptedException {
         return answer(boxOffice.sell(order).join(), order, Result.BOUGHT, "You bought ");
-}
+    }
 
-/** The store frees the seats by itself, even if this application has died by then. */
-Answer hold(Order order) throws InterruptedException {
-return answer(boxOffice.hold(order).join(), order, Result.HELD, "You hold ");
-}
+    /** The store frees the seats by itself, even if this application has died by then. */
+    Answer hold(Order order) throws InterruptedException {
+        return answer(boxOffice.hold(order).join(), order, Result.HELD, "You hold ");
+    }
 
-/** The order's key has made its hold already, so sending that again only tells where it is. */
-Answer pay(Order order) throws InterruptedException {
-Outcome<Refusal> outcome = boxOffice.hold(order).join();
-if (!(outcome instanceof Outcome.Accepted<Refusal> hold)) return answer(outcome, order, Result.HELD, "");
-return switch (boxOffice.pay(boxOffice.booking(order, hold.committed().last())).join()) {
-case AppendResult.Committed paid -> onceVisible(paid.last(), Result.BOUGHT, "You bought " + seatsOf(order) + ".");
-case AppendResult.Conflict _ -> new Answer(Result.REFUSED, "Your hold has run out. Nothing was bought.");
-default -> new Answer(Result.UNKNOWN, "We could not confirm your payment. Press Pay again: it cannot count twice.");
-};
-}
+    /** The order's key has made its hold already, so sending that again only tells where it is. */
+    Answer pay(Order order) throws InterruptedException {
+        Outcome<Refusal> outcome = boxOffice.hold(order).join();
+        if (!(outcome instanceof Outcome.Accepted<Refusal> hold)) return answer(outcome, order, Result.HELD, "");
+        return switch (boxOffice
+                .pay(boxOffice.booking(order, hold.committed().last()))
+                .join()) {
+            case AppendResult.Committed paid ->
+                onceVisible(paid.last(), Result.BOUGHT, "You bought " + seatsOf(order) + ".");
+            case AppendResult.Conflict _ -> new Answer(Result.REFUSED, "Your hold has run out. Nothing was bought.");
+            default ->
+                new Answer(
+                        Result.UNKNOWN, "We could not confirm your payment. Press Pay again: it cannot count twice.");
+        };
+    }
 
-private Answer answer(Outcome<Refusal> outcome, Order order, Result success, String verb) throws InterruptedException {
-return switch (outcome) {
-case Outcome.Accepted<Refusal> taken -> onceVisible(taken.committed().last(), success, verb + seatsOf(order) + ".");
+    private Answer answer(Outcome<Refusal> outcome, Order order, Result success, String verb)
+            throws InterruptedException {
+        return switch (outcome) {
+            case Outcome.Accepted<Refusal> taken ->
+                onceVisible(taken.committed().last(), success, verb + seatsOf(order) + ".");
             case Outcome.Declined<Refusal> no ->
                 onceVisible(no.head(), Result.REFUSED, explain(no.reason(), order) + " Nothing was bought.");
             case Outcome.KeyReused<Refusal> _ ->
@@ -66,7 +73,10 @@ case Outcome.Accepted<Refusal> taken -> onceVisible(taken.committed().last(), su
                 new Answer(Result.REFUSED, "A rule that is set in the store forbids this order. Nothing was bought.");
             // Even if this call wrote nothing, an earlier one with the same key may have.
             case Outcome.Failed<Refusal> _ ->
-                new Answer(Result.UNKNOWN, "We could not confirm your order. Press %s again: it cannot count twice.".formatted(success == Result.HELD ? "Hold" : "Buy"));
+                new Answer(
+                        Result.UNKNOWN,
+                        "We could not confirm your order. Press %s again: it cannot count twice."
+                                .formatted(success == Result.HELD ? "Hold" : "Buy"));
         };
     }
 

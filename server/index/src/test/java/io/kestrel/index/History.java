@@ -68,7 +68,7 @@ public final class History {
                 case ControlRecord.RuleAdded(Rule rule) -> rules.put(rule.name(), rule);
                 case ControlRecord.RuleRemoved(String name) -> rules.remove(name);
                 case ControlRecord.RowSet _, ControlRecord.RowRemoved _ -> {}
-                case ControlRecord.TurnTaken _, ControlRecord.TimeAdvanced _ -> {}
+                case ControlRecord.FollowUpEnded _ -> {}
             }
         }
         controlAt.put(head(), new Control(closedKeys.size(), List.copyOf(rules.values())));

@@ -17,6 +17,7 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -25,10 +26,12 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -127,6 +130,31 @@ class ClientGuideTest extends RealProcessTest {
 
         assertThatThrownBy(done::join).hasMessageContaining("the log ends at 0");
         assertThat(client.read(Read.of().with(Consistency.ANY)).head()).isEqualTo(Position.START);
+    }
+
+    @Test
+    void aPaymentAfterTheHoldHasExpiredConflicts() {
+        start(1);
+        KestrelClient client = client();
+        Duration holdTime = Duration.ofMillis(50);
+        List<Append> payments = new ArrayList<>();
+        Consumer<Append> checkout = payments::add;
+
+        Query seat = Query.tagged("seat:gig/A1");
+        Append hold = Append.of(Event.of("SeatHeld", "seat:gig/A1", "fan:ada"))
+                .followedBy(FollowUp.after(holdTime, Event.of("SeatReleased", "seat:gig/A1", "fan:ada"))
+                        .unless(seat));
+
+        if (client.append(hold) instanceof AppendResult.Committed held) {
+            Append payment = Append.of(Event.of("SeatPaid", "seat:gig/A1", "fan:ada"))
+                    .onlyIf(Clause.noneAfter(seat, held.last()));
+            checkout.accept(payment);
+        }
+
+        await(
+                "the release",
+                () -> client.read(Read.of(Selection.count(seat))).first().count() == 2);
+        assertThat(client.append(payments.getFirst())).isInstanceOf(AppendResult.Conflict.class);
     }
 
     @Test

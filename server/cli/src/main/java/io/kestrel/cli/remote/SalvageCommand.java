@@ -115,7 +115,7 @@ public final class SalvageCommand implements Callable<Integer> {
             case ControlRecord.RuleAdded added -> noteRule("sets", added.rule().toString());
             case ControlRecord.RuleRemoved removed -> noteRule("removes", removed.name());
             case ControlRecord.RowSet _, ControlRecord.RowRemoved _ -> {}
-            case ControlRecord.TurnTaken _, ControlRecord.TimeAdvanced _ -> {}
+            case ControlRecord.FollowUpEnded _ -> {}
         }
     }
 

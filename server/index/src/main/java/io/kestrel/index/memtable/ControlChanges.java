@@ -36,7 +36,7 @@ final class ControlChanges implements Consumer<ControlRecord> {
             case ControlRecord.RuleRemoved(String name) -> changeRule(name, record);
             case ControlRecord.RowSet(byte[] key, byte[] value) -> memtable.changeRow(key, value);
             case ControlRecord.RowRemoved(byte[] key) -> memtable.changeRow(key, TableRows.REMOVED);
-            case ControlRecord.TurnTaken _, ControlRecord.TimeAdvanced _ -> {}
+            case ControlRecord.FollowUpEnded _ -> {}
         }
     }
 

@@ -2,9 +2,8 @@ package io.kestrel.log.batch;
 
 /** What an append may carry in the {@link PrivateSection} beside its key. The order is part of the format, so add at the end. */
 public enum AppendPart {
-    /** A {@code kestrel.v1.FollowUp}, whose first field is its delay. */
-    FOLLOW_UP,
-    RECEIPT;
+    /** A {@link FollowUpMessage}. */
+    FOLLOW_UP;
 
     public interface Visitor {
         /** The positions are those of the append's events. */

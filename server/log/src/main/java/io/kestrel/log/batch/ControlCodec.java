@@ -1,11 +1,9 @@
 package io.kestrel.log.batch;
 
 import io.kestrel.log.batch.ControlRecord.FollowUpEnded;
-import io.kestrel.log.batch.ControlRecord.FollowUpPostponed;
 import io.kestrel.log.batch.ControlRecord.KeyClosed;
 import io.kestrel.log.batch.ControlRecord.RuleAdded;
 import io.kestrel.log.batch.ControlRecord.RuleRemoved;
-import io.kestrel.log.batch.ControlRecord.TimeAdvanced;
 import io.kestrel.log.field.FieldWriter;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Abandoned;
@@ -32,7 +30,7 @@ import java.util.function.Consumer;
  *
  * <pre>
  * record = 1 key position:8 reason | 2 name tag flags atMost:8 takenCount type* returnedCount type* | 3 name
- *        | 4 due position outcome text | 5 due position dueAgain | 6 | 8 rowKey value | 9 rowKey
+ *        | 4 due position outcome text  | 8 rowKey value | 9 rowKey
  * reason = 0 | 1 limit tag balance:8 atMost:8 | 2 rule tag balance:8 atMost:8 | 3 rule tag | 4 notAfter:8 timestamp:8
  *        | 8 consumer
  * </pre>
@@ -42,8 +40,7 @@ public final class ControlCodec {
     private static final int RULE_ADDED = 2;
     private static final int RULE_REMOVED = 3;
     private static final int FOLLOW_UP_ENDED = 4;
-    private static final int FOLLOW_UP_POSTPONED = 5;
-    private static final int TIME_ADVANCED = 6;
+
     private static final int ROW_SET = 8;
     private static final int ROW_REMOVED = 9;
     private static final List<FollowUpEnded.Outcome> OUTCOMES = List.of(FollowUpEnded.Outcome.values());
@@ -150,15 +147,13 @@ public final class ControlCodec {
                 out.text(name);
             }
             case FollowUpEnded ended -> {
-                write(out, FOLLOW_UP_ENDED, ended.turn());
+                out.varint(FOLLOW_UP_ENDED);
+                out.varlong(ended.turn().dueMillis());
+                out.varlong(ended.turn().position());
                 out.varint(OUTCOMES.indexOf(ended.outcome()));
                 out.text(ended.reason());
             }
-            case FollowUpPostponed postponed -> {
-                write(out, FOLLOW_UP_POSTPONED, postponed.turn());
-                out.varlong(postponed.dueAgainMillis());
-            }
-            case TimeAdvanced _ -> out.varint(TIME_ADVANCED);
+
             case ControlRecord.RowSet(byte[] key, byte[] value) -> {
                 out.field(ROW_SET, key, 0, key.length);
                 out.sized(value, 0, value.length);
@@ -203,12 +198,6 @@ public final class ControlCodec {
         out.fixedLong(atMost);
     }
 
-    private static void write(FieldWriter out, int kind, FollowUpTurn turn) {
-        out.varint(kind);
-        out.varlong(turn.dueMillis());
-        out.varlong(turn.position());
-    }
-
     private static void write(FieldWriter out, List<String> types) {
         out.varint(types.size());
         types.forEach(out::text);
@@ -232,8 +221,7 @@ public final class ControlCodec {
             }
             case RULE_REMOVED -> new RuleRemoved(in.text());
             case FOLLOW_UP_ENDED -> new FollowUpEnded(readTurn(in), readOutcome(in), in.text());
-            case FOLLOW_UP_POSTPONED -> new FollowUpPostponed(readTurn(in), in.varlong());
-            case TIME_ADVANCED -> new TimeAdvanced();
+
             case ROW_SET -> new ControlRecord.RowSet(in.sized(), in.sized());
             case ROW_REMOVED -> new ControlRecord.RowRemoved(in.sized());
             default -> throw new MalformedBatchException("a control record is of no known kind");

@@ -13,13 +13,11 @@ public sealed interface ControlRecord {
 
     record RuleRemoved(String name) implements ControlRecord {}
 
-    /** A follow-up has had its turn. Turns are taken in order, so the newest of these says which follow-ups are pending. */
-    sealed interface TurnTaken extends ControlRecord {
-        FollowUpTurn turn();
-    }
-
-    /** @param reason which rule declined it, for people; otherwise empty */
-    record FollowUpEnded(FollowUpTurn turn, Outcome outcome, String reason) implements TurnTaken {
+    /**
+     * @param turn with the time at which it first fell due
+     * @param reason which rule declined it, for people; otherwise empty
+     */
+    record FollowUpEnded(FollowUpTurn turn, Outcome outcome, String reason) implements ControlRecord {
         /** The order is part of the format. */
         public enum Outcome {
             COMMITTED,
@@ -27,12 +25,6 @@ public sealed interface ControlRecord {
             DECLINED
         }
     }
-
-    /** Its condition takes long to check, so it lets others pass. Its new time is later than its batch's. */
-    record FollowUpPostponed(FollowUpTurn turn, long dueAgainMillis) implements TurnTaken {}
-
-    /** Fills a batch whose timestamp is all that matters. */
-    record TimeAdvanced() implements ControlRecord {}
 
     /** Sets a row of the table that the index keeps. A key's first byte says whose row it is. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -54,7 +46,7 @@ public sealed interface ControlRecord {
     /** The rules in force after this record, given those before it. */
     default RuleSet applyTo(RuleSet rules) {
         return switch (this) {
-            case KeyClosed _, TurnTaken _, TimeAdvanced _, RowSet _, RowRemoved _ -> rules;
+            case KeyClosed _, FollowUpEnded _, RowSet _, RowRemoved _ -> rules;
             case RuleAdded(Rule rule) -> PackedRules.withinHeap(rules.with(rule));
             case RuleRemoved(String name) -> PackedRules.withinHeap(rules.without(name));
         };

@@ -20,22 +20,20 @@ class AppendPartTest {
         append("a", 1);
         append("b", 2);
         part(AppendPart.FOLLOW_UP, "later");
-        part(AppendPart.RECEIPT, "r1");
+
         append("c", 1);
-        part(AppendPart.RECEIPT, "r2");
+        part(AppendPart.FOLLOW_UP, "soon");
         append("d", 1);
         var turn = new FollowUpTurn(1_800_000_000_000L, 30_000_000_000L);
         List<ControlRecord> records = List.of(
-                new ControlRecord.FollowUpEnded(turn, ControlRecord.FollowUpEnded.Outcome.DECLINED, "six-a-fan"),
-                new ControlRecord.FollowUpPostponed(turn, turn.dueMillis() + 5),
-                new ControlRecord.TimeAdvanced());
+                new ControlRecord.FollowUpEnded(turn, ControlRecord.FollowUpEnded.Outcome.DECLINED, "six-a-fan"));
         records.forEach(writer::add);
 
         Batch batch = Batch.parse(
                 writer.seal(ChainHead.EMPTY, 1, 7, EntryFormat.NEWEST).bytes());
 
-        assertThat(parts(batch, AppendPart.FOLLOW_UP)).containsExactly("2-3 later");
-        assertThat(parts(batch, AppendPart.RECEIPT)).containsExactly("2-3 r1", "4-4 r2");
+        assertThat(parts(batch, AppendPart.FOLLOW_UP)).containsExactly("2-3 later", "4-4 soon");
+
         assertThat(AppendKey.allIn(batch)).extracting(AppendKey::key).containsExactly("a", "b", "c", "d");
         assertThat(batch.controlRecords()).isEqualTo(records);
     }

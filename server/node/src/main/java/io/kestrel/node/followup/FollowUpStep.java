@@ -140,13 +140,12 @@ public final class FollowUpStep {
 
         long mostCommitted = sum.committed() + Math.max(FIRED_A_ROUND, scheduledCount);
         long mostBytes = (long) draft.sizeBytes() + Math.max(BYTES_A_ROUND, draft.sizeBytes());
-        while (offers.poll() instanceof Offer(DueRange range, List<DueFollowUp> followUps)) {
+        while (offers.peek() instanceof Offer(DueRange range, List<DueFollowUp> followUps)) {
+            // Only another leader's batches can have made it due, and then this epoch is about to end.
+            if (range.dueMillis() > tip.timestampMillis()) break;
+            offers.remove();
             check(range.turn().isAfter(sum.cursor()), "a follow-up would end out of turn");
-            check(
-                    range.dueMillis() <= tip.timestampMillis(),
-                    "a follow-up that is due at %d would end at %d",
-                    range.dueMillis(),
-                    tip.timestampMillis());
+
             for (DueFollowUp followUp : followUps) {
                 if (followUp.findings instanceof Findings findings && reachWindow(findings, sequencer, view))
                     sum = sum.withEnded(end(followUp, findings, sequencer, draft));
@@ -176,7 +175,7 @@ public final class FollowUpStep {
     /** Advances findings that the window has outrun, or that a new rule has, if memory suffices. */
     private static boolean reachWindow(Findings findings, Sequencer sequencer, IndexView view) {
         try {
-            if (!findings.isDoomed() && !sequencer.canAdmit(findings))
+            if (!findings.isDoomed() && !sequencer.canAdmit(findings) && view.head() >= findings.asOf())
                 TimeLimit.briefly(() -> findings.advance(new IndexHistory(view.withoutFileReads()), sequencer.rules()));
         } catch (RuntimeException _) {
             // Its next turn finishes the work, or meets the same failure and reports it.

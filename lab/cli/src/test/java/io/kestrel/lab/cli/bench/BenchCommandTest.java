@@ -103,14 +103,14 @@ class BenchCommandTest {
     }
 
     @Test
-void followUpsReleaseEveryUnpaidHoldAndNoneEarly() throws IOException {
-JsonNode result = bench("onsale --expiry --nodes 1 --scale 0.002 --warm-up 1 --seconds 3");
+    void followUpsReleaseEveryUnpaidHoldAndNoneEarly() throws IOException {
+        JsonNode result = bench("onsale --expiry --nodes 1 --scale 0.002 --warm-up 1 --seconds 3");
 
-assertThat(result.get("expiriesPerSecond").asDouble()).isPositive();
-assertThat(result.get("burstHolds").asInt()).isEqualTo(1000);
-}
+        assertThat(result.get("expiriesPerSecond").asDouble()).isPositive();
+        assertThat(result.get("burstHolds").asInt()).isEqualTo(1000);
+    }
 
-@Test
+    @Test
     void viewsEqualTheLogAfterAnInstanceIsKilled() throws IOException {
         PostgresServer.reasonToSkip().ifPresent(Assumptions::abort);
         JsonNode result = bench("views --nodes 1 --scale 0.002 --warm-up 1 --seconds 3");
