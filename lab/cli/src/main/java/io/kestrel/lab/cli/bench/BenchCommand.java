@@ -7,6 +7,7 @@ import io.kestrel.lab.bench.fleet.FleetScenario;
 import io.kestrel.lab.bench.fleet.Host;
 import io.kestrel.lab.bench.floor.FloorScenario;
 import io.kestrel.lab.bench.interfaces.InterfacesScenario;
+import io.kestrel.lab.bench.onsale.ExpiryScenario;
 import io.kestrel.lab.bench.onsale.FailoverScenario;
 import io.kestrel.lab.bench.onsale.Fault;
 import io.kestrel.lab.bench.onsale.OnSaleScenario;
@@ -65,7 +66,10 @@ public final class BenchCommand {
             // Shows what to make faster. Off because the profiler and the counting of system calls cost processor time
             // and lengthen the tails. Turn it on to judge a change. See journal/profile.md.
             @Option(names = "--profile", description = "Print where an append's time goes, and what else it costs.")
-                    boolean profile) {
+                    boolean profile,
+            @Option(names = "--expiry", description = "Follow-ups release the holds. Once, 500,000 fall due together.")
+                    boolean expiry) {
+        if (expiry) return runner.run(new ExpiryScenario(dataBytes, rules.checks(), profile), hosts);
         return runner.run(new OnSaleScenario(!noFloor, dataBytes, rules.checks(), profile), hosts);
     }
 

@@ -9,6 +9,7 @@ import { noteHistory, showLinkedPage, startLinks } from "./links.js";
 import { leaderOf, showHealth, showOverview } from "./overview.js";
 import { ratesBetween } from "./rates.js";
 import { RULES_SHOWN, showRules } from "./rules.js";
+import { showFollowUps } from "./follow-ups.js";
 import { startViews } from "./views.js";
 import { startConsumers } from "./consumers.js";
 
@@ -44,6 +45,7 @@ async function survey() {
   if (!now) return;
   noteHistory(now.nodes[0].history);
   showOverview(now.nodes, rates, views);
+  showFollowUps((leaderOf(now.nodes) ?? now.nodes[0]).details.followUps);
   showRules(rules, leaderOf(now.nodes)?.details.rules, rates);
 }
 
