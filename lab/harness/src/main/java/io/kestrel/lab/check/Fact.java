@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Fact.Logged.class),
     @JsonSubTypes.Type(Fact.Request.class),
     @JsonSubTypes.Type(Fact.Abandon.class),
+    @JsonSubTypes.Type(Fact.Scheduled.class),
     @JsonSubTypes.Type(Fact.RuleChange.class),
     @JsonSubTypes.Type(Fact.RuleList.class),
     @JsonSubTypes.Type(Fact.Reading.class),
@@ -88,6 +89,14 @@ public sealed interface Fact {
      * @param neverSent the key was marked as never sent before, or left to the node, so a Declined need not close it
      */
     record Attempt(Call call, long timeoutMillis, List<Answer> answers, boolean neverSent) {}
+
+    /** The follow-up of an append that was sent from this time on. Events are given by their digests. */
+    record Scheduled(
+            long lastEventOfAppend,
+            long sentAt,
+            long afterMillis,
+            long[] events,
+            @Nullable Filter unless) implements Fact {}
 
     /** One attempt to close a key. */
     record Abandon(Call call, String key, Answer answer) implements Fact {}

@@ -44,6 +44,10 @@ final class FinalLog {
         return byDigest.get(digest);
     }
 
+    long timestampAt(long position) {
+        return timestamps.get((int) position - 1);
+    }
+
     Set<String> tags() {
         return byTag.keySet();
     }

@@ -161,6 +161,8 @@ final class Survey {
             case Fact.Reading reading ->
                 known.learn(reading.head(), reading.call().end());
             case Fact.LookUp lookUp -> known.learn(lookUp.head(), lookUp.call().end());
+            case Fact.Scheduled followUp ->
+                claim("", followUp.events(), log.positionOf(followUp.events()[0]), 0, followUp.sentAt());
             case Fact.RuleChange change -> ruleChanges.add(change);
             case Fact.Ready ready -> histories.add(ready.history());
             case Fact.Injected fault
@@ -178,7 +180,7 @@ final class Survey {
         long previousLast = 0;
         for (Fact.Member member : request.members()) {
             long first = member.committedEarlier() ? 0 : log.positionOf(member.events()[0]);
-            claim(member, first, previousLast, request.firstSent());
+            claim(member.key(), member.events(), first, previousLast, request.firstSent());
             previousLast = first == 0 ? 0 : first + member.events().length - 1;
         }
         for (Fact.Attempt attempt : request.attempts()) {
@@ -190,17 +192,14 @@ final class Survey {
         }
     }
 
-    private synchronized void claim(Fact.Member member, long first, long previousMembersLast, long sentAt) {
-        for (long event : member.events()) sent.set((int) log.positionOf(event));
+    private synchronized void claim(String key, long[] events, long first, long previousMembersLast, long sentAt) {
+        for (long event : events) sent.set((int) log.positionOf(event));
         if (first == 0) return;
         lastSent[(int) first] = sentAt;
-        midAppend.set((int) first, (int) first + member.events().length - 1);
+        midAppend.set((int) first, (int) first + events.length - 1);
         if (previousMembersLast != 0) midGroup.set((int) previousMembersLast);
-        if (member.key().isEmpty()) return;
-        long other = firstOfKey.putIfAbsent(Digests.of(member.key()), first);
-        verdict.require(
-                Promise.ONCE,
-                other == 0,
-                () -> "key " + member.key() + " was applied at " + other + " and at " + first);
+        if (key.isEmpty()) return;
+        long other = firstOfKey.putIfAbsent(Digests.of(key), first);
+        verdict.require(Promise.ONCE, other == 0, () -> "key " + key + " was applied at " + other + " and at " + first);
     }
 }

@@ -10,6 +10,7 @@ import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Matches;
@@ -49,6 +50,14 @@ public final class HttpBodies {
             json.put("ack", Map.of("consumer", receipt.consumer(), "receipt", receipt.token()));
         if (!append.limits().isEmpty())
             json.put("limits", append.limits().stream().map(HttpBodies::limit).toList());
+        if (append.extras().followUp() instanceof FollowUp followUp) json.put("followUp", followUp(followUp));
+        return json;
+    }
+
+    public static Map<String, Object> followUp(FollowUp followUp) {
+        Map<String, Object> json = new HashMap<>(events(followUp.events()));
+        json.put("afterMillis", followUp.delay().toMillis());
+        if (followUp.unless() instanceof Query unless) json.put("unless", query(unless));
         return json;
     }
 

@@ -69,6 +69,18 @@ enum Bug {
             Promise.WITHIN_LIMITS,
             new Gutted("sequencer.Window", "balance"),
             new Gutted("sequencer.Window", "count")),
+    EXPIRY_IGNORES_THE_PAYMENT(
+            Edition.V7,
+            Fault.DELAY,
+            Promise.FOLLOW_UP_IS_CONDITIONAL,
+            new Gutted("log.batch.FollowUpMessage", "writeCondition")),
+
+    HOLD_EXPIRES_EARLY(
+            Edition.V7,
+            Fault.DELAY,
+            Promise.FOLLOW_UP_IS_NEVER_EARLY,
+            new Gutted("log.batch.FollowUpMessage", "afterMillis", 1)),
+
     /** Each run's entry for a tag goes into its summary twice. */
     SUMMARY_IS_APPLIED_TWICE(
             Fault.POLITE_STOP,

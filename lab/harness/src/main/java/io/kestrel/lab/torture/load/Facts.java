@@ -148,7 +148,7 @@ final class Facts {
     }
 
     /** Tags and metadata are summed, since their order means nothing. */
-    private static long digest(Event event) {
+    static long digest(Event event) {
         long unordered = 0;
         for (String tag : event.tags()) unordered += Digests.of(tag);
         for (var entry : event.metadata().entrySet())

@@ -5,6 +5,7 @@ import io.kestrel.client.Subscription;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -106,6 +107,7 @@ public final class Workload implements AutoCloseable {
         pace(varied / 4, quotas::anyErrand);
         quotas.admins(this::goesOn, dice).forEach(admin -> spawn(errandsUnderWay, admin));
         if (edition.includes(Edition.V3)) pace(RUSHES_PER_SECOND, quotas::rushALimit);
+        if (hasFollowUps()) pace(varied / 8, new Holds(calls, words, history)::raceAnExpiry);
         if (edition.includes(Edition.V7)) startConsumers(earlierEvents);
     }
 
@@ -124,6 +126,25 @@ public final class Workload implements AutoCloseable {
         consuming = false;
         Patience.within(limit, () -> workersUnderWay.get() == 0);
         consumers.forEach(consumer -> consumer.record(end));
+    }
+
+    private boolean hasFollowUps() {
+        return edition.includes(Edition.V7);
+    }
+
+    /** The log must have stopped growing before it is read. A status is a moment old. */
+    private void awaitFollowUps(Duration limit) {
+        Patience.pause(QUIET);
+        boolean over = Patience.within(
+                limit,
+                () -> doors.nodes().stream()
+                        .anyMatch(node -> handle(node)
+                                .status(Calls.TIMEOUT)
+                                .handle((status, _) -> status != null
+                                        && status.role() == NodeStatus.Role.LEADER
+                                        && Holds.areOver(status))
+                                .join()));
+        history.observe(Promise.FOLLOW_UPS_END, over, "no leader reported the end of all follow-ups after the load");
     }
 
     public boolean hasLimits() {
@@ -213,6 +234,7 @@ public final class Workload implements AutoCloseable {
         Patience.within(limit, () -> errandsUnderWay.get() + workersUnderWay.get() == 0);
         calls.recordRemembered();
         history.record(offered());
+        if (hasFollowUps()) awaitFollowUps(limit);
     }
 
     public void awaitSubscribers(Duration limit) {
