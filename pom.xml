@@ -29,6 +29,7 @@
     <module>integrations/views</module>
     <module>examples/tickets</module>
     <module>examples/stadium</module>
+    <module>examples/kafka-relay</module>
     <module>lab/harness</module>
     <module>lab/cli</module>
     <module>integrations/junit</module>

@@ -1,0 +1,2 @@
+/** An example of a consumer's worker, which copies events to Kafka. */
+package io.kestrel.relay;

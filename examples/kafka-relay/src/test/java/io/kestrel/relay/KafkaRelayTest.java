@@ -1,0 +1,193 @@
+package io.kestrel.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.FreePorts;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.cli.local.Processes;
+import io.kestrel.cli.local.Reaper;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.ConsumerStatus;
+import io.kestrel.model.Data;
+import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Query;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** With a real broker, three real nodes and two relays, each in a process of its own. */
+@Tag("slow")
+class KafkaRelayTest {
+    private static final String TOPIC = "sales";
+    private static final String CONSUMER = "to-kafka";
+    private static final int PARTITIONS = 3;
+    private static final int FANS = 20;
+    private static final int SALES_A_STEP = 600;
+    private static final Duration PATIENCE = Duration.ofMinutes(4);
+
+    @TempDir
+    Path folder;
+
+    private final List<Process> processes = new ArrayList<>();
+    private final String broker = "127.0.0.1:" + FreePorts.claim();
+    private final Map<String, List<String>> sold = new HashMap<>();
+    private int sales;
+
+    @AfterEach
+    void endProcesses() {
+        processes.forEach(Processes::kill);
+    }
+
+    @Test
+    void nothingIsLostOrReorderedWhenARelayTheBrokerAndTheLeaderAreKilled() throws Exception {
+        String settings = formatBroker();
+        Process kafka = start("kafka.Kafka", settings);
+        try (LocalCluster cluster = LocalCluster.start(
+                        ClusterOptions.in(folder.resolve("kestrel")).light());
+                KestrelClient kestrel = KestrelClient.builder(cluster.grpcAddresses())
+                        .timeout(PATIENCE)
+                        .build();
+                Admin admin = Admin.create(clientSettings())) {
+            admin.createTopics(List.of(new NewTopic(TOPIC, PARTITIONS, (short) 1)))
+                    .all()
+                    .get();
+            kestrel.consumers()
+                    .put(ConsumerDefinition.of(CONSUMER, Query.ofTypes("SeatSold"))
+                            .orderBy("fan:")
+                            .strict(true)
+                            .maxAttempts(1000)
+                            .ackWithin(Duration.ofSeconds(3)));
+            String[] relay = {String.join(",", cluster.grpcAddresses()), CONSUMER, broker, TOPIC};
+            Process first = start(KafkaRelay.class.getName(), relay);
+
+            sellAndAwaitTheFirst(kestrel);
+            Processes.kill(first);
+            start(KafkaRelay.class.getName(), relay);
+            start(KafkaRelay.class.getName(), relay);
+
+            sellAndAwaitTheFirst(kestrel);
+            Processes.kill(kafka);
+            start("kafka.Kafka", settings);
+
+            sellAndAwaitTheFirst(kestrel);
+            cluster.leader().kill();
+
+            sellAndAwaitTheFirst(kestrel);
+            await(kestrel, status -> status.lagEvents() == 0);
+        }
+
+        assertThat(readTopic()).isEqualTo(sold);
+    }
+
+    /** Each fan's sales go one at a time, so most are still under way when this returns. */
+    private void sellAndAwaitTheFirst(KestrelClient kestrel) throws IOException {
+        List<Append> appends = new ArrayList<>();
+        for (int i = 0; i < SALES_A_STEP; i++) appends.add(Append.of(sale("fan:" + i % FANS), sale("fan:" + i % FANS)));
+        List<AppendResult> answers = kestrel.append(new Group(io.kestrel.model.Condition.NONE, appends));
+        assertThat(answers).allMatch(AppendResult.Committed.class::isInstance);
+        await(kestrel, status -> status.position().isAfter(((AppendResult.Committed) answers.getFirst()).first()));
+    }
+
+    private Event sale(String fan) {
+        String data = "sale " + ++sales;
+        sold.computeIfAbsent(fan, _ -> new ArrayList<>()).add(data);
+        return Event.of("SeatSold", List.of("show:1", fan), Data.of(data));
+    }
+
+    private void await(KestrelClient kestrel, Predicate<ConsumerStatus> condition) throws IOException {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.test(kestrel.consumers().list().getFirst())) {
+            if (System.nanoTime() - deadline > 0)
+                throw new AssertionError(
+                        kestrel.consumers().list() + "\n" + Files.readString(folder.resolve("output.log")));
+            LockSupport.parkNanos(10_000_000);
+        }
+    }
+
+    /** As the README tells a reader to: it drops a record that is not beyond its key's last. */
+    private Map<String, List<String>> readTopic() {
+        Map<String, List<String>> read = new HashMap<>();
+        Map<String, Long> reached = new HashMap<>();
+        var partitions = IntStream.range(0, PARTITIONS)
+                .mapToObj(number -> new TopicPartition(TOPIC, number))
+                .toList();
+        try (var reader = new KafkaConsumer<>(clientSettings(), new StringDeserializer(), new StringDeserializer())) {
+            reader.assign(partitions);
+            reader.seekToBeginning(partitions);
+            var ends = reader.endOffsets(partitions);
+            while (partitions.stream().anyMatch(partition -> reader.position(partition) < ends.get(partition))) {
+                for (var record : reader.poll(Duration.ofSeconds(1))) {
+                    long position = Long.parseLong(new String(
+                            record.headers().lastHeader("kestrel-position").value(), StandardCharsets.UTF_8));
+                    if (position <= reached.getOrDefault(record.key(), 0L)) continue;
+                    reached.put(record.key(), position);
+                    read.computeIfAbsent(record.key(), _ -> new ArrayList<>()).add(record.value());
+                }
+            }
+        }
+        return read;
+    }
+
+    private Map<String, Object> clientSettings() {
+        return Map.of("bootstrap.servers", broker, "default.api.timeout.ms", (int) PATIENCE.toMillis());
+    }
+
+    private String formatBroker() throws IOException, InterruptedException {
+        Path settings = Files.writeString(folder.resolve("kafka.properties"), """
+                process.roles=broker,controller
+                node.id=1
+                listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s
+                controller.listener.names=CONTROLLER
+                controller.quorum.voters=1@%2$s
+                log.dirs=%3$s
+                log.cleaner.dedupe.buffer.size=2097152
+                """.formatted(
+                        broker, "127.0.0.1:" + FreePorts.claim(), folder.resolve("kafka")));
+        Process format = start(
+                "kafka.tools.StorageTool", "format", "-t", Uuid.randomUuid().toString(), "-c", settings.toString());
+        assertThat(format.waitFor())
+                .as(Files.readString(folder.resolve("output.log")))
+                .isZero();
+        return settings.toString();
+    }
+
+    private Process start(String mainClass, String... arguments) throws IOException {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        List<String> command = new ArrayList<>(
+                List.of(java, "-Xmx256m", "-XX:TieredStopAtLevel=1", "-cp", NodeSpec.classPath(), mainClass));
+        command.addAll(List.of(arguments));
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        folder.resolve("output.log").toFile()))
+                .start();
+        Reaper.watch(process);
+        processes.add(process);
+        return process;
+    }
+}
