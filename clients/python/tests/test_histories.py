@@ -82,6 +82,15 @@ def test_a_replica_that_a_restore_has_left_behind_is_no_second_cluster() -> None
     assert client.served == ["b:1"]
 
 
+def test_among_unproven_events_a_client_carries_on_and_a_reader_does_not() -> None:
+    client = Played("a:1", {"a:1": node(OLD)})
+    client.append(SALE)
+    client.nodes["a:1"] = forked(4, "EVERYONE")
+    client.nodes["a:1"].ancestors[0].fork.position = 5
+    client.append(SALE)
+    is_stopped(lambda: next(iter(client.subscribe(after=5, history=OLD))))
+
+
 def test_a_name_outlasts_a_vouch_but_does_not_pass_to_a_rehearsal() -> None:
     client = Played(f"{OLD}@a:1,b:1", {"a:1": node(OTHER), "b:1": forked(5, "EVERYONE")})
     client.append(SALE)

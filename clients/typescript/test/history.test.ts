@@ -1,7 +1,8 @@
+import { create } from "@bufbuild/protobuf";
 import { Kestrel, type KestrelOptions } from "@kestrel/client";
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Ancestor_Followers, NodeStatus_Role } from "../src/generated/kestrel/v1/admin_pb.js";
+import { Ancestor_Followers, NodeStatusSchema, NodeStatus_Role } from "../src/generated/kestrel/v1/admin_pb.js";
 import { Invalid_Kind } from "../src/generated/kestrel/v1/store_pb.js";
 import { Pin } from "../src/pin.js";
 import { answer, BREAK, HANG, HISTORY, scripted } from "./scripted-node.js";
@@ -54,6 +55,17 @@ test("a name outlasts a vouch, but does not pass to a rehearsal", async (t) => {
   assert.equal((await connect(t, `${HISTORY}@${both}`).append(sale)).kind, "committed");
   await assert.rejects(connect(t, `${HISTORY}@${other.address}`).read([]), stopped);
   assert.deepEqual(other.requests, []);
+});
+
+test("among events that no disk proves committed, a client carries on and a reader does not", () => {
+  const pin = new Pin(HISTORY);
+  pin.see(5n, HISTORY);
+  const parent = { history: HISTORY, sharedThrough: 4n, fork: { position: 5n }, followers: EVERYONE };
+  pin.follow(create(NodeStatusSchema, { ready: true, history: NEW, ancestors: [parent] }));
+  assert.equal(pin.history, NEW);
+  assert.throws(() => {
+    pin.admitReader(HISTORY, 5n);
+  }, stopped);
 });
 
 test("a list that cannot be meant is refused at once", () => {

@@ -61,6 +61,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A list of events behind a lock, with tiny pages and a few levers for the tests of the servers. */
@@ -374,7 +375,11 @@ public final class MemoryStore implements EventStore, Administration {
         Committed earlier = Objects.requireNonNull(keys.get(append.key()));
         List<StoredEvent> stored = log.subList(
                 (int) earlier.first().value() - 1, (int) earlier.last().value());
-        return stored.stream().map(StoredEvent::event).toList().equals(append.events())
+        return stored.size() == append.events().size()
+                        && IntStream.range(0, stored.size())
+                                .allMatch(i -> stored.get(i)
+                                        .event()
+                                        .sameAs(append.events().get(i)))
                 ? new Committed(earlier.first(), earlier.last(), true)
                 : new AppendResult.Invalid(AppendResult.Invalid.Kind.KEY_REUSED, "key", "was used for other events");
     }

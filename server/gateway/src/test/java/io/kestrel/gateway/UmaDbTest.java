@@ -10,6 +10,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.kestrel.gateway.call.ResendKey;
 import io.kestrel.gateway.umadb.DCBGrpc;
 import io.kestrel.gateway.umadb.Uma;
 import io.kestrel.model.AppendResult;
@@ -106,6 +107,47 @@ class UmaDbTest extends GatewayTest {
         assertThat(post("/dcb/append", sale.formatted(UUID.randomUUID(), 2)).toString())
                 .contains("\"appendConditionFailed\":true");
         assertThat(store.events()).hasSize(1);
+    }
+
+    @Test
+    void aRetryUnderAnotherTraceIsStoredOnceWithoutAConditionToo() {
+        Uma.Event sale = sold().build();
+        String json = "{'events':[{'type':'Sold','tags':['s'],'id':'%s','metadata':{'traceparent':'%s'}}]}";
+        UUID id = UUID.randomUUID();
+
+        for (String trace : List.of("1", "2")) {
+            assertThat(append(Uma.AppendRequest.newBuilder().addEvents(traced(sale, trace))))
+                    .isEqualTo(1);
+            post("/dcb/append", json.formatted(id, trace));
+        }
+
+        assertThat(store.events()).hasSize(2);
+        Uma.Event other = sale.toBuilder().setData(ByteString.copyFromUtf8("x")).build();
+        assertThat(append(Uma.AppendRequest.newBuilder().addEvents(traced(other, "1"))))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void aTracedRequestKeepsThePreviousReleasesKeyUntilTheUpgradeAndIsKnownByItAfterwards() {
+        var request = Uma.AppendRequest.newBuilder()
+                .addEvents(traced(sold().clearMetadata().build(), "1"));
+        store.isUpgraded = false;
+        append(request);
+        String previous = ResendKey.of(
+                "umadb",
+                request.build()::toByteArray,
+                List.of(store.events().getFirst().event()),
+                null);
+        assertThat(store.lookUp(
+                                Objects.requireNonNull(previous),
+                                Consistency.FRESH,
+                                Caller.within(1, Duration.ofMinutes(1)))
+                        .join()
+                        .committed())
+                .isNotNull();
+
+        store.isUpgraded = true;
+        assertThat(append(request)).isEqualTo(1);
     }
 
     @Test

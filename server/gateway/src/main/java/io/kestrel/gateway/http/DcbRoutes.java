@@ -40,7 +40,7 @@ final class DcbRoutes {
     private static void append(Request request, Call call, Response response) {
         long startNanos = System.nanoTime();
         Append append = request.json(DcbRoutes::append);
-        if (keyOf(request, append) instanceof String key) append = append.withKey(key);
+        if (keyOf(request, append, call) instanceof String key) append = append.withKey(key);
         // A caller's own key says which request this is, whatever its events look like.
         AppendResult answer = request.idempotencyKey() == null ? settleKeyless(append, call) : call.settle(append);
         boolean failed = answer instanceof AppendResult.Conflict;
@@ -70,14 +70,17 @@ final class DcbRoutes {
         return answer;
     }
 
-    private static @Nullable String keyOf(Request request, Append append) {
+    private static @Nullable String keyOf(Request request, Append append, Call call) {
         if (request.idempotencyKey() instanceof String given) return given;
         // Two rivals may send the very same bytes, if these have no identity.
         if (append.events().stream().anyMatch(event -> ResendKey.NIL.equals(event.id()))) return null;
         // Before anything is done with it whose cost only the limits bound.
         Limits.validate(append);
         List<Clause> clauses = append.condition().clauses();
-        return ResendKey.of("dcb", request::body, append.events(), clauses.isEmpty() ? null : clauses.getFirst());
+        String key = ResendKey.of("dcb", request::body, append.events(), clauses.isEmpty() ? null : clauses.getFirst());
+        return key != null && clauses.isEmpty()
+                ? TracedResend.keyFor(call, key, append.events(), () -> new byte[0])
+                : key;
     }
 
     private static Selection narrow(Selection everything, JsonIn in) {

@@ -54,6 +54,16 @@ final class UmaAppend {
     private String keyFor(Uma.AppendRequest request) {
         String asSent = ResendKey.of("umadb", request::toByteArray, events, condition);
         if (asSent == null) return Keys.next();
+        String ofWholeRequest = ignoringOrderOfMetadata(request, asSent);
+        if (condition != null && tracking == null) return ofWholeRequest;
+        return TracedResend.keyFor(
+                call,
+                ofWholeRequest,
+                events,
+                () -> request.toBuilder().clearEvents().build().toByteArray());
+    }
+
+    private String ignoringOrderOfMetadata(Uma.AppendRequest request, String asSent) {
         Uma.AppendRequest sorted = withSortedMetadata(request);
         // Earlier builds made the key from the request as it was sent, and a key holds for the life of the log.
         if (sorted.equals(request) || isSettled(asSent, Consistency.FRESH)) return asSent;
