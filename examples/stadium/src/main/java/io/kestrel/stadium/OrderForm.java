@@ -18,19 +18,27 @@ record OrderForm(
     private static final int MOST_SEATS = 20;
 
     Order toOrder(String show) {
-        if (fan == null || !fan.matches("[\\p{L}\\p{M}\\p{N} .'-]{1,30}"))
-            throw new BadRequest("Give a name of up to 30 letters and digits.");
+        String name = checkedFan(fan);
         if (seats == null || seats.isEmpty()) throw new BadRequest("Choose a seat on the map first.");
         if (seats.size() > MOST_SEATS) throw new BadRequest("That is too many seats for one order.");
         for (String seat : seats) {
             if (!Stadium.has(seat)) throw new BadRequest("There is no seat " + seat + ".");
         }
-        if (key == null || !key.matches("[\\w-]{1,64}")) throw new BadRequest("An order needs a key, such as a UUID.");
-
-        Order order = Order.of(fan, show, seats.stream().distinct().toArray(String[]::new))
-                .withKey("order-" + key);
+        Order order = Order.of(name, show, seats.stream().distinct().toArray(String[]::new))
+                .withKey("order-" + checkedKey(key));
         if (code == null || code.isEmpty()) return order;
         if (!code.equals(Stadium.codeOf(show))) throw new BadRequest("This show has no code " + code + ".");
         return order.withPromo(code);
+    }
+
+    static String checkedFan(@Nullable String fan) {
+        if (fan == null || !fan.matches("[\\p{L}\\p{M}\\p{N} .'-]{1,30}"))
+            throw new BadRequest("Give a name of up to 30 letters and digits.");
+        return fan;
+    }
+
+    static String checkedKey(@Nullable String key) {
+        if (key == null || !key.matches("[\\w-]{1,64}")) throw new BadRequest("An order needs a key, such as a UUID.");
+        return key;
     }
 }

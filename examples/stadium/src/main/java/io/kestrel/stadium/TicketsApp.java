@@ -40,9 +40,14 @@ public final class TicketsApp implements AutoCloseable {
 
         web.file("/", "index.html", "text/html");
         web.file("/app.js", "app.js", "text/javascript");
+        web.file("/standing.js", "standing.js", "text/javascript");
         web.file("/style.css", "style.css", "text/css");
         web.get("/api/stadium", () -> new OnSale(Stadium.SEATS, Stadium.SHOWS, Stadium.RULES));
         for (String show : Stadium.SHOWS) {
+            StandingRoom standing = new StandingRoom(client, show);
+            web.post("/api/" + show + "/standing", StandingRoom.Form.class, standing::look);
+            web.post("/api/" + show + "/standing/load", StandingRoom.Form.class, standing::load);
+            web.post("/api/" + show + "/standing/orders", StandingRoom.Form.class, standing::buy);
             Rush rush = new Rush(boxOffice, show);
             rushes.add(rush);
             web.get("/api/" + show, () -> stateOf(show, rush));

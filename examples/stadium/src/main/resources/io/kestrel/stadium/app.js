@@ -2,12 +2,12 @@
 
 const POLL_MILLIS = 200;
 
-const $ = id => document.getElementById(id);
-const write = (id, number) => $(id).textContent = number.toLocaleString('en');
+export const $ = id => document.getElementById(id);
+export const write = (id, number) => $(id).textContent = number.toLocaleString('en');
 const element = (tag, properties) => Object.assign(document.createElement(tag), properties);
 
 /** A GET, or with a body a POST. Throws if the server gives no answer or fails. */
-async function call(path, body) {
+export async function call(path, body) {
   const post = { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: JSON.stringify(body) };
   const response = await fetch('api/' + path, body && post);
   const answer = await response.json();
@@ -16,7 +16,7 @@ async function call(path, body) {
 }
 
 const stadium = await call('stadium');
-const show = stadium.shows.find(name => location.search === '?' + name) ?? stadium.shows[0];
+export const show = stadium.shows.find(name => location.search === '?' + name) ?? stadium.shows[0];
 const circles = new Map(stadium.seats.map(seat => [seat.name, drawSeat(seat)]));
 let tickets = [];
 
@@ -36,7 +36,7 @@ function drawSeat({ name, x, y }) {
 }
 
 const wanted = () => $('wanted').value.toUpperCase().match(/[^\s,]+/g) ?? [];
-const fan = () => $('fan').value.trim();
+export const fan = () => $('fan').value.trim();
 
 function paint() {
   const bySeat = new Map(tickets.map(ticket => [ticket.seat, ticket]));
