@@ -1,6 +1,5 @@
 package io.kestrel.cli.process;
 
-import io.kestrel.model.Limit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.KestrelClient;
@@ -8,6 +7,7 @@ import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import io.kestrel.model.StoredEvent;
@@ -113,20 +113,25 @@ class ConsoleInvestigationTest extends SecureProcessTest {
         assertThat(browser.errors()).isEmpty();
     }
 
-@Test
-void aCardShowsItsAmountsAndTheirSum() throws IOException {
-Browser browser = closedAfterwards(new Browser());
-start(1);
-client().admin().setRule(Rule.onPrefix("cards", "card:", Limit.UNBOUNDED, "Loaded").less("Charged").summing());
-committed(client().append(Append.of(Event.of("Loaded", "card:9").withAmount("card:9", 5000), Event.of("Charged", "card:9").withAmount("card:9", 1200))));
-browser.open(address() + "/#/events");
-browser.awaitTexts("#events .amount", "1,200", "5,000");
+    @Test
+    void aCardShowsItsAmountsAndTheirSum() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        start(1);
+        client().admin()
+                .setRule(Rule.onPrefix("cards", "card:", Limit.UNBOUNDED, "Loaded")
+                        .less("Charged")
+                        .summing());
+        committed(client().append(Append.of(
+                Event.of("Loaded", "card:9").withAmount("card:9", 5000),
+                Event.of("Charged", "card:9").withAmount("card:9", 1200))));
+        browser.open(address() + "/#/events");
+        browser.awaitTexts("#events .amount", "1,200", "5,000");
 
-browser.click("#events a[title='card:9']");
+        browser.click("#events a[title='card:9']");
 
-browser.awaitTexts("#events td.balance", "3,800", "5,000");
-assertThat(browser.errors()).isEmpty();
-}
+        browser.awaitTexts("#events td.balance", "3,800", "5,000");
+        assertThat(browser.errors()).isEmpty();
+    }
 
     @Test
     void aTagShowsItsBalanceAfterEachEventOnEveryPage() throws IOException {

@@ -61,20 +61,20 @@ class TicketsAppTest extends RealProcessTest {
         browser.type("#wanted", "J4-6");
         assertThat(buy(browser)).isEqualTo("You bought J4-6.");
 
-browser.click("#stand");
-browser.awaitText("#standing-answer", "Your card has only €0");
-for (int onTheCard = 250; onTheCard <= 750; onTheCard += 250) {
-browser.click("#load");
-browser.awaitText("#on-the-card", "^" + onTheCard);
-browser.awaitText("#standing-answer", "You loaded");
-}
-browser.type("#tickets", "35");
-browser.click("#stand");
-browser.awaitText("#standing-answer", "You bought 35 standing for €700");
-browser.type("#tickets", "6");
-browser.click("#stand");
-browser.awaitText("#standing-answer", "Only 5 places are left");
-assertThat(browser.texts("#places-left, #on-the-card")).containsExactly("5", "50");
+        browser.click("#stand");
+        browser.awaitText("#standing-answer", "Your card has only €0");
+        for (int onTheCard = 250; onTheCard <= 750; onTheCard += 250) {
+            browser.click("#load");
+            browser.awaitText("#on-the-card", "^" + onTheCard);
+            browser.awaitText("#standing-answer", "You loaded");
+        }
+        browser.type("#tickets", "35");
+        browser.click("#stand");
+        browser.awaitText("#standing-answer", "You bought 35 standing for €700");
+        browser.type("#tickets", "6");
+        browser.click("#stand");
+        browser.awaitText("#standing-answer", "Only 5 places are left");
+        assertThat(browser.texts("#places-left, #on-the-card")).containsExactly("5", "50");
 
         browser.click("#rush");
         browser.awaitText("#sold", "^[12],");

@@ -51,6 +51,7 @@ final class LineParser {
             "id",
             "metadata",
             "dataBase64",
+            "amounts",
             "followUp");
     private static final List<String> NOT_IN_A_FOLLOW_UP =
             List.of("position", "timestamp", "key", "appendSize", "followUp");
@@ -130,6 +131,7 @@ final class LineParser {
         Data data = null;
         UUID id = null;
         Map<String, String> metadata = Map.of();
+        Map<String, Long> amounts = Map.of();
         for (var fields = new LineFields(json, FIELDS); fields.next() instanceof String field; ) {
             if (misplaced.contains(field)) throw malformed(field, "is no field of a follow-up's event; leave it out");
             switch (field) {
@@ -142,13 +144,14 @@ final class LineParser {
                 case "tags" -> tags = strings(json, field);
                 case "id" -> id = uuid(string(json, field));
                 case "metadata" -> metadata = metadata(json);
+                case "amounts" -> amounts = amounts(json);
                 default -> {
                     if (data != null) throw malformed(field, "cannot be given too; use either data or dataBase64");
                     data = field.equals("data") ? data(json) : base64(string(json, field));
                 }
             }
         }
-        return new Event(type, tags, data == null ? Data.EMPTY : data, id, metadata);
+        return new Event(type, tags, data == null ? Data.EMPTY : data, id, metadata, amounts);
     }
 
     private FollowUp followUp(JsonParser json) throws IOException {
@@ -247,6 +250,19 @@ final class LineParser {
             Limits.validateMetadataCount(metadata.size());
         }
         return metadata;
+    }
+
+    private static Map<String, Long> amounts(JsonParser json) throws IOException {
+        expect(json, JsonToken.START_OBJECT, "amounts", "an object of whole numbers");
+        Map<String, Long> amounts = new HashMap<>();
+        while (json.nextFieldName() instanceof String tag) {
+            json.nextToken();
+            expect(json, JsonToken.VALUE_NUMBER_INT, "amounts", "an object of whole numbers");
+            if (amounts.put(tag, json.getLongValue()) != null)
+                throw malformed("amounts", "has " + excerpt(tag) + " twice");
+            Limits.validateAmountCount(amounts.size());
+        }
+        return amounts;
     }
 
     private static UUID uuid(String text) {

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Prints events, one a line. */
 public final class EventFormat {
@@ -21,6 +22,15 @@ public final class EventFormat {
         output.result(() -> forPeople(event), () -> toJson(event));
     }
 
+    /** @param wholeAppends whether to mark the last match of each append: for people, by an empty line after it */
+    static void print(StoredEvent event, boolean wholeAppends, Output output) {
+        if (wholeAppends)
+            output.result(
+                    () -> forPeople(event) + (event.lastOfAppend() ? "\n" : ""),
+                    () -> toJson(event).put("lastOfAppend", event.lastOfAppend()));
+        else print(event, output);
+    }
+
     private static String forPeople(StoredEvent stored) {
         Event event = stored.event();
         String line = "%s  %s  %s  [%s]  %s"
@@ -28,7 +38,11 @@ public final class EventFormat {
                         stored.position(),
                         stored.timestamp(),
                         event.type(),
-                        String.join(" ", event.tags()),
+                        event.tags().stream()
+                                .map(tag -> event.amounts().containsKey(tag)
+                                        ? tag + "=" + event.amounts().get(tag)
+                                        : tag)
+                                .collect(Collectors.joining(" ")),
                         text(event.data()).orElse("(" + event.data() + ")"));
         return printable(line).stripTrailing();
     }
@@ -58,6 +72,7 @@ public final class EventFormat {
                                 Base64.getEncoder().encodeToString(event.data().sharedArray())));
         if (event.id() != null) json.put("id", event.id().toString());
         if (!event.metadata().isEmpty()) new TreeMap<>(event.metadata()).forEach(json.putObject("metadata")::put);
+        if (!event.amounts().isEmpty()) new TreeMap<>(event.amounts()).forEach(json.putObject("amounts")::put);
         return json;
     }
 

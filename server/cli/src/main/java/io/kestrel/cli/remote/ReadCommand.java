@@ -12,6 +12,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +55,12 @@ public final class ReadCommand implements Runnable {
     @Option(names = "--count", description = "Print only their number.")
     boolean count;
 
+    @Option(names = "--sum", description = "Print only the sum of the amounts that they give the query's one tag.")
+    boolean sum;
+
+    @Option(names = "--whole-appends", description = "Mark the last match of each append.")
+    boolean wholeAppends;
+
     @Option(
             names = "--export",
             description =
@@ -83,11 +90,13 @@ public final class ReadCommand implements Runnable {
             export(consistency);
             return;
         }
-        Selection.Mode mode =
-                count ? Selection.Mode.COUNT : backwards ? Selection.Mode.BACKWARDS : Selection.Mode.FORWARDS;
+        if (count && sum) throw CommandFailure.invalid("Give either --count or --sum.");
+        Selection.Mode mode = sum
+                ? Selection.Mode.SUM
+                : count ? Selection.Mode.COUNT : backwards ? Selection.Mode.BACKWARDS : Selection.Mode.FORWARDS;
         var selection = new Selection(filter.query(), Position.of(after), Position.of(before), mode, limit);
         connection.read(client -> {
-            if (count) printCount(client.read(Read.of(selection).with(consistency)));
+            if (count || sum) printFigure(client.read(Read.of(selection).with(consistency)));
             else printEvents(client, selection, consistency);
         });
     }
@@ -95,6 +104,8 @@ public final class ReadCommand implements Runnable {
     private void export(Consistency consistency) {
         if (!filter.query().equals(Query.ALL)
                 || count
+                || sum
+                || wholeAppends
                 || backwards
                 || limit != Selection.NO_LIMIT
                 || before != Position.END.value())
@@ -102,13 +113,14 @@ public final class ReadCommand implements Runnable {
         new Export(connection, output).print(Position.of(after).value(), consistency);
     }
 
-    private void printCount(ReadResult result) {
-        long matches = result.first().count();
+    private void printFigure(ReadResult result) {
+        BigInteger figure =
+                sum ? result.first().sum() : BigInteger.valueOf(result.first().count());
         output.result(
-                () -> Long.toString(matches),
+                figure::toString,
                 () -> JsonNodeFactory.instance
                         .objectNode()
-                        .put("count", matches)
+                        .put(sum ? "sum" : "count", figure)
                         .put("head", result.head().value()));
         output.note("head " + result.head());
     }
@@ -116,7 +128,7 @@ public final class ReadCommand implements Runnable {
     private void printEvents(KestrelClient client, Selection selection, Consistency consistency) {
         try (Scan scan = client.scan(selection, consistency)) {
             for (StoredEvent event : scan) {
-                EventFormat.print(event, output);
+                EventFormat.print(event, wholeAppends, output);
                 if (output.isClosed()) return;
             }
             output.note(scan.truncated() ? "More events match than --limit lets through." : "head " + scan.head());

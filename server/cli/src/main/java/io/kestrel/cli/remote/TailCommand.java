@@ -48,6 +48,9 @@ public final class TailCommand implements Runnable {
             description = "End after this many events. Default: never.")
     long limit = Selection.NO_LIMIT;
 
+    @Option(names = "--whole-appends", description = "Mark the last match of each append.")
+    boolean wholeAppends;
+
     @Mixin
     ConnectOptions connection = new ConnectOptions();
 
@@ -65,7 +68,7 @@ public final class TailCommand implements Runnable {
             long printed = 0;
             while (printed < limit && !output.isClosed()) {
                 for (StoredEvent event : subscription.next().events()) {
-                    if (printed++ < limit) EventFormat.print(event, output);
+                    if (printed++ < limit) EventFormat.print(event, wholeAppends, output);
                 }
             }
         }
