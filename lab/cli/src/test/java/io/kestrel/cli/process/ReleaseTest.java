@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.RunningNodes;
+import io.kestrel.cli.local.TrainedClasses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +92,8 @@ class ReleaseTest extends RealProcessTest {
                 .as("machine code in the cache would crash on a processor that lacks its instructions")
                 .doesNotContain("AOT code entries");
 
+        assertThat(Files.readAllLines(TrainedClasses.beside(cache))).contains("io.kestrel.sequencer.Sequencer");
+
         byte[] bytes = Files.readAllBytes(cache);
         bytes[bytes.length / 3] ^= 1;
         Files.delete(cache);
@@ -130,7 +133,7 @@ class ReleaseTest extends RealProcessTest {
     private static List<String> classesIn(Path release) throws IOException {
         Stream.Builder<String> names = Stream.builder();
         for (Path file : list(release.resolve("lib"))) {
-            if (file.toString().endsWith(".aot")) continue;
+            if (file.toString().matches(".*\\.aot(\\.classes)?")) continue;
             try (var jar = new JarFile(file.toFile())) {
                 jar.stream().map(JarEntry::getName).forEach(names);
             }

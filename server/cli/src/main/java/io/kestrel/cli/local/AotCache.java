@@ -40,6 +40,7 @@ public final class AotCache {
         List<String> flags = new ArrayList<>(FOR_ANY_PROCESSOR);
         flags.addAll(List.of(
                 "-XX:AOTCache=" + file,
+                TrainedClasses.flagFor(file),
                 "-XX:+VerifySharedSpaces",
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:+AOTCompileEagerly"));

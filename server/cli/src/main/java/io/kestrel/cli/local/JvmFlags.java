@@ -128,6 +128,8 @@ public final class JvmFlags {
         List<String> flags = new ArrayList<>(required());
         flags.addAll(withoutPauses());
         flags.addAll(List.of("-Xmx768m", "-XX:-AlwaysPreTouch", "-XX:ActiveProcessorCount=4"));
+        // A profile is used only if the optimising compiler has come to its method by the end of the training.
+        flags.addAll(LESS_INLINING);
         flags.addAll(AotCache.FOR_ANY_PROCESSOR);
         return List.copyOf(flags);
     }

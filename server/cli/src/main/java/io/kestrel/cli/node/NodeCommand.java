@@ -2,6 +2,7 @@ package io.kestrel.cli.node;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.PortCheck;
+import io.kestrel.cli.local.TrainedClasses;
 import io.kestrel.consensus.peer.Lifeline;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.gateway.GatewayOptions;
@@ -78,6 +79,7 @@ public final class NodeCommand implements Runnable {
         // A node that cannot serve clients should not first create a folder and join an election.
         PortCheck.requireFree(options.grpc, "Stop whatever uses it, or choose another with --grpc.");
         PortCheck.requireFree(options.http, "Stop whatever uses it, or choose another with --http.");
+        TrainedClasses.initialize();
         Lifeline.enable();
         KestrelNode node = KestrelNode.start(config);
         Gateway gateway;

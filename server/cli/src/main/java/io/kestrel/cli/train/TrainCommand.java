@@ -10,6 +10,7 @@ import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.cli.local.Reaper;
+import io.kestrel.cli.local.TrainedClasses;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.channels.FileChannel;
@@ -17,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,8 +39,6 @@ import picocli.CommandLine.Command;
           kestrel train""")
 public final class TrainCommand implements Runnable {
     private static final String RECORDED = "n1";
-    private static final Duration AS_FOLLOWER = Duration.ofSeconds(7);
-    private static final Duration AS_LEADER = Duration.ofSeconds(15);
     private static final int CACHES_KEPT = 3;
 
     @Override
@@ -92,9 +90,11 @@ public final class TrainCommand implements Runnable {
         Files.createDirectory(scratch);
         try {
             String recording = "-XX:AOTConfiguration=" + scratch.resolve("recording");
-            record(scratch, recording);
+            Path initialised = scratch.resolve("classes.log");
+            record(scratch, "-XX:AOTMode=record", recording, TrainedClasses.recordingFlag(initialised));
             Path draft = scratch.resolve("draft");
             create(recording, draft, scratch.resolve("create.log"));
+            Files.write(TrainedClasses.beside(cache), TrainedClasses.in(initialised));
             Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Folders.delete(scratch);
@@ -109,25 +109,21 @@ public final class TrainCommand implements Runnable {
                     .sorted(Comparator.comparingLong(file -> -file.toFile().lastModified()))
                     .skip(CACHES_KEPT)
                     .toList();
-            for (Path file : old) Files.deleteIfExists(file);
+            for (Path file : old) {
+                Files.deleteIfExists(TrainedClasses.beside(file));
+                Files.deleteIfExists(file);
+            }
         }
     }
 
-    /** One node follows, sees its leader die, and leads. */
-    private static void record(Path scratch, String recording) {
+    private static void record(Path scratch, String... recordingFlags) {
         ClusterOptions options = ClusterOptions.in(scratch.resolve("cluster"))
                 .jvmFlags(_ -> JvmFlags.forTraining())
-                .customise(
-                        spec -> spec.id().equals(RECORDED) ? spec.plusJvmFlags("-XX:AOTMode=record", recording) : spec);
+                .customise(spec -> spec.id().equals(RECORDED) ? spec.plusJvmFlags(recordingFlags) : spec);
         try (LocalCluster cluster = LocalCluster.start(options)) {
             LocalNode recorded = cluster.node(RECORDED);
-            LocalNode first = cluster.allBut(recorded).getFirst();
             try (var load = new TrainingLoad(cluster, recorded)) {
-                load.handOverTo(first);
-                load.runFor(AS_FOLLOWER);
-                first.restart();
-                load.handOverTo(recorded);
-                load.runFor(AS_LEADER);
+                new TrainingFaults(cluster, recorded, load).run();
             }
             recorded.stop();
         }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -26,6 +27,7 @@ final class TrainingLoad implements AutoCloseable {
     private static final int[] WAVES = {400, 40, 400, 6000, 400, 4};
 
     private static final Duration WAVE = Duration.ofMillis(500);
+    private static final Duration NAP = Duration.ofNanos(100_000);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(1);
     private static final int HAND_OVER_TRIES = 40;
@@ -36,6 +38,7 @@ final class TrainingLoad implements AutoCloseable {
     private final LocalNode recorded;
     private final NodeHandle direct;
     private final TrainingCalls calls = new TrainingCalls();
+    private int wave;
 
     TrainingLoad(LocalCluster cluster, LocalNode recorded) {
         this.cluster = cluster;
@@ -59,6 +62,10 @@ final class TrainingLoad implements AutoCloseable {
     }
 
     void handOverTo(LocalNode next) {
+        runWhile(() -> transferLeadership(next));
+    }
+
+    private void transferLeadership(LocalNode next) {
         for (int tries = 1; !cluster.leader().equals(next); tries++) {
             try {
                 clients.getFirst().admin().transferLeadership(next.id());
@@ -70,17 +77,29 @@ final class TrainingLoad implements AutoCloseable {
     }
 
     void runFor(Duration time) {
-        for (int wave = 0; wave < time.dividedBy(WAVE); wave++) {
-            var room = new Semaphore(WAVES[wave % WAVES.length]);
-            for (long end = System.nanoTime() + WAVE.toNanos(); System.nanoTime() - end < 0; ) {
-                room.acquireUninterruptibly();
-                next(wave).whenComplete((_, _) -> room.release());
-            }
-            askOverHttp();
-        }
+        for (long left = time.dividedBy(WAVE); left > 0; left--) sendWave(WAVES[wave % WAVES.length]);
     }
 
-    private CompletableFuture<?> next(int wave) {
+    /** Calls are under way when the step begins, and until it has ended. */
+    void runWhile(Runnable step) {
+        var ended = CompletableFuture.runAsync(
+                step, CompletableFuture.delayedExecutor(WAVE.toMillis() / 5, TimeUnit.MILLISECONDS));
+        while (!ended.isDone()) sendWave(WAVES[0]);
+        if (ended.isCompletedExceptionally() && ended.exceptionNow() instanceof RuntimeException failure) throw failure;
+        ended.join();
+    }
+
+    private void sendWave(int underWay) {
+        var room = new Semaphore(underWay);
+        for (long end = System.nanoTime() + WAVE.toNanos(); System.nanoTime() - end < 0; ) {
+            if (room.tryAcquire()) next().whenComplete((_, _) -> room.release());
+            else LockSupport.parkNanos(NAP.toNanos());
+        }
+        wave++;
+        if (recorded.isAlive() && !recorded.isPaused()) askOverHttp();
+    }
+
+    private CompletableFuture<?> next() {
         return calls.next(clients.get(calls.any(CLIENTS)).async(), direct, wave, TIMEOUT);
     }
 
