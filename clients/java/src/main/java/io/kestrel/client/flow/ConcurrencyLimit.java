@@ -59,13 +59,17 @@ public final class ConcurrencyLimit {
 
     // The period so far, and those before it.
     private int served;
-    private long offeredWhileGrowing;
-    private int demandMet;
     private int mostServedLately;
     private int waitingBefore;
     private int growingPeriods;
     private long calmPeriods = PERIODS_OF_GRACE;
     private boolean overloaded;
+
+    /** Calls a nanosecond, in the latest periods in which the cluster kept up. */
+    private double demandMet;
+
+    private long keptUpNanos;
+    private long offeredSinceKeptUp;
     private volatile boolean full;
     private volatile boolean refusedLately;
 
@@ -73,6 +77,7 @@ public final class ConcurrencyLimit {
         this.clock = clock;
         this.reviewedNanos = clock.getAsLong();
         this.periodBeganNanos = reviewedNanos;
+        this.keptUpNanos = reviewedNanos;
         this.shedsExcess = shedsExcess;
     }
 
@@ -105,7 +110,7 @@ public final class ConcurrencyLimit {
     public void offer(Task task) {
         task.limit = this;
         underWay++;
-        offeredWhileGrowing++;
+        offeredSinceKeptUp++;
         if (inFlight < limit && waiting.isEmpty()) {
             start(task);
             return;
@@ -174,9 +179,7 @@ public final class ConcurrencyLimit {
         growingPeriods = grew || growingPeriods < 0 ? growingPeriods + 1 : 0;
         // Measured by what is served while the cluster stumbles, the shortest queue would look endless.
         mostServedLately = Math.max(served, mostServedLately - mostServedLately / PERIODS_OF_GRACE - 1);
-        // Only a period that ends with little under way shows a demand that the cluster keeps up with.
-        if (waiting.isEmpty() && 2 * underWay <= served) demandMet = Math.max(served, demandMet - demandMet / 4 - 1);
-        if (growingPeriods <= 0) offeredWhileGrowing = 0;
+        if (waiting.isEmpty() && 2 * underWay <= served) onKeptUp();
         boolean tooLong = growingPeriods >= GROWING_PERIODS
                 && waiting.size() > BEARABLE_PERIODS_OF_WORK * mostServedLately
                 && (hasDemandRisen() || hasWaitedAThirdOfItsTime(waiting.element()));
@@ -190,8 +193,16 @@ public final class ConcurrencyLimit {
         periodBeganNanos = reviewedNanos;
     }
 
+    private void onKeptUp() {
+        demandMet = Math.max(
+                (double) served / (reviewedNanos - periodBeganNanos), demandMet - demandMet / PERIODS_OF_GRACE);
+        keptUpNanos = reviewedNanos;
+        offeredSinceKeptUp = 0;
+    }
+
+    /** By the clock, and since the backlog began. If this process is starved too, periods are long and calls come in bunches. */
     private boolean hasDemandRisen() {
-        return offeredWhileGrowing > SAME_DEMAND * demandMet * growingPeriods;
+        return offeredSinceKeptUp > SAME_DEMAND * demandMet * (reviewedNanos - keptUpNanos);
     }
 
     private boolean hasWaitedAThirdOfItsTime(FairQueue.Waiting next) {

@@ -195,6 +195,18 @@ class ConcurrencyLimitTest {
     }
 
     @Test
+    void aClientThatIsStarvedWithItsClusterSeesNoRiseInDemand() {
+        congest();
+        run(CAPACITY, 20);
+        for (int turn = 0; turn < 4; turn++) {
+            offer(8 * CAPACITY);
+            answerAll(800, 800);
+        }
+
+        assertThat(refused).isZero();
+    }
+
+    @Test
     void aRiseInDemandIsRefusedLongBeforeAnyCallHasWaitedAThirdOfItsTime() {
         congest();
         run(CAPACITY, 20);
