@@ -7,6 +7,7 @@ import io.kestrel.node.admission.Charge;
 import io.kestrel.protocol.direct.Encoded;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Headers;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -157,8 +158,12 @@ final class GrpcStream {
 
     /** Ends the call now, and drops what is unsent. */
     void abort(StatusRuntimeException how) {
+        if (!ended) abort(GrpcHeaders.trailers(how, !sentHeaders));
+    }
+
+    void abort(Http2Headers trailers) {
         if (ended) return;
-        connection.writer.headers(id, GrpcHeaders.trailers(how, !sentHeaders), true);
+        connection.writer.headers(id, trailers, true);
         if (!halfClosed) connection.writer.reset(id, Http2Error.NO_ERROR);
         end();
     }

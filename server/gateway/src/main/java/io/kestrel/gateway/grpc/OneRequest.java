@@ -6,6 +6,7 @@ import io.grpc.StatusRuntimeException;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.call.FairScheduler;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
@@ -28,13 +29,35 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
     /**
      * @param blocks if not, it answers through {@link #when}
      * @param onFailure for a method whose answer has room for a failure
+     * @param whenShed made once, since making them costs about as much as answering a small read
      */
     record Handler<Q extends Message, A>(
             MethodDescriptor<Q, A> method,
             Service.Streaming<Q, A> body,
             boolean blocks,
             @Nullable Function<RuntimeException, A> onFailure,
-            Function<RuntimeException, StatusRuntimeException> toStatus) {
+            Function<RuntimeException, StatusRuntimeException> toStatus,
+            Http2Headers whenShed) {
+        Handler(
+                MethodDescriptor<Q, A> method,
+                Service.Streaming<Q, A> body,
+                boolean blocks,
+                @Nullable Function<RuntimeException, A> onFailure,
+                Function<RuntimeException, StatusRuntimeException> toStatus) {
+            this(
+                    method,
+                    body,
+                    blocks,
+                    onFailure,
+                    toStatus,
+                    GrpcHeaders.trailers(toStatus.apply(AdmissionControl.waitedTooLong()), true));
+        }
+
+        /** Only an append's answer has room for a failure. */
+        boolean writes() {
+            return onFailure != null;
+        }
+
         Q prototype() {
             return Objects.requireNonNull(
                     ((MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller()).getMessagePrototype());
@@ -81,8 +104,12 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
         // The queue holds the request too, even if the client cancels it.
         arrived.retain();
         stream.lane().add(() -> {
+            FairScheduler.Lane lane = stream.lane();
             if (!started.hasEnded())
-                begin(started, bytes, shedder.sheds(stamp, stream.lane().tasksWaiting()));
+                begin(
+                        started,
+                        bytes,
+                        shedder.shedsCall(stamp, lane.tasksWaiting(), lane.othersWaiting(), handler.writes()));
             arrived.release();
             return false;
         });
@@ -158,6 +185,11 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
     }
 
     private void begin(Call started, byte[] bytes, boolean shed) {
+        if (shed && handler.onFailure() == null) {
+            admission.countShed();
+            stream.abort(handler.whenShed());
+            return;
+        }
         try {
             if (shed) throw AdmissionControl.waitedTooLong();
             started.admit();

@@ -14,6 +14,8 @@ public final class LoadShedder {
     /** With more, a backlog drains too slowly. */
     private static final int FAVOURED_ONE_IN = 8;
 
+    private static final int WRITES_PATIENCE = 4;
+
     private final long targetNanos;
     private final int modestRequests;
     private final boolean shedsStandingQueue;
@@ -77,6 +79,20 @@ public final class LoadShedder {
 
     /** @param favoured whether it may wait as long as a burst, also in an overload */
     public boolean sheds(long stamp, int othersWaiting, boolean favoured) {
+        return sheds(stamp, othersWaiting, favoured ? BURST_NANOS : targetNanos, shedsStandingQueue);
+    }
+
+    /**
+     * For a call with a stream of its own. A connection has only so many, and the rest of its backlog waits out of sight, as a
+     * pool's does. One or two such connections may be a bulk loader's, but a queue of more that stands is an overload.
+     *
+     * @param writes a write may wait longer, since refusing it wastes the read that led to it
+     */
+    public boolean shedsCall(long stamp, int othersWaiting, int otherConnections, boolean writes) {
+        return sheds(stamp, othersWaiting, writes ? WRITES_PATIENCE * targetNanos : targetNanos, otherConnections >= 2);
+    }
+
+    private boolean sheds(long stamp, int othersWaiting, long allowedNanos, boolean shedsIfStanding) {
         long waitedNanos = waitedNanos(stamp);
         if (waitedNanos <= targetNanos || othersWaiting < modestRequests) return false;
         // A short wait does not show that the queue is gone. A loop that empties its queue at each pass over the
@@ -84,10 +100,10 @@ public final class LoadShedder {
         // in every pass, while the next requests gather unread. It takes a while in which nothing waited long.
         if (stamp - lastLongWaitNanos > 2 * targetNanos) standingSinceNanos = clockNanos;
         lastLongWaitNanos = clockNanos;
-        if (favoured && waitedNanos <= BURST_NANOS) return false;
+        if (waitedNanos <= allowedNanos) return false;
         boolean overloaded = waitedNanos > BURST_NANOS
                 || hasShedLately()
-                || (shedsStandingQueue && clockNanos - standingSinceNanos > BURST_NANOS);
+                || (shedsIfStanding && clockNanos - standingSinceNanos > BURST_NANOS);
         if (overloaded) lastShedNanos = clockNanos;
         return overloaded;
     }

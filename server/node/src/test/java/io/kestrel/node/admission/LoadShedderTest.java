@@ -132,6 +132,27 @@ class LoadShedderTest {
         assertThat(refused).isZero();
     }
 
+    @Test
+    void unaryCallsOfManyConnectionsAreShedOnceTheirQueueStandsAndReadsGoFirst() {
+        assertThat(shedsAStandingQueue(1, false, 150)).as("a bulk loader's").isFalse();
+        assertThat(shedsAStandingQueue(10, false, 150)).isTrue();
+        assertThat(shedsAStandingQueue(10, true, 150)).as("appends").isFalse();
+        assertThat(shedsAStandingQueue(10, true, 300))
+                .as("appends with no reads to shed")
+                .isTrue();
+    }
+
+    private boolean shedsAStandingQueue(int otherConnections, boolean writes, int waitMillis) {
+        boolean shed = false;
+        queue.clear();
+        for (long end = nowMillis + 1_500; nowMillis < end; nowMillis++) {
+            arrive(1);
+            if (queue.size() > waitMillis)
+                shed |= shedder.shedsCall(queue.remove().stamp(), queue.size(), otherConnections, writes);
+        }
+        return shed;
+    }
+
     private void offer(int perMilli, int millis) {
         for (int milli = 0; milli < millis; milli++) {
             nowMillis++;
