@@ -7,11 +7,12 @@ a row that no event had made. `ForkSimulation` left such runs out of its check.
 | Option | Verdict |
 |---|---|
 | Share only what the base knows to be committed | After a reboot that is its checkpoint, so nearly every reader would stop after a true vouch under load. |
-| **Also share what a majority holds from the entry's own term** | Chosen. It is Raft's rule for a commit, and an old disk proves it as well as a new one. |
+| Also share what a majority holds that has voted in no later term | Exact, and built first. But voters that die milliseconds apart begin an election, and `ViewHistoryTest` then had an idle view stopped after a true vouch. |
+| **Also share what a majority holds, from the base's last term or the one before** | Chosen. An old disk proves that as well as a new one. It would be wrong only for a disk copied while a later leader had sent it an old entry and not yet its own first one, after which a third leader replaced both. |
 | Judge running clients by that too | No disk can tell a commit between the base and the dead leader from an end that was replaced. Clients would stop after true vouches, against `afterATrueVouchUnderLoadEveryoneCarriesOnWithNoOperator`. They go by the fork point, as before. |
 | A term or hash beside each position | It alone is exact. It changes every answer, delivery, checkpoint, token and event id, and was not built. |
 
-All were weighed by argument. **The price:** if all voters stop at once, a reader that had the very last commits may need a rebuild after a true vouch.
+The others were weighed by argument. **The price:** if all voters stop at once, a reader that had the very last commits may need a rebuild after a true vouch.
 **What is left:** after a false vouch a running client can still use an `after` that it held across it. The client knows its last leader's term, so
 publishing the fork point's term would catch nearly all of that.
 

@@ -80,13 +80,24 @@ final class HistorySubject implements HistoryMonitor.Subject {
                 ticker.leadingTerm() != 0,
                 log.chainAt(own.lastEntry().index()),
                 log.chainAt(lastKnownCommit()).position(),
-                hasReadItsSeal ? voter.term() : Long.MAX_VALUE,
+                endOfTermBefore(own.lastEntry()),
                 fence.votersToAgree(own, voters()),
                 ticker.driver().status().profile().seals(),
                 word,
                 hasReadItsSeal,
                 knownLoss(own),
                 lackedInArchive.get());
+    }
+
+    private long endOfTermBefore(LogPoint last) {
+        // What is known to be committed needs no proof, and may lie in a damaged segment.
+        long earlier = Math.min(lastKnownCommit(), last.index());
+        for (long within = last.index(); within - earlier > 1; ) {
+            long middle = (earlier + within) >>> 1;
+            if (log.termAt(middle) < last.term()) earlier = middle;
+            else within = middle;
+        }
+        return log.termAt(earlier) == last.term() - 1 ? log.chainAt(earlier).position() : 0;
     }
 
     private @Nullable String knownLoss(HistoryStatus own) {

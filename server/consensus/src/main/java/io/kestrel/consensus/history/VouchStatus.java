@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * All that one voter adds to the decision whether a new history may begin.
  *
  * @param committedPosition how far this log is known to be committed
- * @param term it has voted in no later one, as far as its disk shows
+ * @param previousTermEnd the position that its log had reached in the term just before its last, or 0 if it skips that term
  * @param voters those of whom a history that begins from this log needs a majority
  * @param word the last that an operator gave this process
  * @param hasReadItsSeal until then it may know of a loss and not say so
@@ -26,7 +26,7 @@ public record VouchStatus(
         boolean leads,
         ChainHead head,
         long committedPosition,
-        long term,
+        long previousTermEnd,
         Voters voters,
         SealEvidence seals,
         @Nullable Word word,
@@ -51,7 +51,7 @@ public record VouchStatus(
                 leads,
                 head,
                 committedPosition,
-                term,
+                previousTermEnd,
                 voters,
                 seals,
                 next,
@@ -63,7 +63,7 @@ public record VouchStatus(
     byte[] toBytes() {
         Encoder out = Fork.writeHead(head, new Encoder().bytes(status.toBytes()).flag(leads))
                 .number(committedPosition)
-                .number(term);
+                .number(previousTermEnd);
         seals.writeTo(voters.writeTo(out)).flag(word != null);
         if (word != null) out.choice(word);
         out.flag(hasReadItsSeal).flag(knownLoss != null);

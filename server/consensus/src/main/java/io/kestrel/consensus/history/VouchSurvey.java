@@ -71,6 +71,7 @@ record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
 
             /** How far the parent can have committed nothing but what the base holds. An old disk's evidence is as good as any. */
             private long provenPosition() {
+                if (cause != Cause.VOUCH) return base.committedPosition();
                 Voters voters = base.voters();
                 long held = heldByAMajorityOf(voters.current());
                 if (voters.isChanging()) held = Math.min(held, heldByAMajorityOf(voters.outgoing()));
@@ -78,16 +79,20 @@ record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
             }
 
             /**
-             * Raft's rule for a commit: a majority has stored an entry in the entry's own term. A voter that has voted in a later one
-             * may have done so before it got the entry.
+             * A majority's copies do not commit an entry of an earlier term, since a leader in between may have lacked it. So only
+             * logs count that end in the base's last term, or in the very one before.
              */
+            private long sharedWith(VouchStatus voter) {
+                long termsBehind = base.lastEntry().term() - voter.lastEntry().term();
+                if (termsBehind == 0) return voter.head().position();
+                return termsBehind == 1 ? Math.min(voter.head().position(), base.previousTermEnd()) : 0;
+            }
+
             private long heldByAMajorityOf(List<String> group) {
-                long term = base.lastEntry().term();
                 return Stream.concat(Stream.of(base), willing.stream())
                         .distinct()
-                        .filter(voter ->
-                                group.contains(voter.id()) && voter.lastEntry().term() == term && voter.term() == term)
-                        .map(voter -> voter.head().position())
+                        .filter(voter -> group.contains(voter.id()))
+                        .map(this::sharedWith)
                         .sorted(Comparator.reverseOrder())
                         .skip(group.size() / 2)
                         .findFirst()

@@ -117,7 +117,11 @@ final class ForkSimulation {
                     false,
                     headOf(disk.log),
                     disk.committed,
-                    disk.term,
+                    1
+                            + disk.log.stream()
+                                    .map(Sale::term)
+                                    .toList()
+                                    .lastIndexOf(disk.last().term() - 1),
                     voters,
                     SealEvidence.NONE,
                     word,

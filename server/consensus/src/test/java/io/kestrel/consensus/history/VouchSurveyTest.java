@@ -52,13 +52,16 @@ class VouchSurveyTest {
     }
 
     @Test
-    void readersShareOnlyWhatAMajorityHasStoredInItsOwnTerm() {
+    void readersShareOnlyWhatAMajorityHoldsAndNoLeaderCanHaveLacked() {
         Node base = new Node(1, UNCONFIRMED, 10, DISK_IS_CURRENT);
         Node behind = new Node(2, UNCONFIRMED, 8, DISK_IS_CURRENT);
 
         assertThat(begin(base, behind).changeOfTheBase(NEW).lineage().fork().sharedThrough())
                 .isEqualTo(8);
-        behind.term = 3;
+        base.term = 3;
+        assertThat(begin(base, behind).changeOfTheBase(NEW).lineage().fork().sharedThrough())
+                .isEqualTo(7);
+        base.term = 4;
         assertThat(begin(base, behind).changeOfTheBase(NEW).lineage().fork().sharedThrough())
                 .isZero();
     }
@@ -182,11 +185,19 @@ class VouchSurveyTest {
         VouchStatus status() {
             var incarnation = new Incarnation(number, standing, point(standing.trusted() ? last : 0), point(floor));
             return new VouchStatus(
-                    new HistoryStatus("n" + number, OLD, null, incarnation, point(last), false, hasLeader, last > 0),
+                    new HistoryStatus(
+                            "n" + number,
+                            OLD,
+                            null,
+                            incarnation,
+                            last == 0 ? LogPoint.START : new LogPoint(last, term),
+                            false,
+                            hasLeader,
+                            last > 0),
                     leads,
                     head(last),
                     0,
-                    term,
+                    Math.max(0, last - 3),
                     voters,
                     new SealEvidence(false, starts, LogPoint.START),
                     word,
