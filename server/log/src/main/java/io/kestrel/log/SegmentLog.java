@@ -186,6 +186,11 @@ public final class SegmentLog implements AutoCloseable {
         return reader.term(index);
     }
 
+    /** Whether {@link #termAt} would read no file. */
+    public boolean hasTermInMemory(long index) {
+        return reader.hasTermInMemory(index);
+    }
+
     public LogEntry entry(long index) {
         return reader.recordInOrder(index, LogReader.Proof.IF_POSSIBLE).entry();
     }

@@ -100,7 +100,7 @@ public final class LogReader {
     public long term(long index) {
         if (index < 1 || index > catalog.tip().index()) return 0;
         SegmentTable table = catalog.tableInMemory(catalog.ofIndex(index).segment());
-        long term = table == null || !table.isProven() || catalog.unlinked.covers(index) ? 0 : table.term(index);
+        long term = provenTerm(table, index);
         if (table == null && sequentialReads.header(index) instanceof RecordHeader next && isOwn(next))
             return next.fingerprint().term();
         try {
@@ -108,6 +108,16 @@ public final class LogReader {
         } catch (NoSuchElementException truncatedMeanwhile) {
             return 0;
         }
+    }
+
+    /** Whether {@link #term} would read no file. */
+    public boolean hasTermInMemory(long index) {
+        if (index < 1 || index > catalog.tip().index()) return true;
+        return provenTerm(catalog.tableInMemory(catalog.ofIndex(index).segment()), index) != 0;
+    }
+
+    private long provenTerm(@Nullable SegmentTable table, long index) {
+        return table == null || !table.isProven() || catalog.unlinked.covers(index) ? 0 : table.term(index);
     }
 
     public LogRecord record(long index, Proof proof) {
