@@ -13,8 +13,18 @@ public record Nack(boolean failed, String error, Duration delay) {
     public static final Nack UNHANDLED = new Nack(false, "", Duration.ZERO);
 
     public Nack {
-        if (error.codePointCount(0, error.length()) > ConsumerLimits.ERROR_CHARACTERS)
-            error = error.substring(0, error.offsetByCodePoints(0, ConsumerLimits.ERROR_CHARACTERS));
+        error = first(ConsumerLimits.ERROR_CHARACTERS, error);
+    }
+
+    /** With no more than so much of the error. */
+    public Nack cutTo(int characters) {
+        return new Nack(failed, first(characters, error), delay);
+    }
+
+    private static String first(int characters, String text) {
+        return text.codePointCount(0, text.length()) <= characters
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, characters));
     }
 
     public static Nack failed(String error, Duration delay) {

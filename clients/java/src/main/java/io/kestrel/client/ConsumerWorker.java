@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +54,9 @@ public final class ConsumerWorker implements AutoCloseable {
     private final List<Thread> threads = new ArrayList<>();
 
     private final ReentrantLock lock = new ReentrantLock();
-    private final java.util.concurrent.locks.Condition roomMade = lock.newCondition();
-    private final java.util.concurrent.locks.Condition messageCame = lock.newCondition();
-    private final java.util.concurrent.locks.Condition messageFinished = lock.newCondition();
+    private final Condition roomMade = lock.newCondition();
+    private final Condition messageCame = lock.newCondition();
+    private final Condition messageFinished = lock.newCondition();
     private final Queue<ConsumerMessage> waiting = new ArrayDeque<>();
     private final List<Receipt> handled = new ArrayList<>();
     private final Map<Nack, List<Receipt>> failed = new LinkedHashMap<>();

@@ -11,6 +11,7 @@ import io.kestrel.cli.local.Reaper;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Condition;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerStatus;
 import io.kestrel.model.Data;
@@ -108,7 +109,7 @@ class KafkaRelayTest {
     private void sellAndAwaitTheFirst(KestrelClient kestrel) throws IOException {
         List<Append> appends = new ArrayList<>();
         for (int i = 0; i < SALES_A_STEP; i++) appends.add(Append.of(sale("fan:" + i % FANS), sale("fan:" + i % FANS)));
-        List<AppendResult> answers = kestrel.append(new Group(io.kestrel.model.Condition.NONE, appends));
+        List<AppendResult> answers = kestrel.append(new Group(Condition.NONE, appends));
         assertThat(answers).allMatch(AppendResult.Committed.class::isInstance);
         await(kestrel, status -> status.position().isAfter(((AppendResult.Committed) answers.getFirst()).first()));
     }

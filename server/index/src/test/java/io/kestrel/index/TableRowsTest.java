@@ -7,6 +7,7 @@ import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.encoding.TableRows;
+import io.kestrel.index.memtable.LogDigest;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
@@ -35,7 +36,7 @@ class TableRowsTest {
     @ValueSource(longs = {1, 2, 3})
     void theTableAndItsDigestFollowTheLogThroughFlushesAndRestarts(long seed) {
         var random = new SplittableRandom(seed);
-        var ofLog = new io.kestrel.index.memtable.LogDigest();
+        var ofLog = new LogDigest();
         ChainHead head = ChainHead.EMPTY;
         for (int life = 0; life < 3; life++) {
             try (var index = EventIndex.openWithoutFlushing(folder, OPTIONS, () -> Long.MAX_VALUE, ChainHead.EMPTY)) {

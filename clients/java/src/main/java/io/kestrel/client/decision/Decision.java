@@ -7,6 +7,7 @@ import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Limit;
+import io.kestrel.model.Receipt;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -124,6 +125,18 @@ public final class Decision<R> {
                 explanation,
                 key,
                 values -> extras.apply(values).withNotAfter(deadline.apply(values)));
+    }
+
+    /** Its append acknowledges a consumer's message too, and is declined if the receipt has ended. A "no" acknowledges nothing. */
+    public Decision<R> acknowledging(Receipt receipt) {
+        Objects.requireNonNull(receipt, "receipt");
+        return new Decision<>(
+                facts,
+                logic,
+                lastBound,
+                explanation,
+                key,
+                values -> extras.apply(values).withAck(receipt));
     }
 
     /** The store appends these events later, if the decision's own commit. */

@@ -10,6 +10,8 @@ import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.ConsumerClient;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.client.decision.Decision;
+import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
@@ -32,6 +34,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -110,6 +113,18 @@ class ConsumersTest extends RealProcessTest {
         assertIsStale(answers.get(1));
         assertThat(committed(kestrel.append(once)).duplicate()).isTrue();
         assertThat(kestrel.count(Query.ofTypes("MailSent"))).isEqualTo(1);
+        assertThat(status().lagEvents()).isZero();
+    }
+
+    @Test
+    void aDecisionCarriesAReceiptToo() {
+        startWith(options(1), BY_FAN);
+        sell("fan:ada");
+        Decision<String> mail = Decision.<String>toAppend(mailed().events())
+                .acknowledging(receive(1).getFirst().receipt());
+
+        assertThat(kestrel.decide(mail)).isInstanceOf(Outcome.Accepted.class);
+        assertThat(kestrel.decide(mail).toString()).contains("StaleReceipt");
         assertThat(status().lagEvents()).isZero();
     }
 
@@ -211,6 +226,28 @@ class ConsumersTest extends RealProcessTest {
 
         await("the parking", () -> status().parked() == 1);
         assertThat(consumers.parked(MAIL, Position.START).getFirst().error()).contains("in time");
+    }
+
+    @Test
+    void aRestoredClusterGoesOnWhereItsBackupEnds() {
+        startWith(options(1), BY_FAN.maxAttempts(1));
+        sellMany(3, number -> "fan:" + number);
+        List<ConsumerMessage> all = receive(3);
+        consumers.nack(MAIL, receipts(all.subList(0, 1)), Nack.failed("no", Duration.ZERO));
+        consumers.ack(MAIL, receipts(all.subList(2, 3)));
+        String backup = dir.resolve("backup").toString();
+        kestrel("backup", backup).succeeded();
+        cluster.killAllAndLoseSeals();
+
+        Path again = dir.resolve("restored");
+        CommandRun.of("restore", backup, "--dir", again.toString(), "--base-port", "0")
+                .succeeded();
+        start(ClusterOptions.in(again).light());
+        consumers = client().consumers();
+
+        assertThat(positions(receive(1))).containsExactly(2L);
+        assertNothingComes();
+        assertThat(status().parked()).isEqualTo(1);
     }
 
     @Test

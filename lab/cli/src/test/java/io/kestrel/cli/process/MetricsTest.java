@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.model.Append;
+import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.ViewReport;
 import java.io.IOException;
@@ -60,6 +62,11 @@ class MetricsTest extends RealProcessTest {
                     .reportView(new ViewReport("seats", 2, ViewReport.State.LIVE, Position.START, 7, 0, 1, 0, ""));
             return scrape(follower).getOrDefault("kestrel_view_lag_events{version=\"2\",view=\"seats\"}", 0.0) == 7;
         });
+
+        client().consumers().put(ConsumerDefinition.of("mail", Query.ALL));
+        await(
+                "a consumer's lag to show",
+                () -> scrape(follower).getOrDefault("kestrel_consumer_lag_events{consumer=\"mail\"}", 0.0) > 0);
 
         List<String> served = Stream.of(follower, cluster.leader())
                 .flatMap(node -> scrape(node).keySet().stream())

@@ -22,6 +22,7 @@ public final class ConsumerCalls {
 
     /** @param requireOpen throws once the client has gone, or its token has been revoked */
     ConsumerCalls(Consumers store, Caller caller, Runnable requireOpen) {
+        store.requireAvailable();
         this.store = store;
         this.caller = caller;
         this.requireOpen = requireOpen;

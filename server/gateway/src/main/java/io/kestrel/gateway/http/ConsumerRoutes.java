@@ -95,9 +95,10 @@ final class ConsumerRoutes {
 
     private static Route.Handler changing(String field, BiFunction<Request, ConsumerCalls, Object> change) {
         return (request, call, response) -> {
+            ConsumerCalls calls = call.consumers();
             Object outcome;
             try {
-                outcome = change.apply(request, call.consumers());
+                outcome = change.apply(request, calls);
             } catch (UnavailableException unsettled) {
                 // It may have reached the log, so a 503 would promise too much.
                 HttpAnswers.sendError(

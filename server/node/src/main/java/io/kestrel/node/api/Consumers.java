@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Each fails only with {@link InvalidRequestException}, or with {@link UnavailableException}, after which it may have taken effect.
  */
 public interface Consumers {
+    /** Comes before any other call. It throws if this node is not ready, or the cluster cannot have consumers yet. */
+    void requireAvailable();
+
     /** Returns whether anything changed. */
     boolean put(ConsumerDefinition consumer, Caller caller);
 

@@ -53,6 +53,9 @@ public final class Dealer {
     /** A call that does not wait still gets what a search of this length finds. */
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** With so many changes waiting for a batch, nothing more is found or parked. That bounds the batch. */
+    private static final int MOST_UNRECORDED_ROWS = 2048;
+
     /** What the dealer needs of its node. */
     public record Host(Consensus consensus, LocalState state, Workers workers) {}
 
@@ -128,13 +131,16 @@ public final class Dealer {
         long untilNanos = System.nanoTime() + waitNanos;
         return call(() -> activate(name).receive(max, mostBytes, untilNanos))
                 .thenComposeAsync(
-                        dealt -> confirmed().thenApply(_ -> dealt),
+                        dealt -> dealt.isEmpty()
+                                ? CompletableFuture.completedFuture(dealt)
+                                : confirmed().thenApply(_ -> dealt),
                         host.workers().answers());
     }
 
     /** Gives the numbers, in the list, of the receipts that had ended. */
     CompletableFuture<BitSet> settle(String name, List<Lease> leases, @Nullable Nack nack) {
         return change(() -> {
+            if (nack != null && nack.failed() && isBacklogged()) throw Unavailable.overloaded();
             var stale = new BitSet();
             Dispatcher dispatcher = activate(name).dispatcher();
             long nowNanos = System.nanoTime();
@@ -244,6 +250,7 @@ public final class Dealer {
     private long turn() {
         long beganNanos = System.nanoTime();
         long head = host.state().applied().head().position();
+        if (changing(this::isBacklogged)) return SHORTEST_REST_NANOS;
         IndexView view = host.state().indexed().current();
         boolean more = view != null && !view.end().chain().isBefore(start) && step(view);
         // A search that began after a call, and reached the end of the log, has found all that the call may expect.
@@ -350,6 +357,15 @@ public final class Dealer {
             if (failure != null || ended) throw Unavailable.leaderChanged();
             return null;
         });
+    }
+
+    private boolean isBacklogged() {
+        int rows = 0;
+        for (ActiveConsumer consumer : active.values()) {
+            if (consumer.dispatcher() instanceof Dispatcher dispatcher && dispatcher.hasChangesToRecord())
+                rows += dispatcher.unrecordedRows();
+        }
+        return rows >= MOST_UNRECORDED_ROWS;
     }
 
     private boolean isChanged() {

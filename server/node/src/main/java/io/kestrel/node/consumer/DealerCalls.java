@@ -24,6 +24,8 @@ final class DealerCalls {
         UNPARK
     }
 
+    private static final int ERROR_CHARACTERS_A_CALL = 250_000;
+
     private final DealerLink link;
 
     DealerCalls(DealerLink link) {
@@ -114,6 +116,10 @@ final class DealerCalls {
         Nack nack = in.flag() ? new Nack(in.flag(), in.text(), Duration.ofMillis(in.number())) : null;
         List<Lease> leases = new ArrayList<>();
         while (in.hasMore()) leases.add(new Lease(in.number(), in.number()));
-        return dealer.settle(consumer, leases, nack);
+        // Each message that is parked gets a copy of the error.
+        return dealer.settle(
+                consumer,
+                leases,
+                nack == null ? null : nack.cutTo(ERROR_CHARACTERS_A_CALL / Math.max(1, leases.size())));
     }
 }

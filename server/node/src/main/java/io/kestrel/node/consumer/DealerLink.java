@@ -19,6 +19,7 @@ import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class DealerLink {
     private final PeerNetwork network;
     private final Readiness readiness;
     private final Workers workers;
+    private final BooleanSupplier diskHasRoom;
     private final Supplier<@Nullable Dealer> ownDealer;
 
     /** @param ownDealer gives null unless this node leads */
@@ -43,9 +45,20 @@ final class DealerLink {
         this.network = network;
         this.readiness = host.state().readiness();
         this.workers = host.workers();
+        this.diskHasRoom = host.state().log()::hasRoom;
         this.ownDealer = ownDealer;
         network.serve(PeerServices.CONSUMER_CALL, request -> serve(request, false));
         network.serve(PeerServices.RELAYED_CONSUMER_CALL, request -> serve(request, true));
+    }
+
+    void requireAvailable() {
+        if (!readiness.isReady()) throw readiness.refusal();
+        requireFormat();
+    }
+
+    private void requireFormat() {
+        if (consensus.role() != NodeStatus.Role.REPLICA && consensus.writableFormat() < EntryFormat.APPEND_EXTRAS)
+            throw new UnavailableException("consumers need every voter to be upgraded first", Duration.ofSeconds(1));
     }
 
     /** Blocks. */
@@ -77,13 +90,13 @@ final class DealerLink {
 
     private CompletableFuture<byte[]> route(byte[] request, boolean mayPassOn) {
         if (!readiness.hasSoundLog()) throw readiness.refusal();
-        if (consensus.role() != NodeStatus.Role.REPLICA && consensus.writableFormat() < EntryFormat.COMPRESSED_BATCHES)
-            throw new UnavailableException("consumers need every voter to be upgraded first", Duration.ofSeconds(1));
+        requireFormat();
         var in = new Decoder(request);
         long nanosLeft = in.number();
         if (nanosLeft <= 0) throw Unavailable.timedOut();
         if (ownDealer.get() instanceof Dealer dealer) {
             if (!readiness.isReady()) throw readiness.refusal();
+            if (!diskHasRoom.getAsBoolean()) throw Unavailable.diskFull();
             var answer = DealerCalls.answer(dealer, new Decoder(in.bytes()))
                     .thenApply(out -> new Encoder()
                             .choice(Outcome.ANSWERED)

@@ -37,7 +37,8 @@ final class Dispatcher {
     /** These need no record for safety. It bounds what a new leader searches again, and the size of one batch. */
     private static final long MOST_UNRECORDED_POSITIONS = 1 << 20;
 
-    private static final int MOST_UNRECORDED_KEYS = 1024;
+    private static final int MOST_UNRECORDED_ROWS = 128;
+    private static final int MOST_TIMERS_AT_ONCE = 1024;
     private static final String TIMED_OUT = "it was not acknowledged in time";
 
     private final TreeMap<Long, OpenMessage> open = new TreeMap<>();
@@ -222,8 +223,9 @@ final class Dispatcher {
         return true;
     }
 
+    /** It may leave some that are due to the next call. */
     void onTime(long nowNanos) {
-        while (!timers.isEmpty() && nowNanos - timers.first().dueNanos >= 0) {
+        for (int fired = 0; fired < MOST_TIMERS_AT_ONCE && nanosToNextTimer(nowNanos) <= 0; fired++) {
             OpenMessage message = timers.first();
             if (message.state == State.DELAYED || survivesFailure(message, TIMED_OUT)) move(message, State.READY);
         }
@@ -308,7 +310,11 @@ final class Dispatcher {
     boolean hasChangesToRecord() {
         return mustRecord
                 || frontier - recordedFrontier >= MOST_UNRECORDED_POSITIONS
-                || keys.changes() >= MOST_UNRECORDED_KEYS;
+                || unrecordedRows() >= MOST_UNRECORDED_ROWS;
+    }
+
+    int unrecordedRows() {
+        return changedPages.size() + changedParked.size() + keys.changes();
     }
 
     ConsumerProgress progress() {

@@ -17,7 +17,6 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.read.Reads;
-import io.kestrel.node.state.Readiness;
 import io.kestrel.node.work.Unavailable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +37,7 @@ public final class NodeConsumers implements Consumers {
     private static final int PARKED_AT_ONCE = 1000;
 
     private final DealerCalls leader;
-    private final Readiness readiness;
+    private final DealerLink link;
     private final Reads reads;
     private final ConsumerMonitor monitor;
 
@@ -49,20 +48,20 @@ public final class NodeConsumers implements Consumers {
             Supplier<@Nullable Dealer> ownDealer,
             Reads reads,
             ConsumerMonitor monitor) {
-        this.leader = new DealerCalls(new DealerLink(host, network, ownDealer));
-        this.readiness = host.state().readiness();
+        this.link = new DealerLink(host, network, ownDealer);
+        this.leader = new DealerCalls(link);
         this.reads = reads;
         this.monitor = monitor;
     }
 
     @Override
     public boolean put(ConsumerDefinition consumer, Caller caller) {
-        return leader().put(consumer, caller);
+        return leader.put(consumer, caller);
     }
 
     @Override
     public boolean delete(String consumer, Caller caller) {
-        return leader().delete(consumer, caller);
+        return leader.delete(consumer, caller);
     }
 
     @Override
@@ -73,7 +72,7 @@ public final class NodeConsumers implements Consumers {
     @Override
     public List<ConsumerMessage> receive(String consumer, int max, Duration wait, Caller caller) {
         long waitNanos = Math.min(Math.min(wait.toNanos(), LONGEST_WAIT.toNanos()), caller.nanosLeft() / 4);
-        List<Dealt> dealt = leader().receive(consumer, max, ANSWER_BYTES, waitNanos, caller);
+        List<Dealt> dealt = leader.receive(consumer, max, ANSWER_BYTES, waitNanos, caller);
         try {
             return dealt.isEmpty() ? List.of() : fetch(consumer, dealt, caller);
         } catch (UnavailableException failure) {
@@ -102,7 +101,7 @@ public final class NodeConsumers implements Consumers {
     @Override
     public List<String> settle(String consumer, List<String> receipts, @Nullable Nack nack, Caller caller) {
         BitSet stale =
-                leader().settle(consumer, receipts.stream().map(Lease::parse).toList(), nack, caller);
+                leader.settle(consumer, receipts.stream().map(Lease::parse).toList(), nack, caller);
         return stale.stream().mapToObj(receipts::get).toList();
     }
 
@@ -120,12 +119,12 @@ public final class NodeConsumers implements Consumers {
 
     @Override
     public long replay(String consumer, @Nullable Position position, Caller caller) {
-        return leader().unpark(consumer, position == null ? 0 : ofMessage(position), false, caller);
+        return leader.unpark(consumer, position == null ? 0 : ofMessage(position), false, caller);
     }
 
     @Override
     public long discard(String consumer, Position position, Caller caller) {
-        return leader().unpark(consumer, ofMessage(position), true, caller);
+        return leader.unpark(consumer, ofMessage(position), true, caller);
     }
 
     private static long ofMessage(Position position) {
@@ -134,9 +133,9 @@ public final class NodeConsumers implements Consumers {
         return position.value();
     }
 
-    private DealerCalls leader() {
-        if (!readiness.isReady()) throw readiness.refusal();
-        return leader;
+    @Override
+    public void requireAvailable() {
+        link.requireAvailable();
     }
 
     private static <T> T await(CompletableFuture<T> answer) {

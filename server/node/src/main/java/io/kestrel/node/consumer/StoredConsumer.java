@@ -5,6 +5,7 @@ import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.protocol.ConsumerWire;
+import io.kestrel.protocol.ConsumersWire;
 
 /** @param id names its state, so that a later consumer of the same name has none of that */
 record StoredConsumer(long id, ConsumerDefinition definition) {
@@ -18,7 +19,7 @@ record StoredConsumer(long id, ConsumerDefinition definition) {
 
     static ConsumerDefinition decode(byte[] definition) {
         try {
-            return ConsumerWire.fromWire(io.kestrel.protocol.ConsumersWire.Consumer.parseFrom(definition));
+            return ConsumerWire.fromWire(ConsumersWire.Consumer.parseFrom(definition));
         } catch (InvalidProtocolBufferException e) {
             throw new MalformedException("a consumer's definition cannot be read");
         }

@@ -44,6 +44,7 @@ final class Activities {
             stack("Compress", THREAD + "kestrel-propose"),
             stack("Bundles", THREAD + "kestrel-uplink|commit/(Intake|Shipment)"),
             stack("Follow-ups", THREAD + "kestrel-(costly-)?follow"),
+            stack("Consumers", "node/consumer/|ConsumerCalls|MessagesCodec"),
             stack("Sequence", THREAD + "kestrel-commit"),
             stack("Replication", THREAD + "(JRaft|jraft|n\\d+-)"),
             stack(LOAD, "lab/bench/(audit|measure/(Meter|Waits))"),
