@@ -233,8 +233,9 @@ public final class MemoryStore implements EventStore, Administration {
 
     @Override
     public Consumers consumers() {
-        return (Consumers)
-                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Consumers.class}, (_, _, _) -> {
+        return (Consumers) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Consumers.class}, (_, method, _) -> {
+                    if (method.getName().equals("requireAvailable")) return null;
                     throw new UnavailableException("this store has no consumers", Duration.ofSeconds(1));
                 });
     }

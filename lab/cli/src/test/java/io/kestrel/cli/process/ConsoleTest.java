@@ -6,12 +6,16 @@ import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.Append;
+import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.Nack;
 import io.kestrel.model.Query;
+import io.kestrel.model.Receipt;
 import io.kestrel.model.Rule;
 import io.kestrel.views.View;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
@@ -94,6 +98,24 @@ class ConsoleTest extends SecureProcessTest {
         browser.awaitText("#views tr", "seat-map.v1\\t0\\t3\\t.*stopped The event at position 1 .*<b>row:");
         browser.awaitText("#health", "1 view in trouble");
         browser.saveScreenshot("console-views");
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    @Test
+    void eachConsumerShowsItsLagAndWhyAMessageIsParked() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        start(1);
+        KestrelClient client = client();
+        client.consumers().put(ConsumerDefinition.of("mail", Query.ALL).maxAttempts(1));
+        Stream.of("A1", "A2", "A3").forEach(seat -> client.append(sale(seat, "ada")));
+        Receipt first = client.consumers()
+                .receive("mail", 1, Duration.ofMinutes(1))
+                .getFirst()
+                .receipt();
+        client.consumers().nack("mail", List.of(first), Nack.failed("<b>no address", Duration.ZERO));
+
+        browser.open("http://" + cluster.leader().spec().http());
+        browser.awaitText("#consumers tr", "(?s)mail\\t1\\t2\\t.*\\t1\\s+1: <b>no address");
         assertThat(browser.errors()).isEmpty();
     }
 
