@@ -1,5 +1,6 @@
 """The blocking client."""
 
+import contextvars
 import queue
 import threading
 import time
@@ -210,14 +211,20 @@ class Client(BaseClient[grpc.Channel]):
 
 
 class _Stream:
-    """gRPC cannot wait for one message with a timeout, so a thread does the waiting. It reads only when it is asked."""
+    """gRPC cannot wait for one message with a timeout, so a thread does the waiting. It reads only when it is asked.
+
+    Tracing may put a generator in place of the call. Only that thread can end one, when it next hears from the node or
+    the connection's keepalive fails.
+    """
 
     def __init__(self, call: Any, release: Callable[[], None]) -> None:
         self._call = call
         self._release = release
         self._wanted: queue.SimpleQueue[bool] = queue.SimpleQueue()
         self._arrived: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
-        threading.Thread(target=self._read, name="kestrel-subscription", daemon=True).start()
+        # A generator begins its span at the first read, and that belongs in the subscriber's trace.
+        context = contextvars.copy_context()
+        threading.Thread(target=context.run, args=(self._read,), name="kestrel-subscription", daemon=True).start()
 
     def receive(self, timeout: float) -> bytes:
         self._wanted.put(True)
@@ -230,8 +237,8 @@ class _Stream:
         return message
 
     def cancel(self) -> None:
-        self._call.cancel()
-        self._release()
+        if hasattr(self._call, "cancel"):
+            self._call.cancel()
         self._wanted.put(False)
 
     def _read(self) -> None:
@@ -240,3 +247,6 @@ class _Stream:
                 self._arrived.put(next(self._call, Setback("the node ended the stream")))
             except Exception as failure:
                 self._arrived.put(failure)
+        self._release()
+        if isinstance(self._call, Generator):
+            self._call.close()

@@ -2,6 +2,7 @@
 
 import math
 import random
+import re
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -20,6 +21,14 @@ from ._steps import Budget, Call, Metadata, Setback, Steps
 _STUCK_SECONDS = 0.5
 # How long a node gets to say that the client's history is still there.
 _WITNESS_SECONDS = 1.0
+
+
+def _bearer(token: str) -> str:
+    """Takes the content of a token's file, with its line's end and any byte order mark."""
+    secret = token.removeprefix("\ufeff").strip()
+    if not re.fullmatch(r"[ -~]+", secret):
+        raise Invalid("UNAUTHENTICATED", "token", "must be one line of ASCII; save and read its file as UTF-8")
+    return f"Bearer {secret}"
 
 
 class Cluster:
@@ -44,7 +53,7 @@ class Cluster:
 
     def metadata(self, history: str | None) -> Metadata:
         token = self._token() if callable(self._token) else self._token
-        headers = {"kestrel-history": history, "authorization": token and f"Bearer {token}"}
+        headers = {"kestrel-history": history, "authorization": token and _bearer(token)}
         return tuple((name, value) for name, value in headers.items() if value)
 
     def avoid(self, address: str) -> None:
