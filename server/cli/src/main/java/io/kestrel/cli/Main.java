@@ -26,10 +26,14 @@ import io.kestrel.cli.secrets.CertsCommand;
 import io.kestrel.cli.secrets.TokenCommand;
 import io.kestrel.cli.train.TrainCommand;
 import io.kestrel.node.config.NodeConfig;
+import io.kestrel.protocol.text.Times;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -146,6 +150,7 @@ public final class Main {
         int exitCode = kestrel.registerConverter(Address.class, Address::parse)
                 .registerConverter(ArchiveLocation.class, Main::archiveLocation)
                 .registerConverter(Path.class, Main::localPath)
+                .registerConverter(OffsetDateTime.class, Main::time)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 // An event's data may well begin with an @.
                 .setExpandAtFiles(false)
@@ -162,6 +167,14 @@ public final class Main {
             return ArchiveLocation.parse(meantAsTyped(text));
         } catch (IllegalArgumentException e) {
             throw new CommandLine.TypeConversionException(e.getMessage());
+        }
+    }
+
+    private static OffsetDateTime time(String text) {
+        try {
+            return Times.parse(text).atOffset(ZoneOffset.UTC);
+        } catch (DateTimeException e) {
+            throw new CommandLine.TypeConversionException("'" + text + "' " + e.getMessage());
         }
     }
 

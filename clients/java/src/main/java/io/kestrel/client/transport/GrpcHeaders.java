@@ -3,6 +3,7 @@ package io.kestrel.client.transport;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.kestrel.protocol.CallErrors;
+import io.kestrel.protocol.text.TextFiles;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.net.URLDecoder;
@@ -44,7 +45,7 @@ final class GrpcHeaders {
     }
 
     static void authorize(Http2Headers request, String token) {
-        String secret = token.strip();
+        String secret = TextFiles.withoutMark(token).strip();
         if (!secret.matches("\\p{Graph}+"))
             throw new IllegalArgumentException("the token is empty, or is not one ASCII word");
         request.add("authorization", "Bearer " + secret);

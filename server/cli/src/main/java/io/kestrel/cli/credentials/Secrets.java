@@ -4,6 +4,7 @@ import io.kestrel.cli.common.ClusterException;
 import io.kestrel.client.Credentials;
 import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.gateway.access.Grant;
+import io.kestrel.protocol.text.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +58,7 @@ public record Secrets(Path dir) {
     }
 
     public String secret(Grant grant) {
-        return attempt(() -> Files.readString(secretFile(grant)).strip());
+        return attempt(() -> TextFiles.read(secretFile(grant)).strip());
     }
 
     /** Replaces any certificate that the node had. */

@@ -3,6 +3,7 @@ package io.kestrel.cli.credentials;
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Token;
+import io.kestrel.protocol.text.TextFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.Charset;
@@ -27,7 +28,7 @@ public record TokensFile(Path path) {
 
     public List<Token> list() {
         try {
-            return Files.readAllLines(path, ANY_BYTES).stream()
+            return linesOf(path).stream()
                     .flatMap(line -> Token.parse(line).stream())
                     .toList();
         } catch (IOException e) {
@@ -50,6 +51,14 @@ public record TokensFile(Path path) {
         return edit(lines -> lines.removeIf(line -> isOf(name, line)));
     }
 
+    private static List<String> linesOf(Path file) throws IOException {
+        List<String> lines = Files.readAllLines(file, ANY_BYTES);
+        if (lines.stream().anyMatch(TextFiles::hasNul)
+                && lines.stream().allMatch(line -> Token.parse(line).isEmpty()))
+            throw new ClusterException(file + " " + TextFiles.NOT_UTF_8 + ".");
+        return lines;
+    }
+
     private static boolean isOf(String name, String line) {
         return Token.parse(line).filter(token -> token.name().equals(name)).isPresent();
     }
@@ -61,8 +70,7 @@ public record TokensFile(Path path) {
                 // A node may be watching the file through another link.
                 Path file = Files.exists(path) ? path.toRealPath() : path;
                 try (FileChannel _ = PrivateFiles.lock(file)) {
-                    List<String> lines =
-                            new ArrayList<>(Files.notExists(file) ? List.of() : Files.readAllLines(file, ANY_BYTES));
+                    List<String> lines = new ArrayList<>(Files.notExists(file) ? List.of() : linesOf(file));
                     if (!change.test(lines)) return false;
                     PrivateFiles.write(
                             file,

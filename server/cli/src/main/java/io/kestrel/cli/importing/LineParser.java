@@ -17,6 +17,8 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
 import io.kestrel.node.importing.SourceEvent;
 import io.kestrel.node.importing.SourceLine;
+import io.kestrel.protocol.text.TextFiles;
+import io.kestrel.protocol.text.Times;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -24,6 +26,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,7 +87,7 @@ final class LineParser {
         CharBuffer text = CharBuffer.wrap(line);
         if (decoder.reset()
                 .decode(ByteBuffer.wrap(bytes, from, to - from), text, true)
-                .isError()) throw malformed("line", "is not valid UTF-8; give binary data as dataBase64");
+                .isError()) throw notUtf8();
         if (text.position() > 0 && line[0] == BYTE_ORDER_MARK) line[0] = ' ';
         try (JsonParser json = factory.createParser(line, 0, text.position())) {
             if (json.nextToken() == null) return null;
@@ -94,6 +97,7 @@ final class LineParser {
                 throw malformed("line", "has more after its event; give each a line of its own");
             return event;
         } catch (JsonProcessingException e) {
+            if (TextFiles.hasNul(text.flip().toString())) throw notUtf8();
             throw malformed("line", "is not valid JSON: " + excerpt(String.valueOf(e.getOriginalMessage())));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -118,9 +122,9 @@ final class LineParser {
     private SourceEvent sourceEvent(JsonParser json) throws IOException {
         var envelope = new Envelope();
         Event event = event(json, envelope, List.of());
-        if (envelope.timestamp == null) throw malformed("timestamp", "is missing; " + Timestamps.HINT);
+        if (envelope.timestamp == null) throw malformed("timestamp", "is missing; " + Times.HINT);
         var source = SourceEvent.of(
-                envelope.position, Timestamps.millisOf(envelope.timestamp), envelope.key, envelope.appendSize, event);
+                envelope.position, millisOf(envelope.timestamp), envelope.key, envelope.appendSize, event);
         return envelope.followUp == null ? source : source.followedBy(envelope.followUp);
     }
 
@@ -219,6 +223,21 @@ final class LineParser {
             throw malformed("data", "holds half of a surrogate pair; give valid Unicode");
         check(!text.hasRemaining(), "a string is no longer than the line that spells it");
         return Data.wrap(Arrays.copyOf(dataBytes.array(), dataBytes.position()));
+    }
+
+    private static InvalidRequestException notUtf8() {
+        return malformed("line", TextFiles.NOT_UTF_8 + ", and give binary data as dataBase64");
+    }
+
+    /** The log keeps milliseconds, so finer digits are dropped. */
+    private static long millisOf(String timestamp) {
+        try {
+            return Times.parse(timestamp).toEpochMilli();
+        } catch (DateTimeException e) {
+            throw malformed("timestamp", "'" + excerpt(timestamp) + "' " + e.getMessage());
+        } catch (ArithmeticException _) {
+            throw malformed("timestamp", "must lie between 1970 and now");
+        }
     }
 
     private static Data base64(String text) {

@@ -1,10 +1,10 @@
 package io.kestrel.cli.node;
 
 import io.kestrel.cli.common.Misreading;
+import io.kestrel.protocol.text.TextFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -75,7 +75,7 @@ final class NodeSettings implements IDefaultValueProvider {
             }
         };
         try {
-            String text = Files.readString(Path.of(file)).replaceFirst("\\A\uFEFF", "");
+            String text = TextFiles.read(Path.of(file));
             if (ESCAPE.matcher(text).find())
                 throw refusal(
                         command,
@@ -83,7 +83,7 @@ final class NodeSettings implements IDefaultValueProvider {
                                 + " and continue a line only after a comma.");
             settings.load(new StringReader(text));
         } catch (CharacterCodingException _) {
-            throw refusal(command, file + " is not UTF-8. Save it in that encoding.");
+            throw refusal(command, file + " " + TextFiles.NOT_UTF_8 + ".");
         } catch (IOException e) {
             throw refusal(command, "Cannot read the settings in " + file + ": " + e);
         }

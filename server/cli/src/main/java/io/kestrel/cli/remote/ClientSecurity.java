@@ -3,8 +3,9 @@ package io.kestrel.cli.remote;
 import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.client.Credentials;
+import io.kestrel.protocol.text.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,9 @@ public final class ClientSecurity {
     /** The name is not repeated, since someone may have given the secret instead. */
     private static String read(Path file, String option) {
         try {
-            return Files.readString(file);
+            return TextFiles.read(file);
+        } catch (CharacterCodingException _) {
+            throw CommandFailure.invalid("The file for " + option + " " + TextFiles.NOT_UTF_8 + ".");
         } catch (IOException e) {
             throw CommandFailure.invalid(
                     "Cannot read the file for " + option + " (" + e.getClass().getSimpleName() + ").");

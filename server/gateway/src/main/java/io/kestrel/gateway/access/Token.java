@@ -19,6 +19,9 @@ import java.util.regex.Pattern;
 public record Token(String name, Grant grant, String sha256) {
     public static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._@-]{0,62}";
 
+    /** The file is read a byte to a character, so that a stray byte spoils only its line. */
+    private static final String BYTE_ORDER_MARK = "\u00EF\u00BB\u00BF";
+
     private static final Pattern LINE =
             Pattern.compile("(" + NAME_PATTERN + ")\\s+(metrics|read|append|admin)\\s+sha256:([0-9a-f]{64})");
 
@@ -34,10 +37,15 @@ public record Token(String name, Grant grant, String sha256) {
     }
 
     public static Optional<Token> parse(String line) {
-        Matcher parts = LINE.matcher(line.strip());
+        Matcher parts = LINE.matcher(stripped(line));
         if (!parts.matches()) return Optional.empty();
         Grant grant = Grant.valueOf(parts.group(2).toUpperCase(Locale.ROOT));
         return Optional.of(new Token(parts.group(1), grant, parts.group(3)));
+    }
+
+    /** Any line may begin with a byte order mark, since files are joined. */
+    static String stripped(String line) {
+        return (line.startsWith(BYTE_ORDER_MARK) ? line.substring(BYTE_ORDER_MARK.length()) : line).strip();
     }
 
     public String toLine() {

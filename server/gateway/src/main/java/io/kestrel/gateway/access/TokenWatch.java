@@ -1,6 +1,7 @@
 package io.kestrel.gateway.access;
 
 import io.kestrel.model.StartupException;
+import io.kestrel.protocol.text.TextFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ public final class TokenWatch implements AutoCloseable {
         static Parsed from(List<String> lines) {
             var parsed = new Parsed(new ArrayList<>(), new ArrayList<>());
             for (int i = 0; i < lines.size(); i++) {
-                String line = lines.get(i).strip();
+                String line = Token.stripped(lines.get(i));
                 if (line.isEmpty() || line.startsWith("#")) continue;
                 int number = i + 1;
                 Token.parse(line).ifPresentOrElse(parsed.tokens::add, () -> parsed.badLines.add(number));
@@ -109,6 +110,8 @@ public final class TokenWatch implements AutoCloseable {
     }
 
     private String complaintAbout(Parsed parsed) {
+        if (applied.stream().anyMatch(TextFiles::hasNul))
+            return "In %s, the text of lines %s %s.".formatted(file, parsed.badLines, TextFiles.NOT_UTF_8);
         return "In %s, lines %s are not 'NAME metrics|read|append|admin sha256:HASH'. Remove them, and use 'kestrel token add'."
                 .formatted(file, parsed.badLines);
     }

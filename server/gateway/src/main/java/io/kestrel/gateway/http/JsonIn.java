@@ -12,6 +12,8 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
+import io.kestrel.protocol.text.TextFiles;
+import io.kestrel.protocol.text.Times;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -19,9 +21,8 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -63,8 +64,10 @@ final class JsonIn {
 
     /** @param name what to call the whole document in a message */
     static <T> T parse(String name, byte[] json, Function<JsonIn, T> reader) {
+        int from = TextFiles.markBytes(json);
         // Given bytes, Jackson would guess at UTF-16 and let overlong UTF-8 through.
-        var text = new InputStreamReader(new ByteArrayInputStream(json), StandardCharsets.UTF_8.newDecoder());
+        var text = new InputStreamReader(
+                new ByteArrayInputStream(json, from, json.length - from), StandardCharsets.UTF_8.newDecoder());
         try (JsonParser parser = FACTORY.createParser(text)) {
             JsonIn in = new JsonIn(parser, name);
             in.advance();
@@ -185,9 +188,9 @@ final class JsonIn {
 
     Instant instant() {
         try {
-            return OffsetDateTime.parse(string()).toInstant();
-        } catch (DateTimeParseException _) {
-            throw malformed("must be a date and time with its offset, such as 2027-01-04T18:00:00Z");
+            return Times.parse(string());
+        } catch (DateTimeException e) {
+            throw malformed(String.valueOf(e.getMessage()));
         }
     }
 
@@ -233,7 +236,7 @@ final class JsonIn {
     private InvalidRequestException unreadable(IOException cause) {
         return switch (cause) {
             case CharacterCodingException _ ->
-                InvalidRequestException.malformed(name, "is not valid UTF-8; send binary data as dataBase64");
+                InvalidRequestException.malformed(name, TextFiles.NOT_UTF_8 + ", and send binary data as dataBase64");
             case StreamConstraintsException _ -> tooLarge(FAR_OVER);
             case JsonProcessingException syntax ->
                 malformed("is not valid JSON: " + shortened(syntax.getOriginalMessage()));
