@@ -142,3 +142,5 @@ The cores of a pool leave out threads that ended during the sample.
 - **The earlier 44,529 did not recur.** That was another commit on another machine, with more waits for the host, and it stays unexplained.
 
 To settle it, measure the disk alone at 16, 48 and 128 reads in flight, with idle and with busy cores, and run once with a higher cap. If the disk is the limit, what helps is fewer reads of tag summaries, or a disk for each voter.
+
+[Cold look-ups in batches](cold-look-ups.md) goes on from here.
