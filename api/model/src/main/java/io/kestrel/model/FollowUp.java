@@ -31,7 +31,7 @@ public record FollowUp(
             throw InvalidRequestException.malformed(
                     "followUp.afterMillis",
                     "must be from 1 millisecond to 100 years; say how long after the append it is due");
-        if (delay.getNano() % 1_000_000 != 0) delay = Duration.ofMillis(delay.toMillis() + 1);
+        delay = Duration.ofMillis(delay.plusNanos(999_999).toMillis());
         events = List.copyOf(events);
     }
 

@@ -25,7 +25,7 @@ class LayeringTest {
                         "org.jspecify..",
                         "java..",
                         "javax.sql",
-                        "org.postgresql")
+                        "org.postgresql..")
                 .check(views);
     }
 

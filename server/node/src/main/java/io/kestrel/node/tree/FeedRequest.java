@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param last the entry that the asker's log ends with, or the one to compare
  * @param subtree the asker and all below it; sent now and then
- * @param pieces sent only with a wish for entries
+ * @param pieces matters only with a wish for entries
  * @param knowsZones false if the asker has protocol 3, and would misread an answer that names zones
  */
 record FeedRequest(
@@ -67,7 +67,8 @@ record FeedRequest(
         out.member(asker);
         TreeCodec.fingerprint(last, out);
         TreeCodec.optional(out, subtree, SubtreeSummary::writeTo);
-        if (wish == Wish.ENTRIES) out.number(pieces.mostWholeBytes).number(pieces.receivedBytes);
+        // Always written, since a node of protocol 3 takes whatever comes here for the pieces.
+        out.number(pieces.mostWholeBytes).number(pieces.receivedBytes);
         out.text(asker.zone());
         if (subtree != null) subtree.writeZonesTo(out);
         return out.toBytes();
@@ -79,7 +80,7 @@ record FeedRequest(
         Member asker = in.member();
         Fingerprint last = TreeCodec.readFingerprint(in);
         SubtreeSummary subtree = in.flag() ? SubtreeSummary.readFrom(in) : null;
-        Pieces pieces = wish == Wish.ENTRIES ? new Pieces(TreeCodec.readSize(in), TreeCodec.readSize(in)) : Pieces.NONE;
+        Pieces pieces = in.hasMore() ? new Pieces(TreeCodec.readSize(in), TreeCodec.readSize(in)) : Pieces.NONE;
         if (!in.hasMore()) return new FeedRequest(wish, asker, last, subtree, pieces, false);
         return new FeedRequest(
                 wish, asker.withZone(in.text()), last, subtree == null ? null : subtree.withZonesFrom(in), pieces);
