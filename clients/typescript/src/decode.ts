@@ -14,6 +14,7 @@ class ReceivedEvent implements StoredEvent {
   readonly id?: string;
   readonly metadata: Record<string, string>;
   readonly amounts: Record<string, number>;
+  declare readonly writer?: string;
   // It depends on the query, so it stays out of comparisons and copies.
   readonly #lastOfAppend: boolean;
 
@@ -27,6 +28,7 @@ class ReceivedEvent implements StoredEvent {
     this.id = event.id || undefined;
     this.metadata = event.metadata;
     this.amounts = Object.fromEntries(Object.entries(event.amounts).map(([tag, amount]) => [tag, Number(amount)]));
+    if (stored.writer) this.writer = stored.writer;
     this.#lastOfAppend = !stored.appendContinues;
   }
 

@@ -21,6 +21,8 @@ export interface StoredEvent {
   id?: string;
   metadata: Record<string, string>;
   amounts: Record<string, number>;
+  /** The name of the token that appended it, if there was one. */
+  writer?: string;
   /** No later event of its append matches the query that found it. */
   readonly lastOfAppend: boolean;
   /** The data as UTF-8. */

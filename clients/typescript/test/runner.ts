@@ -13,8 +13,8 @@ function reply(id: number, answer: Json): void {
 }
 
 function describeEvent(event: StoredEvent): Json {
-  const { position, type, tags, amounts, lastOfAppend } = event;
-  return { position, type, tags, data: event.text(), amounts, lastOfAppend };
+  const { position, type, tags, amounts, lastOfAppend, writer = "" } = event;
+  return { position, type, tags, data: event.text(), amounts, lastOfAppend, writer };
 }
 
 function describe(result: AppendResult | Outcome<string>, success = "committed"): Json {

@@ -109,13 +109,15 @@ class Event:
 class StoredEvent:
     """An event in the log. Positions count from 1, with no gaps.
 
-    It is `last_of_append` if no later event of its append matches the query that found it.
+    It is `last_of_append` if no later event of its append matches the query that found it. `writer` is the name of
+    the token that appended it, or empty.
     """
 
     position: int
     timestamp: datetime
     event: Event
     last_of_append: bool = field(default=True, compare=False)
+    writer: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True)

@@ -79,7 +79,7 @@ def stored(stored: pb.StoredEvent) -> StoredEvent:
     e = stored.event
     event = Event(e.type, e.tags, e.data, id=e.id or None, metadata=e.metadata, amounts=e.amounts or None)
     timestamp = _EPOCH + timedelta(milliseconds=stored.timestamp_millis)
-    return StoredEvent(stored.position, timestamp, event, not stored.append_continues)
+    return StoredEvent(stored.position, timestamp, event, not stored.append_continues, stored.writer)
 
 
 def newest(found: pb.Matches) -> Newest | None:

@@ -228,12 +228,16 @@ class CheckRuleRequest(_message.Message):
 class RuleViolations(_message.Message):
     __slots__ = ("head", "violations", "checked", "resume_after")
     class Violation(_message.Message):
-        __slots__ = ("tag", "balance")
+        __slots__ = ("tag", "balance", "missing_amounts", "missing_at")
         TAG_FIELD_NUMBER: _ClassVar[int]
         BALANCE_FIELD_NUMBER: _ClassVar[int]
+        MISSING_AMOUNTS_FIELD_NUMBER: _ClassVar[int]
+        MISSING_AT_FIELD_NUMBER: _ClassVar[int]
         tag: str
         balance: int
-        def __init__(self, tag: _Optional[str] = ..., balance: _Optional[int] = ...) -> None: ...
+        missing_amounts: int
+        missing_at: _containers.RepeatedScalarFieldContainer[int]
+        def __init__(self, tag: _Optional[str] = ..., balance: _Optional[int] = ..., missing_amounts: _Optional[int] = ..., missing_at: _Optional[_Iterable[int]] = ...) -> None: ...
     HEAD_FIELD_NUMBER: _ClassVar[int]
     VIOLATIONS_FIELD_NUMBER: _ClassVar[int]
     CHECKED_FIELD_NUMBER: _ClassVar[int]

@@ -37,16 +37,18 @@ class Event(_message.Message):
     def __init__(self, type: _Optional[str] = ..., tags: _Optional[_Iterable[str]] = ..., data: _Optional[bytes] = ..., id: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ..., amounts: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class StoredEvent(_message.Message):
-    __slots__ = ("position", "timestamp_millis", "event", "append_continues")
+    __slots__ = ("position", "timestamp_millis", "event", "append_continues", "writer")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_MILLIS_FIELD_NUMBER: _ClassVar[int]
     EVENT_FIELD_NUMBER: _ClassVar[int]
     APPEND_CONTINUES_FIELD_NUMBER: _ClassVar[int]
+    WRITER_FIELD_NUMBER: _ClassVar[int]
     position: int
     timestamp_millis: int
     event: Event
     append_continues: bool
-    def __init__(self, position: _Optional[int] = ..., timestamp_millis: _Optional[int] = ..., event: _Optional[_Union[Event, _Mapping]] = ..., append_continues: bool = ...) -> None: ...
+    writer: str
+    def __init__(self, position: _Optional[int] = ..., timestamp_millis: _Optional[int] = ..., event: _Optional[_Union[Event, _Mapping]] = ..., append_continues: bool = ..., writer: _Optional[str] = ...) -> None: ...
 
 class EventBlock(_message.Message):
     __slots__ = ("first_position", "count", "skipped", "timestamp_millis", "plain_bytes", "content")
@@ -65,14 +67,16 @@ class EventBlock(_message.Message):
     def __init__(self, first_position: _Optional[int] = ..., count: _Optional[int] = ..., skipped: _Optional[int] = ..., timestamp_millis: _Optional[int] = ..., plain_bytes: _Optional[int] = ..., content: _Optional[bytes] = ...) -> None: ...
 
 class BlockContent(_message.Message):
-    __slots__ = ("events", "timestamps_millis", "events_to_come")
+    __slots__ = ("events", "timestamps_millis", "events_to_come", "writers")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMPS_MILLIS_FIELD_NUMBER: _ClassVar[int]
     EVENTS_TO_COME_FIELD_NUMBER: _ClassVar[int]
+    WRITERS_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[Event]
     timestamps_millis: _containers.RepeatedScalarFieldContainer[int]
     events_to_come: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., timestamps_millis: _Optional[_Iterable[int]] = ..., events_to_come: _Optional[_Iterable[int]] = ...) -> None: ...
+    writers: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., timestamps_millis: _Optional[_Iterable[int]] = ..., events_to_come: _Optional[_Iterable[int]] = ..., writers: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Query(_message.Message):
     __slots__ = ("items",)

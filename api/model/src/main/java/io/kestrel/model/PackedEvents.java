@@ -29,13 +29,23 @@ public abstract class PackedEvents extends AbstractList<StoredEvent> implements 
         /** Called unless the event is the {@linkplain StoredEvent#lastOfAppend last of its append} to match. */
         default void appendContinues() {}
 
+        /** Called if the event has a {@linkplain StoredEvent#writer writer}. */
+        default void writer(String name) {}
+
         void end();
     }
 
     /** Is lent the stored bytes, in order. One list calls only one of the two methods. */
     public interface Sink {
         /** The bytes are a {@code kestrel.v1.Event}. */
-        void event(long position, long timestampMillis, boolean lastOfAppend, byte[] bytes, int offset, int length);
+        void event(
+                long position,
+                long timestampMillis,
+                boolean lastOfAppend,
+                String writer,
+                byte[] bytes,
+                int offset,
+                int length);
 
         /** Only for a reader that has asked for blocks. The bytes are the content of a {@code kestrel.v1.EventBlock}. */
         void block(Block block, byte[] bytes, int offset, int length);

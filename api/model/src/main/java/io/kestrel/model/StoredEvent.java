@@ -3,6 +3,7 @@ package io.kestrel.model;
 import java.time.Instant;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastOfAppend no later event of its append matches the query that found it, whatever the read's range, limit and
  *     direction. It depends on that query, so it is no part of equality.
+ * @param writer the name of the token that appended it, or empty. It is no part of equality either.
  */
-public record StoredEvent(Position position, long timestampMillis, Event event, boolean lastOfAppend) {
+public record StoredEvent(Position position, long timestampMillis, Event event, boolean lastOfAppend, String writer) {
+    /** What a token may be called. */
+    public static final Pattern WRITER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,62}");
+
     public StoredEvent(Position position, long timestampMillis, Event event) {
-        this(position, timestampMillis, event, true);
+        this(position, timestampMillis, event, true, "");
     }
 
     @Override

@@ -155,7 +155,8 @@ public final class FromWire {
                 Position.of(wire.getPosition()),
                 wire.getTimestampMillis(),
                 event(wire.getEvent()),
-                !wire.getAppendContinues());
+                !wire.getAppendContinues(),
+                wire.getWriter());
     }
 
     public static AppendResult appendResult(Wire.AppendResult wire) {

@@ -48,6 +48,7 @@ public final class ToWire {
                 .setTimestampMillis(stored.timestampMillis())
                 .setEvent(event(stored.event()))
                 .setAppendContinues(!stored.lastOfAppend())
+                .setWriter(stored.writer())
                 .build();
     }
 

@@ -88,7 +88,7 @@ class PackedPagesTest extends GatewayTest {
         @Override
         public void copyTo(Sink sink) {
             byte[] event = Wire.Event.newBuilder().setType("A").build().toByteArray();
-            for (int i = from; i < to; i++) sink.event(i + 1L, 0, true, event, 0, event.length);
+            for (int i = from; i < to; i++) sink.event(i + 1L, 0, true, "", event, 0, event.length);
         }
 
         @Override

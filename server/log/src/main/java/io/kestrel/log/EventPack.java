@@ -3,6 +3,7 @@ package io.kestrel.log;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.EventBlock;
 import io.kestrel.log.batch.EventMessage;
+import io.kestrel.log.batch.WriterName;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.model.PackedEvents;
 import io.kestrel.model.Position;
@@ -10,8 +11,11 @@ import io.kestrel.model.StoredEvent;
 import java.util.Arrays;
 import java.util.Objects;
 
-/** Events, each a timestamp and an {@link EventMessage}, copied end to end into one array. A view of their batches would keep all of those in memory. */
+/** Events, each a timestamp, a writer and an {@link EventMessage}, copied end to end into one array. A view of their batches would keep all of those in memory. */
 public final class EventPack extends PackedEvents {
+    /** In an event, its writer follows the timestamp and one byte of length. */
+    private static final int WRITER = Long.BYTES + 1;
+
     private final byte[] bytes;
     private final int[] offsets;
 
@@ -37,12 +41,21 @@ public final class EventPack extends PackedEvents {
     @Override
     public StoredEvent get(int index) {
         int at = first + Objects.checkIndex(index, size);
-        int from = offsets[at] + Long.BYTES;
+        int from = messageAt(at);
         return new StoredEvent(
                 new Position(Math.abs(positions[at])),
                 Bytes.getLong(bytes, offsets[at]),
                 EventMessage.decode(bytes, from, offsets[at + 1] - from),
-                positions[at] > 0);
+                positions[at] > 0,
+                writer(at, ""));
+    }
+
+    private int messageAt(int at) {
+        return offsets[at] + WRITER + bytes[offsets[at] + WRITER - 1];
+    }
+
+    private String writer(int at, String likely) {
+        return WriterName.read(bytes, offsets[at] + WRITER, messageAt(at), likely);
     }
 
     @Override
@@ -58,12 +71,15 @@ public final class EventPack extends PackedEvents {
 
     @Override
     public void copyTo(Sink sink) {
+        String writer = "";
         for (int at = first; at < first + size; at++) {
-            int from = offsets[at] + Long.BYTES;
+            int from = messageAt(at);
+            writer = writer(at, writer);
             sink.event(
                     Math.abs(positions[at]),
                     Bytes.getLong(bytes, offsets[at]),
                     positions[at] > 0,
+                    writer,
                     bytes,
                     from,
                     offsets[at + 1] - from);
@@ -97,12 +113,16 @@ public final class EventPack extends PackedEvents {
         }
 
         public void add(EventBlock block, long position, boolean lastOfAppend) {
-            int length = Long.BYTES + block.length(position);
+            int writerBytes = block.writerLength(position);
+            int length = WRITER + writerBytes + block.length(position);
             if (size == positions.length) expect(size + 1, mostBytes - sizeBytes());
             if (sizeBytes() + length > bytes.length) grow(sizeBytes() + length);
             Bytes.putLong(bytes, offsets[size], block.timestampMillis(position));
+            int writerAt = offsets[size] + WRITER;
+            bytes[writerAt - 1] = (byte) writerBytes;
+            System.arraycopy(block.array(), block.writerOffset(position), bytes, writerAt, writerBytes);
             System.arraycopy(
-                    block.array(), block.offset(position), bytes, offsets[size] + Long.BYTES, block.length(position));
+                    block.array(), block.offset(position), bytes, writerAt + writerBytes, block.length(position));
             positions[size] = lastOfAppend ? position : -position;
             offsets[size + 1] = offsets[size] + length;
             size++;

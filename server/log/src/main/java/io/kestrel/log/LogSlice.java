@@ -57,14 +57,17 @@ public final class LogSlice extends PackedEvents {
 
     @Override
     public void copyTo(Sink sink) {
+        String writer = "";
         var walk = new Walk(batches);
         for (int index = 0; index < positions.length; index++) {
             long position = positions[index];
             EventBlock block = walk.blockAt(position);
+            writer = block.writer(position, writer);
             sink.event(
                     position,
                     block.timestampMillis(position),
                     isLastOfAppend(block, index),
+                    writer,
                     block.array(),
                     block.offset(position),
                     block.length(position));
@@ -92,7 +95,7 @@ public final class LogSlice extends PackedEvents {
     }
 
     private static int lengthOf(EventBlock block, long position) {
-        return Long.BYTES + block.length(position);
+        return Long.BYTES + block.writerLength(position) + block.length(position);
     }
 
     /** Finds the blocks of rising positions. */

@@ -19,7 +19,8 @@ public final class BlockReader {
 
     interface Handler {
         /** @param in stands before the length of an {@code Event}, which is to be read */
-        void onEvent(long position, long timestampMillis, boolean lastOfAppend, ProtoReader in) throws IOException;
+        void onEvent(long position, long timestampMillis, boolean lastOfAppend, String writer, ProtoReader in)
+                throws IOException;
     }
 
     private final ZstdDecompressor zstd = new ZstdDecompressor();
@@ -63,16 +64,21 @@ public final class BlockReader {
 
         ProtoReader content = unpack(in.array(), contentEnd - contentBytes, contentBytes, (int) plainBytes);
         long eventsToCome = 0;
+        String writer = "";
+        String lastWriter = "";
         for (long position = firstPosition - skipped; position < firstPosition + count; ) {
             if (!content.hasMore()) throw new IOException("a block ends before position " + position);
             int tag = content.tag();
             switch (tag) {
                 case Wire.BlockContent.EVENTS_FIELD_NUMBER << 3 | SIZED -> {
                     if (position < firstPosition) content.skip(tag);
-                    else handler.onEvent(position, timestampMillis, eventsToCome == 0, content);
+                    else handler.onEvent(position, timestampMillis, eventsToCome == 0, writer, content);
                     position++;
                     eventsToCome = 0;
+                    lastWriter = writer;
+                    writer = "";
                 }
+                case Wire.BlockContent.WRITERS_FIELD_NUMBER << 3 | SIZED -> writer = content.text(lastWriter);
                 case Wire.BlockContent.EVENTS_TO_COME_FIELD_NUMBER << 3 | VARINT -> eventsToCome = content.number();
                 case Wire.BlockContent.TIMESTAMPS_MILLIS_FIELD_NUMBER << 3 | VARINT ->
                     timestampMillis = content.number();

@@ -56,6 +56,7 @@ final class EventCodec {
         out.number(Wire.StoredEvent.TIMESTAMP_MILLIS_FIELD_NUMBER, stored.timestampMillis());
         write(out, Wire.StoredEvent.EVENT_FIELD_NUMBER, stored.event());
         out.flag(Wire.StoredEvent.APPEND_CONTINUES_FIELD_NUMBER, !stored.lastOfAppend());
+        out.text(Wire.StoredEvent.WRITER_FIELD_NUMBER, stored.writer());
         out.end(mark);
     }
 

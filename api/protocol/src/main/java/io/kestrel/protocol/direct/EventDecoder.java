@@ -26,6 +26,7 @@ final class EventDecoder implements BlockReader.Handler {
     private final List<StoredEvent> events = new ArrayList<>();
     private final List<String> tags = new ArrayList<>();
     private String lastType = "";
+    private String lastWriter = "";
     private List<String> lastTags = List.of();
     private long unpackedBytes;
 
@@ -38,8 +39,9 @@ final class EventDecoder implements BlockReader.Handler {
     }
 
     @Override
-    public void onEvent(long position, long timestampMillis, boolean lastOfAppend, ProtoReader in) throws IOException {
-        events.add(new StoredEvent(Position.of(position), timestampMillis, event(in), lastOfAppend));
+    public void onEvent(long position, long timestampMillis, boolean lastOfAppend, String writer, ProtoReader in)
+            throws IOException {
+        events.add(new StoredEvent(Position.of(position), timestampMillis, event(in), lastOfAppend, writer));
     }
 
     List<StoredEvent> events() {
@@ -55,6 +57,7 @@ final class EventDecoder implements BlockReader.Handler {
         long timestampMillis = 0;
         Event event = null;
         boolean lastOfAppend = true;
+        String writer = "";
         int outer = in.enter();
         while (in.hasMore()) {
             int tag = in.tag();
@@ -63,12 +66,14 @@ final class EventDecoder implements BlockReader.Handler {
                 case Wire.StoredEvent.TIMESTAMP_MILLIS_FIELD_NUMBER << 3 | VARINT -> timestampMillis = in.number();
                 case Wire.StoredEvent.EVENT_FIELD_NUMBER << 3 | SIZED -> event = event(in);
                 case Wire.StoredEvent.APPEND_CONTINUES_FIELD_NUMBER << 3 | VARINT -> lastOfAppend = in.number() == 0;
+                case Wire.StoredEvent.WRITER_FIELD_NUMBER << 3 | SIZED -> writer = in.text(lastWriter);
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
         if (event == null) throw new IOException("position " + position + " came without its event");
-        return new StoredEvent(Position.of(position), timestampMillis, event, lastOfAppend);
+        lastWriter = writer;
+        return new StoredEvent(Position.of(position), timestampMillis, event, lastOfAppend, writer);
     }
 
     private Event event(ProtoReader in) throws IOException {

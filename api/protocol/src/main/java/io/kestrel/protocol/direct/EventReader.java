@@ -34,14 +34,17 @@ public final class EventReader {
     /** Shows the events of a delivery where they lie, and makes no objects for them. */
     public static void visit(byte[] message, int length, PackedEvents.Fields visitor) throws IOException {
         ProtoReader in = new ProtoReader(message, length);
+        String lastWriter = "";
         while (in.hasMore()) {
             int tag = in.tag();
             switch (tag) {
-                case Wire.Delivery.EVENTS_FIELD_NUMBER << 3 | SIZED -> visitStored(in, visitor);
+                case Wire.Delivery.EVENTS_FIELD_NUMBER << 3 | SIZED ->
+                    lastWriter = visitStored(in, lastWriter, visitor);
                 case Wire.Delivery.BLOCKS_FIELD_NUMBER << 3 | SIZED ->
-                    BlockReader.read(in, (position, millis, lastOfAppend, content) -> {
+                    BlockReader.read(in, (position, millis, lastOfAppend, writer, content) -> {
                         visitEvent(position, millis, content, visitor);
                         if (!lastOfAppend) visitor.appendContinues();
+                        if (!writer.isEmpty()) visitor.writer(writer);
                         visitor.end();
                     });
                 default -> in.skip(tag);
@@ -151,8 +154,10 @@ public final class EventReader {
         return new EventDecoder().stored(in);
     }
 
-    /** It relies on the fields coming in the order of their numbers, as every protobuf encoder writes them. */
-    private static void visitStored(ProtoReader in, PackedEvents.Fields visitor) throws IOException {
+    /** Returns its writer. It relies on the fields coming in the order of their numbers, as every protobuf encoder writes them. */
+    private static String visitStored(ProtoReader in, String lastWriter, PackedEvents.Fields visitor)
+            throws IOException {
+        String writer = "";
         long position = 0;
         long timestampMillis = 0;
         int outer = in.enter();
@@ -166,11 +171,16 @@ public final class EventReader {
                 case Wire.StoredEvent.APPEND_CONTINUES_FIELD_NUMBER << 3 | VARINT -> {
                     if (in.number() != 0) visitor.appendContinues();
                 }
+                case Wire.StoredEvent.WRITER_FIELD_NUMBER << 3 | SIZED -> {
+                    writer = in.text(lastWriter);
+                    visitor.writer(writer);
+                }
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
         visitor.end();
+        return writer;
     }
 
     private static void visitEvent(long position, long timestampMillis, ProtoReader in, PackedEvents.Fields visitor)

@@ -6,12 +6,20 @@ import io.kestrel.protocol.Wire;
 /** Copies events as the log keeps them into a repeated {@code StoredEvent} field, or into one of {@code EventBlock}. */
 record PackedWriter(ProtoWriter out, int eventsField, int blocksField) implements PackedEvents.Sink {
     @Override
-    public void event(long position, long timestampMillis, boolean lastOfAppend, byte[] bytes, int offset, int length) {
+    public void event(
+            long position,
+            long timestampMillis,
+            boolean lastOfAppend,
+            String writer,
+            byte[] bytes,
+            int offset,
+            int length) {
         int mark = out.begin(eventsField);
         out.number(Wire.StoredEvent.POSITION_FIELD_NUMBER, position);
         out.number(Wire.StoredEvent.TIMESTAMP_MILLIS_FIELD_NUMBER, timestampMillis);
         out.presentBytes(Wire.StoredEvent.EVENT_FIELD_NUMBER, bytes, offset, length);
         out.flag(Wire.StoredEvent.APPEND_CONTINUES_FIELD_NUMBER, !lastOfAppend);
+        out.text(Wire.StoredEvent.WRITER_FIELD_NUMBER, writer);
         out.end(mark);
     }
 

@@ -226,6 +226,7 @@ final class JavaRunner implements Runner {
                 .put("type", stored.event().type())
                 .put("data", stored.event().data().asText())
                 .put("lastOfAppend", stored.lastOfAppend())
+                .put("writer", stored.writer())
                 .<ObjectNode>set("amounts", JSON.valueToTree(stored.event().amounts()))
                 .set("tags", JSON.valueToTree(stored.event().tags()));
     }

@@ -55,9 +55,10 @@ final class LineParser {
             "metadata",
             "dataBase64",
             "amounts",
-            "followUp");
+            "followUp",
+            "writer");
     private static final List<String> NOT_IN_A_FOLLOW_UP =
-            List.of("position", "timestamp", "key", "appendSize", "followUp");
+            List.of("position", "timestamp", "key", "appendSize", "followUp", "writer");
     private static final String ENDED = "followUpEnded";
     private static final int LONGEST_ECHO = 200;
     private static final char BYTE_ORDER_MARK = 0xFEFF;
@@ -117,6 +118,8 @@ final class LineParser {
 
         @Nullable
         FollowUp followUp;
+
+        String writer = "";
     }
 
     private SourceEvent sourceEvent(JsonParser json) throws IOException {
@@ -125,6 +128,7 @@ final class LineParser {
         if (envelope.timestamp == null) throw malformed("timestamp", "is missing; " + Times.HINT);
         var source = SourceEvent.of(
                 envelope.position, millisOf(envelope.timestamp), envelope.key, envelope.appendSize, event);
+        if (!envelope.writer.isEmpty()) source = source.writtenBy(envelope.writer);
         return envelope.followUp == null ? source : source.followedBy(envelope.followUp);
     }
 
@@ -142,6 +146,7 @@ final class LineParser {
                 case "position" -> envelope.position = positive(json, field);
                 case "appendSize" -> envelope.appendSize = positive(json, field);
                 case "timestamp" -> envelope.timestamp = string(json, field);
+                case "writer" -> envelope.writer = string(json, field);
                 case "key" -> envelope.key = string(json, field);
                 case "followUp" -> envelope.followUp = followUp(json);
                 case "type" -> type = string(json, field);

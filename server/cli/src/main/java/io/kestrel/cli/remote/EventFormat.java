@@ -33,11 +33,12 @@ public final class EventFormat {
 
     private static String forPeople(StoredEvent stored) {
         Event event = stored.event();
-        String line = "%s  %s  %s  [%s]  %s"
+        String line = "%s  %s  %s%s  [%s]  %s"
                 .formatted(
                         stored.position(),
                         stored.timestamp(),
                         event.type(),
+                        stored.writer().isEmpty() ? "" : " by " + stored.writer(),
                         event.tags().stream()
                                 .map(tag -> event.amounts().containsKey(tag)
                                         ? tag + "=" + event.amounts().get(tag)
@@ -58,6 +59,7 @@ public final class EventFormat {
                 .objectNode()
                 .put("position", stored.position().value())
                 .put("timestamp", stored.timestamp().toString());
+        if (!stored.writer().isEmpty()) json.put("writer", stored.writer());
         return addFields(stored.event(), json);
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.access;
 
+import io.kestrel.model.StoredEvent;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -17,7 +18,7 @@ import java.util.regex.Pattern;
  * @param sha256 of the secret, in hex
  */
 public record Token(String name, Grant grant, String sha256) {
-    public static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._@-]{0,62}";
+    public static final String NAME_PATTERN = StoredEvent.WRITER.pattern();
 
     /** The file is read a byte to a character, so that a stray byte spoils only its line. */
     private static final String BYTE_ORDER_MARK = "\u00EF\u00BB\u00BF";

@@ -12,21 +12,21 @@ import org.jspecify.annotations.Nullable;
 /** One token's standing. Every call made with the token shares it, so a change reaches open streams at once. */
 public final class TokenState {
     /** For where no token is asked for. */
-    public static final TokenState ANYONE = new TokenState("a caller with no token", Grant.ADMIN, 0);
+    public static final TokenState ANYONE = new TokenState("", Grant.ADMIN, 0);
 
     private final Set<Runnable> onRevoked = ConcurrentHashMap.newKeySet();
     private final long hash;
-    private volatile String holder;
+    private volatile String name;
     private volatile @Nullable Grant grant;
 
-    private TokenState(String holder, Grant grant, long hash) {
+    private TokenState(String name, Grant grant, long hash) {
         this.hash = hash;
-        this.holder = holder;
+        this.name = name;
         this.grant = grant;
     }
 
     static TokenState of(Token token) {
-        return new TokenState(holderOf(token), token.grant(), HexFormat.fromHexDigitsToLong(token.sha256(), 0, 16));
+        return new TokenState(token.name(), token.grant(), HexFormat.fromHexDigitsToLong(token.sha256(), 0, 16));
     }
 
     /** The start of its secret's hash, which every node knows it by. */
@@ -34,9 +34,14 @@ public final class TokenState {
         return hash;
     }
 
+    /** Empty for {@link #ANYONE}. */
+    public String name() {
+        return name;
+    }
+
     /** As the audit log names it. */
     String holder() {
-        return holder;
+        return name.isEmpty() ? "a caller with no token" : "token '" + name + "'";
     }
 
     public boolean grants(Grant needed) {
@@ -75,13 +80,9 @@ public final class TokenState {
 
     /** @param token null if it has been revoked */
     void change(@Nullable Token token) {
-        if (token != null) holder = holderOf(token);
+        if (token != null) name = token.name();
         grant = token == null ? null : token.grant();
         if (token == null) onRevoked.forEach(this::tell);
-    }
-
-    private static String holderOf(Token token) {
-        return "token '" + token.name() + "'";
     }
 
     /** Not final, since the client may hold the token's successor. If not, its next call is turned away for good. */

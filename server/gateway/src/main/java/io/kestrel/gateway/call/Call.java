@@ -99,12 +99,13 @@ public final class Call {
         this.admission = admission;
         this.streams = client.streams();
         this.permit = permit;
-        this.caller = Caller.within(
-                        client.idFor(permit.token()),
-                        timeout.compareTo(AdmissionControl.LONGEST_TIMEOUT) > 0
-                                ? AdmissionControl.LONGEST_TIMEOUT
-                                : timeout)
-                .holding(charge);
+        Duration allowed =
+                timeout.compareTo(AdmissionControl.LONGEST_TIMEOUT) > 0 ? AdmissionControl.LONGEST_TIMEOUT : timeout;
+        this.caller = new Caller(
+                client.idFor(permit.token()),
+                System.nanoTime() + allowed.toNanos(),
+                charge,
+                permit.token().name());
         this.writable = writable;
     }
 

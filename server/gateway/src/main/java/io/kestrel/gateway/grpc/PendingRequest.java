@@ -70,7 +70,14 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
             boolean appends = request.ask().writes();
             permit.require(appends ? Grant.APPEND : Grant.READ);
             id = request.id();
-            outcome = ask(request, permit, new Caller(client, arrivalNanos + timeoutNanos(request), charge));
+            outcome = ask(
+                    request,
+                    permit,
+                    new Caller(
+                            client,
+                            arrivalNanos + timeoutNanos(request),
+                            charge,
+                            permit.token().name()));
             isAppend = appends;
         } catch (RuntimeException e) {
             id = bytes.id();

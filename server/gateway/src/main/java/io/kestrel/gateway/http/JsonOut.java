@@ -93,6 +93,7 @@ final class JsonOut {
     JsonOut event(StoredEvent stored, boolean wholeAppends) {
         return object(() -> {
             field("position", stored.position()).eventFields(stored.event()).field("timestamp", stored.timestamp());
+            if (!stored.writer().isEmpty()) field("writer", stored.writer());
             if (wholeAppends) field("lastOfAppend", stored.lastOfAppend());
         });
     }

@@ -596,6 +596,7 @@ components:
       properties:
         position: {$ref: "#/components/schemas/Position"}
         timestamp: {type: string, format: date-time}
+        writer: {type: string, description: "The name of the token that appended it, if there was one."}
         lastOfAppend: {type: boolean, description: "With `wholeAppends`: no later event of its append matches the query."}
     Range:
       type: object

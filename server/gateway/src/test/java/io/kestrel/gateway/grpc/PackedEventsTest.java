@@ -9,6 +9,7 @@ import com.google.protobuf.Message;
 import io.kestrel.log.EventPack;
 import io.kestrel.log.LogSlice;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.BlockRange;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
@@ -57,13 +58,12 @@ class PackedEventsTest {
         for (int round = 0; round < 1000; round++) {
             var before = new ChainHead(random.nextLong() >>> random.nextInt(20, 64), ChainHead.EMPTY.hash(), 0);
             List<StoredEvent> plain = new ArrayList<>();
-            List<EncodedAppend> appends = new ArrayList<>();
+            var draft = new BatchWriter();
             for (String key : some(1, 3, this::name)) {
                 List<Event> events = some(1, 3, this::event);
-                appends.add(EncodedAppend.of(key, events));
-                addAppend(plain, before.position(), MILLIS, events);
+                addAppend(draft, key, plain, before.position(), MILLIS, events);
             }
-            Batch batch = Batch.seal(before, 1, MILLIS, appends);
+            Batch batch = draft.seal(before, 1, MILLIS, EntryFormat.NEWEST);
             var builder = new EventPack.Builder();
             for (StoredEvent event : plain) builder.add(batch, event.position().value());
             EventPack packed = builder.build();
@@ -85,14 +85,9 @@ class PackedEventsTest {
             for (long millis = MILLIS; millis < MILLIS + 3; millis++) {
                 Supplier<Event> any = () -> random.nextInt(200) == 0 ? event().withData("x".repeat(100_000)) : event();
                 List<Event> events = some(1, random.nextBoolean() ? 2 : 150, any);
-                addAppend(plain, 0, millis, events);
-                Batch batch = Batch.seal(
-                        head,
-                        1,
-                        millis,
-                        List.of(EncodedAppend.of("key", events)),
-                        List.of(),
-                        EntryFormat.COMPRESSED_BATCHES);
+                var draft = new BatchWriter();
+                addAppend(draft, "key", plain, 0, millis, events);
+                Batch batch = draft.seal(head, 1, millis, EntryFormat.COMPRESSED_BATCHES);
                 batches.put(batch.firstPosition(), batch);
                 head = batch.head();
             }
@@ -162,10 +157,14 @@ class PackedEventsTest {
                 .containsExactly(true, false);
     }
 
-    private static void addAppend(List<StoredEvent> log, long origin, long millis, List<Event> events) {
+    private static void addAppend(
+            BatchWriter draft, String key, List<StoredEvent> log, long origin, long millis, List<Event> events) {
+        String writer = List.of("", "box-office", "mailer").get(Math.floorMod(key.hashCode() + log.size(), 3));
+        draft.setWriter(writer);
+        EncodedAppend.of(key, events).addTo(draft);
         for (int i = 0; i < events.size(); i++)
             log.add(new StoredEvent(
-                    Position.of(origin + log.size() + 1), millis, events.get(i), i == events.size() - 1));
+                    Position.of(origin + log.size() + 1), millis, events.get(i), i == events.size() - 1, writer));
     }
 
     private static void assertUnpacksTo(BlockRange range, List<StoredEvent> plain) throws IOException {

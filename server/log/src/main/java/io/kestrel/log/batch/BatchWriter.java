@@ -35,12 +35,20 @@ public final class BatchWriter {
 
     private boolean hasParts;
 
+    private String writer = "";
+
     public BatchWriter() {
         this(0);
     }
 
     BatchWriter(int expectedBytes) {
         events = new FieldWriter(Math.min(expectedBytes, BlockPacker.PART_BYTES));
+    }
+
+    /** Names the writer of the events that are added from now on. It may be empty. Formats before 4 leave it out. */
+    public void setWriter(String name) {
+        check(name.length() <= WriterName.MOST_BYTES, "a writer's name is too long");
+        writer = name;
     }
 
     /** The key is UTF-8. The events are {@code (0x0A length Event)*}, valid and {@linkplain EventMessage canonical}. */
@@ -69,6 +77,7 @@ public final class BatchWriter {
     void addEvents(byte[] source, int at, int length, int count) {
         var in = new FieldReader(source, at, at + length);
         for (int left = count; left > 0; left--) {
+            if (!writer.isEmpty()) addWriter();
             if (eventsToCome > 0 && --eventsToCome > 0) {
                 events.varint(EventBlock.EVENTS_TO_COME);
                 events.varint(eventsToCome);
@@ -82,6 +91,13 @@ public final class BatchWriter {
             cut(true);
             if (packsAhead) packers.getLast().start();
         }
+    }
+
+    private void addWriter() {
+        events.varint(EventBlock.WRITER);
+        events.varint(writer.length());
+        int at = events.skip(writer.length());
+        WriterName.write(writer, events.array(), at);
     }
 
     private void cut(boolean compresses) {

@@ -64,7 +64,7 @@ final class BlockBody implements BatchBody {
                 + (keepsACopy ? (int) plain : largest)
                 + (block.isCompressed() ? block.plainBytes() : 0)
                 + (blocks.size() + 1) * BLOCK_OVERHEAD_BYTES
-                + eventCount * 2 * Integer.BYTES;
+                + eventCount * EventBlock.ROW * Integer.BYTES;
     }
 
     /** Keeps what the blocks were packed from, to spare unpacking them. */

@@ -121,6 +121,7 @@ final class BlockPacker {
     /** Returns where it ends. */
     private static int skipEvent(FieldReader in) {
         if (in.skipIf(EventBlock.TIMESTAMP)) in.varlong();
+        in.take(in.lengthOf(EventBlock.WRITER));
         if (in.skipIf(EventBlock.EVENTS_TO_COME)) in.varint();
         in.require(EventMessage.EVENT);
         in.take(in.varint());

@@ -19,11 +19,11 @@ public final class EncodedEvent {
     /** A {@link FollowUpMessage}, which only the last event of an append has. */
     private final byte @Nullable [] followUp;
 
-    private EncodedEvent(byte[] bytes, byte @Nullable [] key, int appendSize) {
-        this(bytes, key, appendSize, null);
-    }
+    private final String writer;
 
-    private EncodedEvent(byte[] bytes, byte @Nullable [] key, int appendSize, byte @Nullable [] followUp) {
+    private EncodedEvent(
+            byte[] bytes, byte @Nullable [] key, int appendSize, byte @Nullable [] followUp, String writer) {
+        this.writer = writer;
         this.followUp = followUp;
         this.bytes = bytes;
         this.key = key;
@@ -35,7 +35,9 @@ public final class EncodedEvent {
         return new EncodedEvent(
                 EventMessage.encode(List.of(event)),
                 key == null ? null : key.getBytes(StandardCharsets.UTF_8),
-                appendSize);
+                appendSize,
+                null,
+                "");
     }
 
     /** The events of a batch that a {@link BatchBuilder} made, as they were given to it. */
@@ -46,12 +48,13 @@ public final class EncodedEvent {
             int length = block.length(position);
             var out = new FieldWriter(1 + FieldWriter.sizeOfVarint(length) + length);
             out.field(EventMessage.EVENT, block.array(), block.offset(position), length);
-            events.add(new EncodedEvent(out.toArray(), null, 0));
+            events.add(new EncodedEvent(out.toArray(), null, 0, null, block.writer(position)));
         }
         for (AppendKey append : AppendKey.allIn(batch)) {
             int first = (int) (append.firstPosition() - batch.firstPosition());
             byte[] key = append.key().getBytes(StandardCharsets.UTF_8);
-            events.set(first, new EncodedEvent(events.get(first).bytes, key, append.eventCount()));
+            EncodedEvent bare = events.get(first);
+            events.set(first, new EncodedEvent(bare.bytes, key, append.eventCount(), null, bare.writer));
         }
         batch.forEachPart(AppendPart.FOLLOW_UP, (_, position, section, at, length) -> {
             int last = (int) (position - batch.firstPosition());
@@ -61,25 +64,31 @@ public final class EncodedEvent {
     }
 
     public EncodedEvent followedBy(byte[] message) {
-        return new EncodedEvent(bytes, key, appendSize, message);
+        return new EncodedEvent(bytes, key, appendSize, message, writer);
+    }
+
+    public EncodedEvent writtenBy(String name) {
+        return new EncodedEvent(bytes, key, appendSize, followUp, name);
     }
 
     public byte @Nullable [] followUp() {
         return followUp;
     }
 
-    /** Whether it is this very event, with the same key and follow-up. */
+    /** Whether it is this very event, with the same key, writer and follow-up. */
     public boolean isSameAs(EncodedEvent other) {
         return Arrays.equals(bytes, other.bytes)
                 && Arrays.equals(key, other.key)
                 && appendSize == other.appendSize
+                && writer.equals(other.writer)
                 && Arrays.equals(followUp, other.followUp);
     }
 
-    void addTo(BatchWriter writer, long timestampMillis) {
-        if (key != null) writer.beginAppend(key, 0, key.length, appendSize);
-        writer.stampNextEvent(timestampMillis);
-        writer.addEvents(bytes, 0, bytes.length, 1);
-        if (followUp != null) writer.addPart(AppendPart.FOLLOW_UP, followUp, 0, followUp.length);
+    void addTo(BatchWriter batch, long timestampMillis) {
+        batch.setWriter(writer);
+        if (key != null) batch.beginAppend(key, 0, key.length, appendSize);
+        batch.stampNextEvent(timestampMillis);
+        batch.addEvents(bytes, 0, bytes.length, 1);
+        if (followUp != null) batch.addPart(AppendPart.FOLLOW_UP, followUp, 0, followUp.length);
     }
 }

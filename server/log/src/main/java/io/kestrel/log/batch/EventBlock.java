@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The plain events of one {@link StoredBlock}, or one event of an earlier format. Immutable.
  *
  * <pre>
- * ([0x10 timestamp] [0x18 eventsToCome] 0x0A length {@link EventMessage})*
+ * ([0x10 timestamp] [0x22 length {@link WriterName}] [0x18 eventsToCome] 0x0A length {@link EventMessage})*
  * </pre>
  *
  * That is the protobuf message {@code kestrel.v1.BlockContent}. An event that does not end its append says how many more that has,
@@ -23,18 +23,20 @@ public final class EventBlock {
 
     static final int TIMESTAMP = 0x10;
     static final int EVENTS_TO_COME = 0x18;
+    static final int WRITER = 0x22;
 
     private static final int BEGINS = 0;
     private static final int ENDS = 1;
     private static final int TO_COME = 2;
-    private static final int ROW = 3;
+    private static final int WRITER_AT = 3;
+    static final int ROW = 4;
     private static final int UNKNOWN = -1;
 
     private final byte[] array;
     private final ByteRange plain;
     private final long firstPosition;
     private final long timestampMillis;
-    /** For each event: where its message begins and ends, and how many more events its append has. */
+    /** For each event: where its message begins and ends, how many more events its append has, and where its writer is, or 0. */
     private final int[] rows;
 
     private final long @Nullable [] ownMillis;
@@ -52,6 +54,11 @@ public final class EventBlock {
             if (ownMillis != null) {
                 in.require(TIMESTAMP);
                 ownMillis[i] = in.varlong();
+            }
+            if (in.skipIf(WRITER)) {
+                int length = array[in.take(1)];
+                if (length <= 0) throw new MalformedBatchException("a writer's name has an impossible length");
+                rows[ROW * i + WRITER_AT] = in.take(length);
             }
             if (in.skipIf(EVENTS_TO_COME)) rows[ROW * i + TO_COME] = in.varint();
             in.require(EventMessage.EVENT);
@@ -94,6 +101,27 @@ public final class EventBlock {
         return rows[row + ENDS] - rows[row + BEGINS];
     }
 
+    /** Where that event's {@link WriterName} begins in the array. */
+    public int writerOffset(long position) {
+        return rows[ROW * numberOf(position) + WRITER_AT];
+    }
+
+    public int writerLength(long position) {
+        int at = writerOffset(position);
+        return at == 0 ? 0 : array[at - 1];
+    }
+
+    /** Empty if it has none. */
+    public String writer(long position) {
+        return writer(position, "");
+    }
+
+    /** See {@link WriterName#read}. */
+    public String writer(long position, String likely) {
+        int at = writerOffset(position);
+        return WriterName.read(array, at, at + writerLength(position), likely);
+    }
+
     /** False only for an event of formats 1 to 3 that was read without its batch, and does not begin an append. */
     public boolean knowsAppendEnd(long position) {
         return rows[ROW * numberOf(position) + TO_COME] != UNKNOWN;
@@ -118,7 +146,8 @@ public final class EventBlock {
                 new Position(position),
                 timestampMillis(position),
                 EventMessage.decode(array, offset(position), length(position)),
-                lastOfAppend);
+                lastOfAppend,
+                writer(position));
     }
 
     /** @param in over this block's array */

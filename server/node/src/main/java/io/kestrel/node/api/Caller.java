@@ -10,10 +10,15 @@ import java.time.Duration;
  * @param deadlineNanos on the scale of {@link System#nanoTime()}
  * @param charge for the request's memory. The caller holds it until the answer; a queue that may hold the request for longer
  *     retains it.
+ * @param writer the name of its token, which the log keeps with each event that it appends. It may be empty.
  */
-public record Caller(long client, long deadlineNanos, Charge charge) {
+public record Caller(long client, long deadlineNanos, Charge charge, String writer) {
     /** A client's number has its connection in these bits, and its token in the others. */
     public static final long CONNECTION_MASK = (1L << 40) - 1;
+
+    public Caller(long client, long deadlineNanos, Charge charge) {
+        this(client, deadlineNanos, charge, "");
+    }
 
     public Caller(long client, long deadlineNanos) {
         this(client, deadlineNanos, Charge.NONE);
@@ -34,12 +39,12 @@ public record Caller(long client, long deadlineNanos, Charge charge) {
     }
 
     public Caller holding(Charge newCharge) {
-        return new Caller(client, deadlineNanos, newCharge);
+        return new Caller(client, deadlineNanos, newCharge, writer);
     }
 
     /** For a step that the call can do without. It leaves the other steps at least half of the time. */
     public Caller forAtMost(Duration limit) {
-        return new Caller(client, System.nanoTime() + Math.min(limit.toNanos(), nanosLeft() / 2), charge);
+        return new Caller(client, System.nanoTime() + Math.min(limit.toNanos(), nanosLeft() / 2), charge, writer);
     }
 
     public long nanosLeft() {

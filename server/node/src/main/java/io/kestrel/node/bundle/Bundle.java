@@ -35,7 +35,9 @@ public record Bundle(String front, long index, List<Forwarded> requests) {
         ByteBuffer id = Forwarded.readPart(in);
 
         List<Forwarded> requests = new ArrayList<>();
-        do requests.add(Forwarded.readFrom(in));
+        do
+            requests.add(Forwarded.readFrom(
+                    in, requests.isEmpty() ? "" : requests.getLast().writer()));
         while (in.hasRemaining() && requests.size() < MOST_REQUESTS);
         if (in.hasRemaining())
             throw new IllegalArgumentException("a bundle holds up to " + MOST_REQUESTS + " requests");

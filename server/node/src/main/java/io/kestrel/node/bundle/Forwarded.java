@@ -1,6 +1,7 @@
 package io.kestrel.node.bundle;
 
 import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.WriterName;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,19 +9,21 @@ import org.jspecify.annotations.Nullable;
  * One request in a {@link Bundle}.
  *
  * <pre>
- * client:8 nanosLeft:8 kind:1 length:4 body hasFindings:1 [head:16 length:4 counts]
+ * client:8 nanosLeft:8 kind:1 length:4 body hasFindings:1 [head:16 length:4 counts] length:1 writer
  * </pre>
  *
  * @param body as the client sent it, if that was plain
  * @param findings null if the leader is to resolve it
+ * @param writer as in {@code Caller}
  */
 public record Forwarded(
         long client,
         long nanosLeft,
         Kind kind,
         ByteBuffer body,
-        @Nullable Resolved findings) {
-    private static final int HEADER_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES + 1;
+        @Nullable Resolved findings,
+        String writer) {
+    private static final int HEADER_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES + 2;
     private static final Kind[] KINDS = Kind.values();
 
     /** The protobuf message that the body is. Their order is part of the peer protocol. */
@@ -42,8 +45,13 @@ public record Forwarded(
     /** What a front found in the log that ends in {@code head}. */
     public record Resolved(ChainHash head, ByteBuffer counts) {}
 
+    public Forwarded(long client, long nanosLeft, Kind kind, ByteBuffer body, @Nullable Resolved findings) {
+        this(client, nanosLeft, kind, body, findings, "");
+    }
+
     public int sizeBytes() {
         return HEADER_BYTES
+                + writer.length()
                 + body.remaining()
                 + (findings == null ? 0 : ChainHash.BYTES + Integer.BYTES + findings.counts.remaining());
     }
@@ -51,16 +59,30 @@ public record Forwarded(
     void writeTo(ByteBuffer out) {
         writePart(kind.writeTo(out.putLong(client).putLong(nanosLeft)), body).put((byte) (findings == null ? 0 : 1));
         if (findings != null) writePart(findings.head.writeTo(out), findings.counts);
+        out.put((byte) writer.length());
+        WriterName.write(writer, out.array(), out.arrayOffset() + out.position());
+        out.position(out.position() + writer.length());
     }
 
     /** Its parts are views of the same array, at their places in it. */
-    static Forwarded readFrom(ByteBuffer in) {
+    static Forwarded readFrom(ByteBuffer in, String likelyWriter) {
         return new Forwarded(
                 in.getLong(),
                 in.getLong(),
                 Kind.readFrom(in),
                 readPart(in),
-                in.get() == 0 ? null : new Resolved(ChainHash.readFrom(in), readPart(in)));
+                in.get() == 0 ? null : new Resolved(ChainHash.readFrom(in), readPart(in)),
+                readWriter(in, likelyWriter));
+    }
+
+    private static String readWriter(ByteBuffer in, String likely) {
+        int length = Byte.toUnsignedInt(in.get());
+        int from = in.arrayOffset() + in.position();
+        in.position(in.position() + length);
+        for (int at = from; at < from + length; at++) {
+            if (in.array()[at] <= ' ') throw new IllegalArgumentException("no token has such a name");
+        }
+        return WriterName.read(in.array(), from, from + length, likely);
     }
 
     static ByteBuffer writePart(ByteBuffer out, ByteBuffer part) {

@@ -300,6 +300,7 @@ final class CommitLoop implements AutoCloseable {
     /** Must follow the verdict at once, since a rule change holds for the very next append. */
     private void write(PendingAppend pending, Verdict verdict, Epoch epoch, Sequencer sequencer) {
         FlatGroup group = pending.group;
+        draft.setWriter(pending.caller.writer());
         for (int member = 0; member < verdict.accepted(); member++) {
             int key = group.key(member);
             draft.add(

@@ -108,7 +108,9 @@ final class PendingAppend implements Deadlines.Watched {
         this.group = group;
         this.caller = caller;
 
-        this.weightBytes = estimateBytes(group) + estimateBytes(ruleChange);
+        this.weightBytes = estimateBytes(group)
+                + estimateBytes(ruleChange)
+                + caller.writer().length() * group.eventCount();
         this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft() / 8);
     }
 

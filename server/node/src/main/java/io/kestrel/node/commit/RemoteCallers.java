@@ -1,6 +1,7 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
@@ -59,7 +60,7 @@ final class RemoteCallers {
 
     /** Its charge is for nothing yet. */
     Caller open(Forwarded request, long nowNanos) {
-        var sender = new Caller(request.client(), nowNanos + request.nanosLeft());
+        var sender = new Caller(request.client(), nowNanos + request.nanosLeft(), Charge.NONE, request.writer());
         return sender.holding(shareOf(sender).open());
     }
 

@@ -105,7 +105,8 @@ final class Uplink implements AutoCloseable {
                 nanosLeft,
                 group.isLone() ? Forwarded.Kind.APPEND : Forwarded.Kind.GROUP,
                 ByteBuffer.wrap(group.bytes(), group.offset(), group.length()),
-                pending.handedOn);
+                pending.handedOn,
+                pending.caller.writer());
     }
 
     @Override

@@ -27,6 +27,8 @@ final class DueFollowUp {
 
     final int bytes;
     final FlatGroup append;
+    /** That of the append that carried it. */
+    final String writer;
 
     /** Null if it is to let others pass, and be due again after {@link #postponedMillis}. */
     @Nullable
@@ -34,7 +36,8 @@ final class DueFollowUp {
 
     long postponedMillis = 1;
 
-    private DueFollowUp(FollowUpTurn turn, byte[] source, int at, int length) {
+    private DueFollowUp(FollowUpTurn turn, String writer, byte[] source, int at, int length) {
+        this.writer = writer;
         this.turn = turn;
         this.bytes = length;
         String key = FollowUp.keyOf(turn.dueMillis(), turn.position());
@@ -50,7 +53,8 @@ final class DueFollowUp {
             if (last < range.first() || last > range.last()) return;
             long dueMillis = timestampMillis + FollowUpMessage.afterMillis(bytes, at, length);
             if (dueMillis <= range.dueMillis())
-                found.add(new DueFollowUp(new FollowUpTurn(dueMillis, last), bytes, at, length));
+                found.add(new DueFollowUp(
+                        new FollowUpTurn(dueMillis, last), batch.blockAt(last).writer(last), bytes, at, length));
         });
         if (found.size() != range.count())
             throw new DamagedIndexException(

@@ -193,6 +193,7 @@ public final class FollowUpStep {
         if (answer instanceof AppendResult.Committed committed && !committed.duplicate()) {
             FlatGroup append = findings.group();
             int key = append.key(0);
+            draft.setWriter(followUp.writer);
             draft.add(
                     append.bytes(),
                     append.offset(key),

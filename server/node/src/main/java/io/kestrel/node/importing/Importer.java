@@ -243,7 +243,7 @@ public final class Importer implements AutoCloseable {
         return isSameEvent
                 ? "in its timestamp: %s, not %s"
                         .formatted(Instant.ofEpochMilli(millis), Instant.ofEpochMilli(storedMillis))
-                : "in its contents, its key or the size of its append";
+                : "in its contents, its key, its writer or the size of its append";
     }
 
     private void requireUnused(String key, long usedInIndex) {

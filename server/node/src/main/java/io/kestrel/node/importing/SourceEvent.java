@@ -9,6 +9,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.model.StoredEvent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,13 @@ public record SourceEvent(
         int size = (int) appendSize;
         return new SourceEvent(
                 position, timestampMillis, key, size, Limits.sizeOf(event), EncodedEvent.of(event, key, size));
+    }
+
+    public SourceEvent writtenBy(String writer) {
+        if (!StoredEvent.WRITER.matcher(writer).matches())
+            throw malformed(
+                    "writer", "must be a token's name: up to 63 letters, digits, dots, dashes, underscores and @");
+        return new SourceEvent(position, timestampMillis, key, appendSize, limitBytes, encoded.writtenBy(writer));
     }
 
     /** For the last event of an append. */

@@ -182,7 +182,10 @@ public final class PageReader {
             if (next != null
                     && stored.lastOfAppend()
                     && appendReaches(blockFor(new long[] {position}, 0), position, next.value()))
-                events.set(i, new StoredEvent(stored.position(), stored.timestampMillis(), stored.event(), false));
+                events.set(
+                        i,
+                        new StoredEvent(
+                                stored.position(), stored.timestampMillis(), stored.event(), false, stored.writer()));
         }
         return events;
     }

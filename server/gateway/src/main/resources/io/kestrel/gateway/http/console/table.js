@@ -42,8 +42,11 @@ function contents(event, opened) {
   return details;
 }
 
-function unfolded({ id, metadata = {} }, text) {
-  const facts = [...(id ? [["id", id]] : []), ...Object.entries(metadata).map(([name, value]) => [`metadata.${name}`, value])];
+function unfolded({ id, writer, metadata = {} }, text) {
+  const facts = [
+    ...Object.entries({ id, writer }).filter(([, value]) => value),
+    ...Object.entries(metadata).map(([name, value]) => [`metadata.${name}`, value]),
+  ];
   return [
     element("pre", text ? {} : { hidden: "" }, jsonNodes(text) ?? text),
     element("dl", {}, ...facts.flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, value)])),
