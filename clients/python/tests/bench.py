@@ -8,11 +8,11 @@ import zlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from typing import Any
 from uuid import UUID
 
-from kestrel_client import AsyncClient, Event, Fact, Facts, FollowUp, Query, StoredEvent
+from kestrel_client import AsyncClient, Event, Fact, Facts, FollowUp, Limit, Query, StoredEvent
 
 TIMEOUT_SECONDS = 30
 
@@ -28,7 +28,8 @@ def digest(events: list[StoredEvent]) -> str:
 
 
 def event(draft: Json, prefix: str = "") -> Event:
-    return Event(draft["type"], draft["tags"], prefix + draft["data"], id=UUID(draft["id"]))
+    data = prefix + draft["data"]
+    return Event(draft["type"], draft["tags"], data, id=UUID(draft["id"]), amounts=draft.get("amounts"))
 
 
 async def append(client: AsyncClient, call: Json) -> str:
@@ -39,6 +40,16 @@ async def follow_up(client: AsyncClient, call: Json) -> str:
     events = [event(draft) for draft in call["events"]]
     later = FollowUp(events, after=timedelta(milliseconds=call["after"]), unless=Query.of(tags=call["tag"]))
     return str((await client.append(events, follow_up=later)).last)
+
+
+async def charge(client: AsyncClient, call: Json) -> str:
+    limit = Limit(Query.of(tags=call["tag"]), at_most=2**53 - 1, sum=True)
+    deadline = datetime.now(UTC) + timedelta(seconds=TIMEOUT_SECONDS)
+    return str((await client.append(map(event, call["events"]), limits=[limit], not_after=deadline)).last)
+
+
+async def sum_amounts(client: AsyncClient, call: Json) -> str:
+    return str(await client.sum(Query.of(tags=call["tag"])))
 
 
 async def decide(client: AsyncClient, call: Json) -> str:
@@ -109,6 +120,8 @@ OPERATIONS: dict[str, Callable[[AsyncClient, Json], Awaitable[str]]] = {
     "read": read,
     "subscribe": subscribe,
     "follow": follow,
+    "charge": charge,
+    "sum": sum_amounts,
     "follow-up": follow_up,
 }
 

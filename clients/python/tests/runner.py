@@ -44,10 +44,21 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
     key, timeout = c.get("key"), c["timeoutMillis"] / 1000
     match c["op"]:
         case "append":
-            events = [k.Event(e["type"], e["tags"], e["data"], metadata=c.get("metadata"), amounts=e["amounts"]) for e in c["events"]]
+            events = [
+                k.Event(e["type"], e["tags"], e["data"], metadata=c.get("metadata"), amounts=e["amounts"])
+                for e in c["events"]
+            ]
             deadline = datetime.fromtimestamp(c["notAfterMillis"] / 1000, UTC) if "notAfterMillis" in c else None
             condition = [k.Clause(query(e["query"]), e["after"], e["tolerate"]) for e in c["condition"]]
-            return client.append(events, condition=condition, limits=map(limit, c["limits"]), not_after=deadline, follow_up=release(c), key=key, timeout=timeout)
+            return client.append(
+                events,
+                condition=condition,
+                limits=map(limit, c["limits"]),
+                not_after=deadline,
+                follow_up=release(c),
+                key=key,
+                timeout=timeout,
+            )
         case "abandon":
             return client.abandon(c["key"], timeout=timeout)
         case "read":
@@ -67,7 +78,9 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
                 return k.Event("SeatSold", [c["seat"], c["fan"]], metadata=c.get("metadata"))
 
             two = k.Limit(k.Query.of("SeatSold", c["fan"]), at_most=2)
-            return client.decide([sold, newest], buy, limits=[two], follow_up=lambda _: release(c), key=key, timeout=timeout)
+            return client.decide(
+                [sold, newest], buy, limits=[two], follow_up=lambda _: release(c), key=key, timeout=timeout
+            )
         case "number":
             count = k.Fact.count(k.Query.of("Numbered", c["series"]))
 

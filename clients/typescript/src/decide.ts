@@ -6,7 +6,17 @@ import * as encode from "./encode.js";
 import { InvalidError } from "./errors.js";
 import { Fact, type Facts, type Values } from "./facts.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
-import type { Committed, Declined, FollowUp, Invalid, Limit, NewEvent, Refused, StoredEvent, Unknown } from "./model.js";
+import type {
+  Committed,
+  Declined,
+  FollowUp,
+  Invalid,
+  Limit,
+  NewEvent,
+  Refused,
+  StoredEvent,
+  Unknown,
+} from "./model.js";
 import { ask, read } from "./read.js";
 import { abandon, append, invalid } from "./write.js";
 

@@ -80,6 +80,13 @@ const operations: Record<string, (call: Call) => Promise<string>> = {
   "follow-up": async ({ events, tag, after }) =>
     lastPosition(await kestrel.append(events, { followUp: { afterMillis: after, events, unless: { tags: [tag] } } })),
 
+  async charge({ events, tag }) {
+    const limits = [{ taken: { tags: [tag] }, atMost: Number.MAX_SAFE_INTEGER, sum: true }];
+    return lastPosition(await kestrel.append(events, { limits, notAfter: new Date(Date.now() + TIMEOUT_MILLIS) }));
+  },
+
+  sum: async ({ tag }) => String((await kestrel.sum({ tags: [tag] })).sum),
+
   async decide({ events, tag, history }) {
     const draft = events[0]!;
     const following = (last: StoredEvent | undefined, found: StoredEvent[]) => {

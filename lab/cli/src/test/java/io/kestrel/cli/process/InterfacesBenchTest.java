@@ -17,7 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class InterfacesBenchTest {
     private static final List<String> OPERATIONS =
-            List.of("append", "decide", "read", "subscribe", "follow", "follow-up");
+            List.of("append", "decide", "read", "subscribe", "follow", "charge", "sum", "follow-up");
+    private static final List<String> NOT_IN_UMADB = List.of("charge", "sum", "follow-up");
     private static final List<String> INTERFACES = List.of("Java", "Python", "TypeScript", "HTTP", "UmaDB");
     private static final List<String> COMMANDS = List.of("export", "import", "backup", "restore");
 
@@ -42,7 +43,7 @@ class InterfacesBenchTest {
         for (String size : List.of("small", "large")) {
             for (String operation : OPERATIONS) {
                 List<JsonNode> rows = INTERFACES.stream()
-                        .filter(name -> !(name.equals("UmaDB") && operation.equals("follow-up")))
+                        .filter(name -> !(name.equals("UmaDB") && NOT_IN_UMADB.contains(operation)))
                         .map(name -> table.required(operation + " " + size + " " + name))
                         .toList();
                 assertThat(rows)

@@ -40,6 +40,7 @@ public sealed interface Answer {
      * Why a key was closed: by the append's limit with this number, by a rule on a tag, or with neither by {@code abandon}.
      *
      * @param balance as of {@code position}, without the append
+     * @param lateAt if its deadline closed it instead, the timestamp that it would have had
      */
     record Ground(
             @Nullable Integer limit,
@@ -47,8 +48,20 @@ public sealed interface Answer {
             @Nullable String tag,
             long balance,
             long atMost,
-            long position) {
+            long position,
+            boolean missingAmount,
+            @Nullable Long lateAt) {
         public static final Ground ABANDONED = new Ground(null, null, null, 0, 0, 0);
+
+        public Ground(
+                @Nullable Integer limit,
+                @Nullable String rule,
+                @Nullable String tag,
+                long balance,
+                long atMost,
+                long position) {
+            this(limit, rule, tag, balance, atMost, position, false, null);
+        }
         /** {@link ConsumerCheck} judges the receipt. */
         public static final Ground STALE_RECEIPT = new Ground(null, null, "", 0, 0, 0);
     }

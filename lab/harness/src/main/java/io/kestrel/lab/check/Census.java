@@ -82,6 +82,8 @@ record Census(Verdict verdict) {
             case Answer.BrokenGuard _ -> "Conflict on a clause";
             case Answer.FailedMember _ -> "Conflict on a member";
             case Answer.Declined declined when declined.duplicate() -> "Declined again";
+            case Answer.Declined declined when declined.ground().lateAt() != null -> "Declined by a deadline";
+            case Answer.Declined declined when declined.ground().missingAmount() -> "Declined for lack of an amount";
             case Answer.Declined declined when declined.ground().rule() != null -> "Declined by a rule";
             case Answer.Declined declined -> declined.ground().limit() != null ? "Declined by a limit" : "closed";
             case Answer.RuleError _ -> "Declined in UmaDB's protocol";

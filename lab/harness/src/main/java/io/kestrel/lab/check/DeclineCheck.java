@@ -46,6 +46,12 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
         Fact.Member member = judged.member();
         long before = log.positionOf(member.events()[0]) - 1;
         if (before < 0 || member.committedEarlier()) return;
+        if (member.notAfter() instanceof Long notAfter)
+            require(
+                    Promise.WITHIN_LIMITS,
+                    log.timestampAt(before + 1) <= notAfter,
+                    judged,
+                    () -> "committed after its deadline, with the timestamp " + log.timestampAt(before + 1));
         for (Cap cap : member.caps()) {
             long balance = cap.balanceAt(log, before);
             long change = cap.changeBetween(log, before, before + member.events().length);
@@ -108,12 +114,13 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
             return member.labels().stream().anyMatch(event -> event.type().equals(ConsumerCheck.HANDLED));
         long position = ground.position();
         if (position < survey.knownBefore(start) || position > survey.furthestAt(end)) return false;
-        // The condition comes first, then the limits, then the rules.
+        // The condition comes first, then the deadline, the limits and the rules.
         Stream<Guard> guards = Stream.concat(
                 judged.index() == 0 ? judged.request().shared().stream() : Stream.empty(), member.guards().stream());
         if (guards.anyMatch(guard -> log.count(guard.filter(), guard.after(), position) > guard.tolerate()))
             return false;
         if (member.caps().stream().anyMatch(cap -> cap.isMalformedFor(member.labels()))) return false;
+        if (ground.lateAt() instanceof Long timestamp) return wasLate(judged, timestamp, position);
         Integer limit = ground.limit();
         if (limit != null)
             return limit >= 0
@@ -125,7 +132,17 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
                 .anyMatch(rule -> rule.covers(tag) && fits(ground, rule.on(tag), member));
     }
 
+    /** A Declined that was not recorded does not move the log's time on. */
+    private boolean wasLate(Judged judged, long timestamp, long position) {
+        return judged.member().notAfter() instanceof Long notAfter
+                && timestamp > notAfter
+                && timestamp >= log.timestampAt(position)
+                && (timestamp <= log.timestampAt(position + 1)
+                        || judged.request().attempts().stream().anyMatch(Fact.Attempt::neverSent));
+    }
+
     private boolean fits(Answer.Ground ground, Cap cap, Fact.Member member) {
+        if (ground.missingAmount()) return cap.missesAnAmountIn(member.labels());
         return cap.atMost() == ground.atMost()
                 && cap.balanceAt(log, ground.position()) == ground.balance()
                 && forbids(cap, member, ground.position());

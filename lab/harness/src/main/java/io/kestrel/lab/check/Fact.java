@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a history. Each stands alone, so their order does not matter, except among {@link Logged} events. */
@@ -58,7 +59,18 @@ public sealed interface Fact {
     }
 
     /** An event of the log as it was read at the end. The digest covers all that its sender gave it. */
-    record Logged(long position, long timestamp, String type, List<String> tags, long digest) implements Fact {}
+    record Logged(
+            long position,
+            long timestamp,
+            String type,
+            List<String> tags,
+            long digest,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> amounts)
+            implements Fact {
+        public Logged(long position, long timestamp, String type, List<String> tags, long digest) {
+            this(position, timestamp, type, tags, digest, Map.of());
+        }
+    }
 
     /** A group, or a lone append as a group of one, with every attempt to send it. Its events are unlike any others. */
     record Request(List<Guard> shared, List<Member> members, List<Attempt> attempts) implements Fact {
@@ -82,7 +94,18 @@ public sealed interface Fact {
             List<Guard> guards,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Cap> caps,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Labels> labels,
-            boolean committedEarlier) {}
+            boolean committedEarlier,
+            @Nullable Long notAfter) {
+        public Member(
+                String key,
+                long[] events,
+                List<Guard> guards,
+                List<Cap> caps,
+                List<Labels> labels,
+                boolean committedEarlier) {
+            this(key, events, guards, caps, labels, committedEarlier, null);
+        }
+    }
 
     /**
      * @param answers one for each member
@@ -143,7 +166,9 @@ public sealed interface Fact {
     enum Mode {
         FORWARDS,
         BACKWARDS,
-        COUNT
+        COUNT,
+        /** Its answer stands in place of the count. */
+        SUM
     }
 
     /** Both positions are 0 if the key was not committed. */

@@ -1,10 +1,13 @@
 package io.kestrel.lab.check;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -18,6 +21,10 @@ final class FinalLog {
     private final Map<String, Longs> byType = new HashMap<>();
     private final Map<String, Longs> byTag = new HashMap<>();
     private final Map<Filter.Term, Longs> rememberedTerms = new ConcurrentHashMap<>();
+
+    /** For each tag and type: at each position that has an amount, the sum through there. */
+    private final Map<String, Map<String, NavigableMap<Long, Long>>> sums = new HashMap<>();
+
     private final Longs everything = new Longs();
     private final PositionTable byDigest;
 
@@ -42,10 +49,6 @@ final class FinalLog {
     /** 0 if no such event was committed. */
     long positionOf(long digest) {
         return byDigest.get(digest);
-    }
-
-    long timestampAt(long position) {
-        return timestamps.get((int) position - 1);
     }
 
     Set<String> tags() {
@@ -83,6 +86,30 @@ final class FinalLog {
                 0, terms.getFirst().countThrough(through) - terms.getFirst().countThrough(after));
     }
 
+    /** For a filter on one tag whose terms share no type. */
+    long sum(Filter filter, long after, long through) {
+        long sum = 0;
+        for (var ofType : sums.getOrDefault(filter.summedTag(), Map.of()).entrySet()) {
+            if (after < through && new Labels(ofType.getKey(), List.of(filter.summedTag())).match(filter))
+                sum += sumThrough(ofType.getValue(), through) - sumThrough(ofType.getValue(), after);
+        }
+        return sum;
+    }
+
+    private static long sumThrough(NavigableMap<Long, Long> running, long position) {
+        return running.floorEntry(position) instanceof Map.Entry<Long, Long> last ? last.getValue() : 0;
+    }
+
+    boolean lacksAnAmount(Filter filter, long after, long through) {
+        var byItsTypes = sums.getOrDefault(filter.summedTag(), Map.of()).values();
+        return Arrays.stream(matches(filter, after, through))
+                .anyMatch(position -> byItsTypes.stream().noneMatch(running -> running.containsKey(position)));
+    }
+
+    long timestampAt(long position) {
+        return position < 1 ? Long.MIN_VALUE : position > end() ? Long.MAX_VALUE : timestamps.get((int) position - 1);
+    }
+
     /** Whether these very events, with these timestamps, are in the log at these positions. */
     boolean holds(Seen seen) {
         long digest = 0;
@@ -113,6 +140,11 @@ final class FinalLog {
         digests.add(event.digest());
         timestamps.add(event.timestamp());
         everything.add(position);
+        event.amounts().forEach((tag, amount) -> {
+            var running =
+                    sums.computeIfAbsent(tag, _ -> new HashMap<>()).computeIfAbsent(event.type(), _ -> new TreeMap<>());
+            running.put(position, sumThrough(running, position) + amount);
+        });
         byType.computeIfAbsent(event.type(), _ -> new Longs()).add(position);
         for (String tag : Set.copyOf(event.tags()))
             byTag.computeIfAbsent(tag, _ -> new Longs()).add(position);

@@ -17,7 +17,7 @@ public enum Promise {
     FOLLOW_UPS_END(0, "every follow-up that falls due commits, unless an event calls it off"),
     DURABLE(1, "a Committed append keeps its positions"),
     CONDITIONAL(2, "an append commits only if its condition holds at its position"),
-    WITHIN_LIMITS(2, "an append commits only if none of its limits declines it at its position"),
+    WITHIN_LIMITS(2, "an append commits only if neither a limit nor its deadline declines it at its position"),
     WITHIN_RULES(2, "an append commits only if no rule in force declines it at its position, whatever its protocol"),
     CONFLICT_IS_TRUE(3, "Conflict is answered only over committed events that match, or a group's earlier member"),
     CONFLICT_IS_FINAL(3, "no copy of a request that conflicted ever commits"),

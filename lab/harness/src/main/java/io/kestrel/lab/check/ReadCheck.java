@@ -69,12 +69,15 @@ record ReadCheck(FinalLog log, Survey survey, Verdict verdict) {
 
     private void checkSelection(Fact.Selected selected, Fact.Reading reading) {
         long through = Math.min(reading.head(), selected.before() - 1);
-        if (selected.mode() == Fact.Mode.COUNT) {
-            long due = log.count(selected.filter(), selected.after(), through);
+        boolean sums = selected.mode() == Fact.Mode.SUM;
+        if (sums || selected.mode() == Fact.Mode.COUNT) {
+            long due = sums
+                    ? log.sum(selected.filter(), selected.after(), through)
+                    : log.count(selected.filter(), selected.after(), through);
             require(
                     Promise.ONE_ORDER,
                     selected.count() == due,
-                    () -> "the count of " + selected.filter() + " is " + due,
+                    () -> (sums ? "the sum of " : "the count of ") + selected.filter() + " is " + due,
                     reading);
             return;
         }

@@ -114,7 +114,8 @@ final class RuleHistory {
         return tags.stream()
                 .filter(rule::covers)
                 .map(rule::on)
-                .noneMatch(cap -> cap.forbids(cap.balanceAt(log, first - 1), cap.changeBetween(log, first - 1, last)));
+                .noneMatch(cap -> cap.missesAnAmountBetween(log, first - 1, last)
+                        || cap.forbids(cap.balanceAt(log, first - 1), cap.changeBetween(log, first - 1, last)));
     }
 
     /** The first position of each append that one of these versions may have judged, with the tags that they cover. */

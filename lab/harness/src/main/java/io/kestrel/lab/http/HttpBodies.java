@@ -46,6 +46,7 @@ public final class HttpBodies {
         json.put("condition", condition(append.condition()));
         json.put("key", append.key());
         json.put("wantsMissed", append.wantsMissed());
+        if (append.extras().notAfter() instanceof Instant deadline) json.put("notAfter", deadline.toString());
         if (append.extras().ack() instanceof Receipt receipt)
             json.put("ack", Map.of("consumer", receipt.consumer(), "receipt", receipt.token()));
         if (!append.limits().isEmpty())
@@ -66,15 +67,11 @@ public final class HttpBodies {
     }
 
     public static Map<String, Object> rule(Rule rule) {
-        return Map.of(
-                rule.isPrefix() ? "tagPrefix" : "tag",
-                rule.tag(),
-                "taken",
-                rule.taken(),
-                "returned",
-                rule.returned(),
-                "atMost",
-                rule.atMost());
+        var json = new HashMap<String, Object>(Map.of(
+                rule.isPrefix() ? "tagPrefix" : "tag", rule.tag(), "taken", rule.taken(), "returned", rule.returned()));
+        if (rule.hasUpperBound()) json.put("atMost", rule.atMost());
+        if (rule.sum()) json.put("sum", true);
+        return json;
     }
 
     public static Map<String, Object> group(Group group) {
@@ -125,7 +122,7 @@ public final class HttpBodies {
     public static AppendResult.Declined toDeclined(JsonNode answer) {
         String tag = answer.path("tag").asText();
         long balance = answer.path("balance").asLong();
-        long atMost = answer.path("atMost").asLong();
+        long atMost = answer.path("atMost").asLong(Limit.UNBOUNDED);
         AppendResult.Reason reason = new AppendResult.Abandoned();
         if (answer.has("staleReceipt"))
             reason = new AppendResult.StaleReceipt(answer.path("consumer").asText());
@@ -133,6 +130,12 @@ public final class HttpBodies {
             reason = new AppendResult.BrokenLimit(answer.get("limit").asInt(), tag, balance, atMost);
         if (answer.has("rule"))
             reason = new AppendResult.BrokenRule(answer.get("rule").asText(), tag, balance, atMost);
+        if (answer.has("missingAmount"))
+            reason = new AppendResult.MissingAmount(answer.get("rule").asText(), tag);
+        if (answer.has("notAfter"))
+            reason = new AppendResult.PastDeadline(
+                    Instant.parse(answer.get("notAfter").asText()),
+                    Instant.parse(answer.get("timestamp").asText()));
         return new AppendResult.Declined(
                 reason, position(answer, "position"), answer.path("duplicate").asBoolean());
     }
@@ -145,7 +148,8 @@ public final class HttpBodies {
                 isPrefix,
                 json.path("taken").valueStream().map(JsonNode::asText).toList(),
                 json.path("returned").valueStream().map(JsonNode::asText).toList(),
-                json.get("atMost").asLong());
+                json.path("atMost").asLong(Limit.UNBOUNDED),
+                json.path("sum").asBoolean());
     }
 
     public static ReadResult toReadResult(JsonNode answer) {
@@ -153,7 +157,10 @@ public final class HttpBodies {
                 .valueStream()
                 .map(found -> found.has("count")
                         ? Matches.counted(found.get("count").asLong())
-                        : Matches.of(toEvents(found), found.get("truncated").asBoolean()))
+                        : found.has("sum")
+                                ? Matches.summed(found.get("sum").bigIntegerValue())
+                                : Matches.of(
+                                        toEvents(found), found.get("truncated").asBoolean()))
                 .toList();
         return new ReadResult(position(answer, "head"), matches);
     }
@@ -193,7 +200,14 @@ public final class HttpBodies {
                 json.path("metadata")
                         .propertyStream()
                         .collect(Collectors.toMap(
-                                Map.Entry::getKey, entry -> entry.getValue().asText())));
+                                Map.Entry::getKey, entry -> entry.getValue().asText())),
+                json.has("amounts")
+                        ? json.get("amounts")
+                                .propertyStream()
+                                .collect(Collectors.toMap(
+                                        Map.Entry::getKey,
+                                        entry -> entry.getValue().asLong()))
+                        : Map.of());
         return new StoredEvent(
                 position(json, "position"),
                 Instant.parse(json.get("timestamp").asText()).toEpochMilli(),
@@ -211,6 +225,7 @@ public final class HttpBodies {
                 "metadata",
                 event.metadata()));
         if (event.id() != null) json.put("id", event.id().toString());
+        if (!event.amounts().isEmpty()) json.put("amounts", event.amounts());
         return json;
     }
 
@@ -222,7 +237,10 @@ public final class HttpBodies {
     }
 
     private static Map<String, Object> limit(Limit limit) {
-        return Map.of("taken", query(limit.taken()), "returned", query(limit.returned()), "atMost", limit.atMost());
+        var json = new HashMap<String, Object>(
+                Map.of("taken", query(limit.taken()), "returned", query(limit.returned()), "atMost", limit.atMost()));
+        if (limit.sum()) json.put("sum", true);
+        return json;
     }
 
     private static Map<String, Object> selection(Selection selection) {
@@ -232,7 +250,7 @@ public final class HttpBodies {
             json.put("before", selection.before().value());
         if (selection.limit() != Selection.NO_LIMIT) json.put("limit", selection.limit());
         if (selection.mode() != Selection.Mode.FORWARDS)
-            json.put(selection.mode() == Selection.Mode.COUNT ? "count" : "backwards", true);
+            json.put(selection.mode().name().toLowerCase(Locale.ROOT), true);
         return json;
     }
 

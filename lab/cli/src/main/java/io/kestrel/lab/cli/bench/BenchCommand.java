@@ -123,8 +123,12 @@ public final class BenchCommand {
                             paramLabel = "N",
                             defaultValue = "0",
                             description = "So many uses come back each second, for 6 s.")
-                    int returns) {
+                    int returns,
+            @Option(names = "--stock", description = "As --rules, with one stock of amounts in place of the code.")
+                    boolean stock) {
         if (returns < 0) throw CommandFailure.invalid("--returns must be 0 or more.");
+        if (stock && returns > 0) throw CommandFailure.invalid("Choose one of --stock and --returns.");
+        if (stock) return runner.run(new StormScenario(BuyingStrategy.STOCK, 0));
         return runner.run(new StormScenario(rules.inStore ? BuyingStrategy.RULES : BuyingStrategy.LIMIT, returns));
     }
 

@@ -192,7 +192,7 @@ class BenchCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"storm", "storm --rules", "storm-plain", "storm-plain --naive"})
+    @ValueSource(strings = {"storm", "storm --rules", "storm --stock", "storm-plain", "storm-plain --naive"})
     void aStormSellsExactlyTheCodesUses(String scenario) throws IOException {
         JsonNode result = bench(scenario + " --scale 0.002 --nodes 1 --warm-up 1");
 

@@ -3,6 +3,7 @@ package io.kestrel.lab.bench.interfaces;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.StoredEvent;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,6 +16,11 @@ interface Caller extends AutoCloseable {
     /** For an {@linkplain Operation#isNative operation of our own API}. */
     default long append(Append append) {
         throw new UnsupportedOperationException("this interface appends only events");
+    }
+
+    /** Likewise. */
+    default BigInteger sum(String tag) {
+        throw new UnsupportedOperationException("this interface has no amounts");
     }
 
     /** Reads the call's facts, appends on the condition that they still hold, and starts again after a conflict. */

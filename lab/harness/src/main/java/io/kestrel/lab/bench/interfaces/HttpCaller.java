@@ -17,6 +17,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -52,6 +53,13 @@ final class HttpCaller implements Caller {
     @Override
     public long append(Append append) {
         return position(send(append, deadline()));
+    }
+
+    @Override
+    public BigInteger sum(String tag) {
+        return read(Read.of(Selection.sum(Query.tagged(tag))), deadline())
+                .first()
+                .sum();
     }
 
     @Override

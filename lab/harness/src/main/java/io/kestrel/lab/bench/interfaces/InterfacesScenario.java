@@ -34,12 +34,15 @@ public final class InterfacesScenario implements Scenario {
     }
 
     private static List<Operation<?>> operations(Inputs inputs, Ledger ledger, KestrelClient observer) {
+        var sums = new Summing(inputs, ledger);
         return List.of(
                 new Appending(inputs, ledger),
                 new Deciding(inputs, ledger, observer),
                 new Fetching(inputs, ledger, false),
                 new Fetching(inputs, ledger, true),
                 new Following(inputs, ledger),
+                new Charging(inputs, ledger, sums),
+                sums,
                 new Scheduling(inputs, ledger, observer));
     }
 

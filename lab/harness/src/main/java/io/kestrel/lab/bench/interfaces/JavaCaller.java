@@ -16,6 +16,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +35,11 @@ record JavaCaller(KestrelClient client) implements Caller {
         if (answer instanceof AppendResult.Committed committed)
             return committed.last().value();
         throw new ClusterException(answer.toString());
+    }
+
+    @Override
+    public BigInteger sum(String tag) {
+        return client.sum(Query.tagged(tag));
     }
 
     @Override

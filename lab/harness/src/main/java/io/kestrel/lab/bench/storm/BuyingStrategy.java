@@ -6,6 +6,8 @@ import io.kestrel.tickets.Checks;
 public enum BuyingStrategy {
     /** With a bare append, which the store's rules judge. */
     RULES(Checks.RULES),
+    /** The same, with a {@link Stock} in place of the code. */
+    STOCK(Checks.RULES),
     /** Through {@code decide}, with the code as a limit. */
     LIMIT(Checks.CONDITIONS),
     /** Through {@code decide}, with plain conditions only. */

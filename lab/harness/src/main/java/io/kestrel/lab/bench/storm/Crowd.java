@@ -30,6 +30,7 @@ final class Crowd {
     private final BuyingStrategy strategy;
     private final Rules rules;
     private final Ledger ledger;
+    private final @Nullable Stock stock;
     private final List<Order> orders = new ArrayList<>();
     private final @Nullable Visit[] visits;
     private final Tally tally;
@@ -50,11 +51,19 @@ final class Crowd {
         this.strategy = strategy;
         this.rules = new Rules(Rules.STANDARD.ticketsPerFan(), uses);
         this.ledger = ledger;
+        this.stock = strategy == BuyingStrategy.STOCK ? new Stock(name, uses, ledger) : null;
         this.tally = new Tally(buyers);
         visits = new Visit[buyers];
         for (int i = 0; i < buyers; i++) {
-            orders.add(new Order(name + "-" + i, name, List.of(Integer.toString(i)), name, data.get(), null));
+            orders.add(new Order(
+                    name + "-" + i, name, List.of(Integer.toString(i)), stock == null ? name : null, data.get(), null));
         }
+    }
+
+    /** Null if they buy with a code. */
+    @Nullable
+    Stock stock() {
+        return stock;
     }
 
     /** Returns when everyone has been answered or has run out of patience. */
@@ -80,7 +89,7 @@ final class Crowd {
         }
         if (tally.unanswered() > 0) return;
         long uses = Math.min(orders.size(), rules.usesPerPromo());
-        ledger.expectFullest("promo:" + name, uses);
+        if (stock == null) ledger.expectFullest("promo:" + name, uses);
         if (!returns.any() && tally.sold() != uses) {
             ledger.wrongAnswer("%s buyers were all answered, but bought %s of %s uses"
                     .formatted(orders.size(), tally.sold(), rules.usesPerPromo()));
@@ -101,9 +110,11 @@ final class Crowd {
         server.executor().execute(() -> {
             Order order = orders.get(buyer);
             long acknowledgedBefore = ledger.highestAcknowledged();
-            var outcome = strategy == BuyingStrategy.NAIVE
-                    ? NaiveBuyer.buy(server, order, rules, deadlineNanos)
-                    : new BoxOffice(server, rules, strategy.checks).sell(order);
+            var outcome = stock != null
+                    ? stock.sell(server, order)
+                    : strategy == BuyingStrategy.NAIVE
+                            ? NaiveBuyer.buy(server, order, rules, deadlineNanos)
+                            : new BoxOffice(server, rules, strategy.checks).sell(order);
             outcome.whenComplete((answer, failure) -> {
                 if (failure != null) ledger.wrongAnswer("a purchase threw " + failure);
                 else visits[buyer] = new Visit(answer, System.nanoTime() - openingNanos, acknowledgedBefore);
@@ -121,19 +132,23 @@ final class Crowd {
     private void record(int buyer, Outcome<Refusal> outcome, long waitNanos, long acknowledgedBefore) {
         switch (outcome) {
             case Outcome.Accepted<Refusal> sale -> {
-                ledger.acknowledged(
-                        sale.committed(), TicketEvents.SOLD, orders.get(buyer), Ledger.fingerprintOfPromo(name));
+                if (stock != null) stock.sold(sale.committed(), orders.get(buyer));
+                else
+                    ledger.acknowledged(
+                            sale.committed(), TicketEvents.SOLD, orders.get(buyer), Ledger.fingerprintOfPromo(name));
                 sales.answered(waitNanos);
             }
             case Outcome.Declined<Refusal> no -> {
                 if (no.reason() != Refusal.PROMO_USED_UP) ledger.wrongAnswer("a new fan with a free seat got " + no);
-                ledger.refused(orders.get(buyer), no.reason(), no.head(), rules, acknowledgedBefore);
+                if (stock != null) stock.refused(no.head());
+                else ledger.refused(orders.get(buyer), no.reason(), no.head(), rules, acknowledgedBefore);
                 refusals.answered(waitNanos);
             }
             case Outcome.KeyReused<Refusal> reused -> ledger.wrongAnswer("an order with a new key got " + reused);
             case Outcome.Failed<Refusal> failed -> {
                 if (failed.answer() instanceof AppendResult.Unknown)
-                    ledger.inDoubt(TicketEvents.sold(orders.get(buyer)));
+                    ledger.inDoubt(
+                            stock != null ? stock.sale(orders.get(buyer)) : TicketEvents.sold(orders.get(buyer)));
                 sales.neverAnswered(1);
                 refusals.neverAnswered(1);
             }

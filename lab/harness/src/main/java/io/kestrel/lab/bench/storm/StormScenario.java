@@ -54,12 +54,13 @@ public final class StormScenario implements Scenario {
 
         try (TestBed bed = TestBed.open(run, "the storm");
                 OnSale sale =
-                        OnSale.start(bed, plan, strategy == BuyingStrategy.RULES ? Checks.RULES : Checks.CONDITIONS)) {
+                        OnSale.start(bed, plan, strategy.checks == Checks.RULES ? Checks.RULES : Checks.CONDITIONS)) {
             List<KestrelClient> servers = sale.servers().clients();
             Supplier<Data> data = dataOfCrowds(plan);
             String name = bed.idPrefix() + "storm";
             var returns = new Returns(name, returnsPerSecond * options.scale());
             var crowd = new Crowd(name, plan.crowd(), strategy, plan.promoUses(), returns, bed.ledger(), data);
+            if (crowd.stock() instanceof Stock stock) stock.fill(servers.getFirst());
             sale.warmUp();
             long termBefore = bed.status().term();
 
@@ -75,6 +76,8 @@ public final class StormScenario implements Scenario {
             }
             sale.stop();
             crowd.enterAnswers();
+            if (crowd.stock() instanceof Stock stock && crowd.tally().unanswered() == 0)
+                stock.audit(servers.getFirst(), crowd.tally().sold());
 
             run.report().figure("elections", bed.status().term() - termBefore).audited(sale.stopAndAudit());
             run.report()

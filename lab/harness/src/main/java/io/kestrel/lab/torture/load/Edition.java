@@ -17,7 +17,7 @@ public enum Edition {
     V5,
     /** With fronts that lag, stall, die or hold a wrong index. */
     V6,
-    /** With consumers. */
+    /** With amounts, deadlines, follow-ups and consumers. */
     V7;
 
     public static final Edition LATEST = V7;

@@ -20,6 +20,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 
@@ -46,14 +47,15 @@ final class Facts {
                 rule.isPrefix(),
                 Set.copyOf(rule.taken()),
                 Set.copyOf(rule.returned()),
-                rule.atMost());
+                rule.atMost(),
+                rule.sum());
     }
 
     /** @param answers all that it got. The checker finds a committed event's labels in the log, and a conflict needs none. */
     static Fact.Member member(Append append, List<Answer> answers, boolean committedEarlier) {
         long[] events = append.events().stream().mapToLong(Facts::digest).toArray();
         List<Cap> caps = append.limits().stream()
-                .map(limit -> new Cap(filter(limit.taken()), filter(limit.returned()), limit.atMost()))
+                .map(limit -> new Cap(filter(limit.taken()), filter(limit.returned()), limit.atMost(), limit.sum()))
                 .toList();
         boolean plain = caps.isEmpty()
                 && answers.stream()
@@ -63,15 +65,27 @@ final class Facts {
         List<Labels> labels = plain
                 ? List.of()
                 : append.events().stream()
-                        .map(event -> new Labels(event.type(), event.tags()))
+                        .map(event -> new Labels(event.type(), event.tags(), event.amounts()))
                         .toList();
-        return new Fact.Member(append.key(), events, guards(append.condition()), caps, labels, committedEarlier);
+        return new Fact.Member(
+                append.key(),
+                events,
+                guards(append.condition()),
+                caps,
+                labels,
+                committedEarlier,
+                append.extras().notAfter() instanceof Instant deadline ? deadline.toEpochMilli() : null);
     }
 
     static Fact.Logged logged(StoredEvent stored) {
         Event event = stored.event();
         return new Fact.Logged(
-                stored.position().value(), stored.timestampMillis(), event.type(), event.tags(), digest(event));
+                stored.position().value(),
+                stored.timestampMillis(),
+                event.type(),
+                event.tags(),
+                digest(event),
+                event.amounts());
     }
 
     static Seen seen(List<StoredEvent> events) {
@@ -93,7 +107,7 @@ final class Facts {
                 Fact.Mode.valueOf(asked.mode().name()),
                 asked.limit(),
                 seen(found.events()),
-                found.count(),
+                asked.mode() == Selection.Mode.SUM ? found.sum().longValueExact() : found.count(),
                 found.truncated());
     }
 
@@ -117,8 +131,18 @@ final class Facts {
                 new Answer.Ground(limit, null, tag, balance, atMost, position);
             case AppendResult.BrokenRule(String rule, String tag, long balance, long atMost) ->
                 new Answer.Ground(null, rule, tag, balance, atMost, position);
-            case AppendResult.MissingAmount _, AppendResult.PastDeadline _ ->
-                throw new IllegalStateException("no call can be declined so: " + declined);
+            case AppendResult.MissingAmount(String rule, String tag) ->
+                new Answer.Ground(null, rule, tag, 0, 0, position, true, null);
+            case AppendResult.PastDeadline late ->
+                new Answer.Ground(
+                        null,
+                        null,
+                        null,
+                        0,
+                        0,
+                        position,
+                        false,
+                        late.timestamp().toEpochMilli());
             case AppendResult.StaleReceipt _ -> Answer.Ground.STALE_RECEIPT;
             case AppendResult.Abandoned _ -> Answer.Ground.ABANDONED;
         };
@@ -153,6 +177,8 @@ final class Facts {
         for (String tag : event.tags()) unordered += Digests.of(tag);
         for (var entry : event.metadata().entrySet())
             unordered += Digests.mix(Digests.of(entry.getKey()), Digests.of(entry.getValue()));
+        for (var amount : event.amounts().entrySet())
+            unordered += Digests.mix(Digests.of(amount.getKey()), amount.getValue());
         long digest =
                 Digests.mix(Digests.of(event.type()), Digests.of(event.data().sharedArray()));
         digest = Digests.mix(digest, unordered);

@@ -108,7 +108,16 @@ public final class Workload implements AutoCloseable {
         quotas.admins(this::goesOn, dice).forEach(admin -> spawn(errandsUnderWay, admin));
         if (edition.includes(Edition.V3)) pace(RUSHES_PER_SECOND, quotas::rushALimit);
         if (hasFollowUps()) pace(varied / 8, new Holds(calls, words, history)::raceAnExpiry);
-        if (edition.includes(Edition.V7)) startConsumers(earlierEvents);
+        if (!edition.includes(Edition.V7)) return;
+        chargeCards(varied / 8, new Cards(doors, calls, words, readers, history));
+        startConsumers(earlierEvents);
+    }
+
+    private void chargeCards(int perSecond, Cards cards) {
+        Dice adminDice = dice.split();
+        spawn(errandsUnderWay, () -> cards.setTheRule(adminDice));
+        pace(perSecond, cards::anyErrand);
+        pace(RUSHES_PER_SECOND, cards::rushACard);
     }
 
     private void startConsumers(long after) {
