@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ public final class TicketsApp implements AutoCloseable {
         web.file("/", "index.html", "text/html");
         web.file("/app.js", "app.js", "text/javascript");
         web.file("/standing.js", "standing.js", "text/javascript");
+        web.file("/holds.js", "holds.js", "text/javascript");
         web.file("/style.css", "style.css", "text/css");
         web.get("/api/stadium", () -> new OnSale(Stadium.SEATS, Stadium.SHOWS, Stadium.RULES));
         for (String show : Stadium.SHOWS) {
@@ -52,6 +55,9 @@ public final class TicketsApp implements AutoCloseable {
             rushes.add(rush);
             web.get("/api/" + show, () -> stateOf(show, rush));
             web.post("/api/" + show + "/orders", OrderForm.class, form -> checkout.buy(form.toOrder(show)));
+            web.get("/api/" + show + "/holds", () -> millisLeftBySeat(show));
+            web.post("/api/" + show + "/holds", OrderForm.class, form -> checkout.hold(form.toOrder(show)));
+            web.post("/api/" + show + "/payments", OrderForm.class, form -> checkout.pay(form.toOrder(show)));
             web.post("/api/" + show + "/rush", Object.class, _ -> {
                 rush.start();
                 return rush.progress();
@@ -69,6 +75,13 @@ public final class TicketsApp implements AutoCloseable {
         web.close();
         rushes.forEach(Rush::close);
         view.close();
+    }
+
+    private Map<String, Long> millisLeftBySeat(String show) throws SQLException {
+        long earliestMillis = System.currentTimeMillis() - Checkout.HOLD_TIME.toMillis();
+        return TicketsView.holdsFor(show, database).stream()
+                .collect(Collectors.toMap(
+                        TicketsView.Hold::seat, hold -> Math.max(0, hold.sinceMillis() - earliestMillis), Math::max));
     }
 
     private ShowState stateOf(String show, Rush rush) throws SQLException {

@@ -1,5 +1,7 @@
 // The page checks no rule. It shows the view's table, sends orders, and repeats what it is told.
 
+import { startHolds } from './holds.js';
+
 const POLL_MILLIS = 200;
 
 export const $ = id => document.getElementById(id);
@@ -80,14 +82,20 @@ const showHealth = (className, textContent) => Object.assign($('health'), { clas
 // An order keeps its key until it has an answer. So sending it again cannot buy twice, or be refused for its own seats.
 const unanswered = new Map();
 
+const orderOnForm = () => ({ fan: fan(), seats: wanted(), code: $('code').value.trim().toUpperCase() });
+
 async function buy() {
-  const order = { fan: fan(), seats: wanted(), code: $('code').value.trim().toUpperCase() };
+  const order = orderOnForm();
   const id = JSON.stringify(order);
   if (!unanswered.has(id)) unanswered.set(id, crypto.randomUUID());
   const { result = 'REFUSED', message } = await call(show + '/orders', { ...order, key: unanswered.get(id) })
     .catch(() => ({ result: 'UNKNOWN', message: 'No answer came. Press Buy again: it cannot count twice.' }));
   if (result !== 'UNKNOWN') unanswered.delete(id);
   if (result === 'BOUGHT') $('wanted').value = '';
+  await tell(result, message);
+}
+
+async function tell(result, message) {
   await refresh();
   Object.assign($('answer'), { className: result.toLowerCase(), textContent: message });
 }
@@ -108,6 +116,8 @@ $('shows').append(...stadium.shows.map(name =>
 write('capacity', stadium.seats.length);
 write('code-limit', stadium.rules.usesPerPromo);
 write('fan-limit', stadium.rules.ticketsPerFan);
+
+startHolds({ call, show, orderOnForm, tell });
 
 const poll = () => refresh().then(() => setTimeout(poll, POLL_MILLIS));
 poll();

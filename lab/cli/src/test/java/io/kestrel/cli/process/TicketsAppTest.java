@@ -95,6 +95,29 @@ class TicketsAppTest extends RealProcessTest {
     }
 
     @Test
+    void aHoldCountsDownAndFreesItsSeatUnlessItIsPaidFor() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        start(1);
+        browser.open(startApp("--connect " + cluster.grpcAddresses().getFirst()).url());
+        browser.awaitText("#health", "up to date");
+
+        List.of("#J3-5", "#hold").forEach(browser::click);
+        browser.awaitText("#answer", "You hold J3-5");
+        browser.click("#pay");
+        browser.awaitText("#mine li", "J3-5");
+
+        List.of("#J3-6", "#hold").forEach(browser::click);
+        browser.awaitText("#pay", "Pay within \\d+ s");
+        assertThat(browser.texts("circle[data-held]")).hasSize(1);
+        browser.saveScreenshot("tickets-hold");
+        await("the seat to be free", () -> browser.texts("circle[data-held]").isEmpty());
+        browser.click("#pay");
+
+        browser.awaitText("#answer", "Your hold has run out");
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    @Test
     void thePageWouldShowASeatThatWasSoldTwice() throws IOException {
         Browser browser = closedAfterwards(new Browser());
         start(1);
