@@ -119,7 +119,7 @@ class RulesTest extends RealProcessTest {
                 .toList())));
         committed(client().append(Append.of(Event.of("SeatRefunded", "fan:nobody"))));
 
-        for (String rule : List.of("one-a-seat", "six-a-fan", "vip"))
+        for (String rule : List.of("one-a-seat", "six-a-fan", "vip", "cards"))
             type(guide.take("kestrel rule set " + rule)).succeeded();
         assertThat(kestrel("rule", "list").succeeded().out()).containsPattern("six-a-fan +fan:\\* +6 ");
         assertThat(type(guide.take("kestrel rule check"))

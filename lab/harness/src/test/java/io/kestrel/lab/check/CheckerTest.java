@@ -49,6 +49,15 @@ class CheckerTest {
     }
 
     @Test
+    void aSoundCheckoutAndConsumerPass() throws IOException {
+        Script script = Script.sound();
+        ConsumerLies.tellTheTruth(script);
+        CheckoutLies.tellTheTruth(script);
+
+        assertThat(script.judge(folder).broken()).isEmpty();
+    }
+
+    @Test
     void aQuarterOfTheLoadIsEnough() throws IOException {
         Script script = Script.sound();
         script.add(new Fact.Offered(1_000, 250, 0));
@@ -129,6 +138,8 @@ class CheckerTest {
                         aboutRules(),
                         aboutClosedKeys(),
                         aboutReads(),
+                        CheckoutLies.all(),
+                        ConsumerLies.all(),
                         observed)
                 .flatMap(lies -> lies);
     }

@@ -37,7 +37,7 @@ public record ExpiryScenario(int dataBytes, Checks checks, boolean profiled) imp
 
     @Override
     public String name() {
-        return "onsale-expiry";
+        return "onsale";
     }
 
     @Override
