@@ -81,8 +81,9 @@ enum Bug {
             Promise.FOLLOW_UP_IS_NEVER_EARLY,
             new Gutted("log.batch.FollowUpMessage", "afterMillis", 1)),
 
-    SUM_IGNORES_THE_WINDOW(Fault.SLOW_DISK, Promise.WITHIN_RULES, new Gutted("sequencer.Slice", "addAmount")),
-    DEADLINE_IS_IGNORED(Fault.DELAY, Promise.WITHIN_LIMITS, new Gutted("sequencer.Sequencer", "stampWith")),
+    SUM_IGNORES_THE_WINDOW(
+            Edition.V7, Fault.SLOW_DISK, Promise.WITHIN_RULES, new Gutted("sequencer.Slice", "addAmount")),
+    DEADLINE_IS_IGNORED(Edition.V7, Fault.DELAY, Promise.WITHIN_LIMITS, new Gutted("sequencer.Sequencer", "stampWith")),
     /** Each run's entry for a tag goes into its summary twice. */
     SUMMARY_IS_APPLIED_TWICE(
             Fault.POLITE_STOP,
