@@ -13,6 +13,13 @@ a row that no event had made. `ForkSimulation` left such runs out of its check.
 | A term or hash beside each position | It alone is exact. It changes every answer, delivery, checkpoint, token and event id, and was not built. |
 
 The others were weighed by argument. **The price:** if all voters stop at once, a reader that had the very last commits may need a rebuild after a true vouch.
+That price was too high for running subscriptions: `sellsEachSeatOnceThroughPowerCutsAndVouches` failed in two clients. The disks are the same in the true
+case and the false one, so only the reader can bring the proof. A subscription now keeps its last event, and between `sharedThrough` and the fork point it reads
+the last match again and compares, timestamp included. A term in every delivery would do too, but changes the wire. Stored checkpoints still pay the price.
+
+A read replica was also stopped for holding an election's entry beyond the fork point, and no event: the first voter to die was the leader, and the others
+elected one in the milliseconds that they had left. It now gives such entries up (`aReplicaThatHasOnlyAnElectionBeyondTheForkPointCarriesOn`).
+
 **What is left:** after a false vouch a running client can still use an `after` that it held across it. The client knows its last leader's term, so
 publishing the fork point's term would catch nearly all of that.
 

@@ -73,6 +73,12 @@ export class Pin {
     for (const position of positions) this.admitReader(madeIn, position ?? 0n);
   }
 
+  /** Whether only plain vouches have followed `madeIn`, and their disks did not prove this position committed. */
+  isUnproved(madeIn: string | undefined, position: bigint): boolean {
+    const ancestor = this.#ancestors.get(madeIn ?? "");
+    return ancestor?.followers === Ancestor_Followers.EVERYONE && position > ancestor.sharedThrough;
+  }
+
   /** @throws InvalidError if a position of `madeIn` may mean other events in the pinned history */
   admitReader(madeIn: string | undefined, position: bigint): void {
     if (madeIn === undefined || madeIn === this.history) return;

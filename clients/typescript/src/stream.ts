@@ -1,4 +1,4 @@
-import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import { create, equals, type DescMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 import type { Cluster } from "./cluster.js";
 import { explain, type Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
@@ -14,6 +14,8 @@ const MOST_REPORTS_BEHIND = 3;
 
 interface Source<I extends DescMessage, O extends DescMessage> {
   method: Method<I, O>;
+  /** Whatever must be found out before `request`, or undefined if nothing must. */
+  prepare?(deadline: Deadline): Promise<void> | undefined;
   /** Asks for what follows the last message that was taken. It throws if that is not to be had in the pinned history. */
   request(): MessageInitShape<I>;
   /** The furthest position that a message proves to be committed. */
@@ -36,7 +38,13 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
   let avoided: Node | undefined;
   for (let failures = 0; ; failures++) {
     const node = await cluster.choose(deadline, forStream, avoided);
-    if (node) {
+    const preparing = node && source.prepare?.(deadline);
+    if (preparing) {
+      await preparing.catch((error: unknown) => {
+        if (error instanceof InvalidError) throw error;
+      });
+      if (!deadline.aborted && !deadline.passed) continue;
+    } else if (node) {
       let reason = "it ended the stream";
       let pause = 0;
       let leavesLeader = false;
@@ -114,9 +122,27 @@ export async function* subscribe(
     throw new InvalidError("BEYOND_HEAD", "after", `after: ${after} is beyond the end of the log, at ${head}`);
   }
 
+  const start = after;
+  let last: wire.StoredEvent | undefined;
+  // After a vouch no disk can prove that the base's last events are those that committed. But a leader stamped the last
+  // one received, so a log that has it at the same position has the same events before it.
+  const compare = async (within: Deadline) => {
+    const pinned = cluster.pin.history;
+    const range = { query, after: last ? last.position - 1n : start, before: after + 1n };
+    const selections = [create(wire.SelectionSchema, { ...range, mode: wire.Selection_Mode.BACKWARDS, limit: 1n })];
+    const found = (await ask(cluster, wire.Store.method.read, { selections }, within, true)).matches[0]?.events[0];
+    if (found && last ? equals(wire.StoredEventSchema, found, last) : found === last) {
+      if (pinned === cluster.pin.history) history = pinned;
+    } else admit();
+  };
+
   let reportsBehind = 0;
   const deliveries = resuming(cluster, {
     method: wire.Store.method.subscribe,
+    prepare(within) {
+      const { pin } = cluster;
+      return pin.isUnproved(history, after) && (last || !pin.isUnproved(history, start)) ? compare(within) : undefined;
+    },
     request() {
       admit();
       reportsBehind = 0;
@@ -136,6 +162,7 @@ export async function* subscribe(
   });
   for await (const delivery of deliveries) {
     if (delivery.through > after) after = delivery.through;
+    last = delivery.events.at(-1) ?? last;
     yield delivery;
   }
 }

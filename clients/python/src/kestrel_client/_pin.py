@@ -84,6 +84,11 @@ class Pin:
             raise Invalid("OTHER_HISTORY", "history", self._after_a_loss)
         return history
 
+    def is_unproved(self, made_in: str | None, position: int) -> bool:
+        """Whether only plain vouches have followed `made_in`, and their disks did not prove this position committed."""
+        ancestor = self._ancestors.get(made_in or "")
+        return ancestor is not None and ancestor.followers == Ancestor.EVERYONE and position > ancestor.shared_through
+
     def admit_reader(self, made_in: str | None, position: int) -> str:
         """The pinned history. Raises `Invalid` if a position of `made_in` may mean other events there."""
         with self._lock:

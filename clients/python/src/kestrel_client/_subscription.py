@@ -30,7 +30,9 @@ class Subscription:
         # The one that `_through` belongs to. None stands for the first that the client pins.
         self._history = cluster.pin.history_of(after) if history is None else str(UUID(str(history)))
         self._query = _wire.query(query)
+        self._start = after
         self._through = after
+        self._last: pb.StoredEvent | None = None
         self._address = ""
         self._metadata: Metadata = ()
         self._stream: Any = None
@@ -85,12 +87,37 @@ class Subscription:
         budget = Budget(math.inf, patience=self._patience)
         home = yield from self._cluster.choose(budget)
         self._address = yield from self._cluster.for_subscription(home, budget)
+        yield from self._cross_a_vouch()
         self._history = self._cluster.pin.admit_reader(self._history, self._through)
         yield from self._require_position_in_log()
         self._metadata = self._cluster.metadata(self._history)
         request = pb.SubscribeRequest(query=self._query, after=self._through)
         self._stream = yield Subscribe(self._address, request, self._metadata)
         self._note_progress()
+
+    def _cross_a_vouch(self) -> Steps[None]:
+        """No disk can prove that the base's last events are those that committed.
+
+        But a leader stamped the last one received, so a log that has it at that position has the same events before it.
+        """
+        pin, last = self._cluster.pin, self._last
+        if not pin.is_unproved(self._history, self._through):
+            return
+        if last is None and pin.is_unproved(self._history, self._start):
+            return
+        pinned = pin.history
+        after = self._start if last is None else last.position - 1
+        latest = pb.Selection(
+            query=self._query, after=after, before=self._through + 1, mode=pb.Selection.BACKWARDS, limit=1
+        )
+        try:
+            result = yield from _calls.select(self._cluster, [latest], None, Budget(self._patience))
+        except Refused as refused:
+            raise Setback(str(refused)) from refused
+        if pinned != pin.history:
+            raise Setback("the cluster has begun a new history")
+        if list(result.matches[0].events) == ([] if last is None else [last]):
+            self._history = pinned
 
     def _leave_a_new_leader(self) -> Steps[None]:
         if (yield from self._cluster.for_subscription(self._address, Budget(math.inf))) != self._address:
@@ -112,6 +139,8 @@ class Subscription:
     def _receive(self) -> Steps[Delivery]:
         message = pb.Delivery.FromString((yield Receive(self._stream, self._patience)))
         self._cluster.pin.see(message.through, self._history or "")
+        if message.events:
+            self._last = message.events[-1]
         if message.through > self._through:
             self._through = message.through
             self._patience = _PATIENCE_SECONDS

@@ -59,7 +59,7 @@ final class Feed<T> {
             return null;
         }
 
-        /** False while it is not known whether its position is one of the client's history. */
+        /** False while it is not known whether its position is one of the client's history. Nothing is handed over then. */
         default boolean mayOpen() {
             return true;
         }
@@ -258,6 +258,7 @@ final class Feed<T> {
     }
 
     private void hand() {
+        if (!finished && !source.mayOpen()) return;
         while (!takers.isEmpty() && (finished || !arrived.isEmpty())) {
             CompletableFuture<T> taker = takers.remove();
             if (!arrived.isEmpty()) offerArrived(taker);

@@ -141,6 +141,15 @@ final class Pin {
         return afterALoss;
     }
 
+    /** Whether only plain vouches have followed that history, and their disks did not prove this position committed. */
+    boolean isUnproved(@Nullable UUID other, Position position) {
+        return other != null
+                && !other.equals(history)
+                && ancestor(other)
+                        .filter(left -> left.followers() == Ancestor.Followers.EVERYONE && !left.allowsReader(position))
+                        .isPresent();
+    }
+
     /** Why a position of that history may mean other events in the pinned one, or null if it does not. */
     @Nullable
     Invalid objectionToReader(@Nullable UUID other, Position position) {

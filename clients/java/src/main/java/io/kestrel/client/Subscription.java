@@ -131,6 +131,7 @@ public final class Subscription implements AutoCloseable {
         private final Route route;
         private final Query query;
         private final @Nullable EventVisitor visitor;
+        private final LastMatch lastMatch;
         private Position through;
         private @Nullable UUID history;
         private boolean advanced;
@@ -142,6 +143,7 @@ public final class Subscription implements AutoCloseable {
             this.route = route;
             this.query = query;
             this.through = after;
+            this.lastMatch = new LastMatch(route, query, after);
         }
 
         @Override
@@ -163,6 +165,7 @@ public final class Subscription implements AutoCloseable {
             if (advanced) through = delivery.through();
             else route.headSearch.begin();
             route.see(delivery.through().value());
+            lastMatch.note(delivery.events());
             if (visitor == null) return delivery;
             EventReader.visit(bytes, length, visitor);
             visitor.through(through);
@@ -188,9 +191,16 @@ public final class Subscription implements AutoCloseable {
             // Nor can a read replica tell a quiet log from a cluster that has been restored out of its reach.
             RuntimeException restored = route.headSearch.otherHistoryFoundSince(beganAtTick);
             if (restored != null && !advanced) return restored;
-            if (!mayOpen()) {
+            if (!route.pin.canJudge(history)) {
                 route.headSearch.begin();
                 return null;
+            }
+            if (mustCompare()) {
+                RuntimeException refusal = lastMatch.refusal();
+                if (refusal != null) return refusal;
+                LastMatch.Comparison found = lastMatch.compare(through);
+                if (found == LastMatch.Comparison.PENDING) return null;
+                if (found == LastMatch.Comparison.SAME) history = route.history();
             }
             Invalid objection = route.pin.objectionToReader(history, through);
             if (objection != null) return new InvalidRequestException(objection);
@@ -207,7 +217,12 @@ public final class Subscription implements AutoCloseable {
 
         @Override
         public boolean mayOpen() {
-            return route.pin.canJudge(history);
+            return route.pin.canJudge(history) && !mustCompare();
+        }
+
+        /** A visitor's events are never built, so none is kept. */
+        private boolean mustCompare() {
+            return visitor == null && lastMatch.decides(history, through);
         }
 
         @Override

@@ -95,7 +95,7 @@ class ForkTest {
     }
 
     @Test
-    void amongTheEventsThatNoDiskProvesCommittedAReaderIsStoppedAndItsClientCarriesOn() {
+    void amongTheEventsThatNoDiskProvesCommittedACheckpointIsRefusedAndASubscriptionThatSawThemCarriesOn() {
         KestrelClient client = cluster.connectAndSettle();
         Subscription all = client.subscribe(Query.ALL, Position.START);
         takeThrough(all, 3);
@@ -103,7 +103,8 @@ class ForkTest {
         cluster.fork(3, 2, Followers.EVERYONE);
 
         assertThat(client.append(sale())).isInstanceOf(Committed.class);
-        isStopped(() -> takeThrough(all, 4));
+        assertThat(takeThrough(all, 4)).isEqualTo(1);
+        isStopped(() -> takeThrough(client.subscribe(Query.ALL, Position.of(3), old), 4));
     }
 
     @Test

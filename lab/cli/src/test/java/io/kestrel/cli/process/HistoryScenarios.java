@@ -10,6 +10,7 @@ import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.process.DrivenClient.Reply;
 import io.kestrel.cli.process.DrivenClient.Subscribed;
+import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
@@ -128,6 +129,66 @@ abstract class HistoryScenarios extends ClientScenarioFixture {
             List<StoredEvent> log = cluster.at(own.leader(), Direct::wholeLog);
             rush.checkAgainst(log);
             subscription.delivers(log);
+        }
+    }
+
+    @Scenario
+    void aSubscriptionCrossesATrueVouchThoughOnlyTheBaseHoldsItsLastEvent() {
+        try (LocalCluster own = LocalCluster.start(singleNode().nodes(3))) {
+            LocalNode base = own.leader();
+            LocalNode laggard = own.allBut(base).getFirst();
+            laggard.kill();
+            client.connect(own.grpcAddresses()).expect("connected");
+            Subscribed subscription = client.subscribe(Query.ALL, 0);
+            client.append(sale()).expect("committed");
+            reaches(subscription, 1);
+            own.killAllAndLoseSeals();
+
+            vouchFor(List.of(base, laggard), own);
+
+            client.append(sale()).expect("committed");
+            reaches(subscription, 1, 2);
+        }
+    }
+
+    @Scenario
+    void aFalseVouchStopsASubscriptionWhoseLastPositionTheBaseGaveToAnotherEvent() {
+        try (LocalCluster own = LocalCluster.start(singleNode().nodes(3))) {
+            LocalNode base = own.leader();
+            List<LocalNode> rest = own.allBut(base);
+            List<LocalNode> rolledBack = List.of(base, rest.getFirst());
+            cluster.at(base, direct -> direct.settle(Append.of(sale())));
+            rest.forEach(node -> node.await("the sale", status -> status.head().value() == 1));
+            cluster.at(base, direct -> {
+                direct.wholeLog();
+                rest.forEach(LocalNode::pause);
+                return direct.tryOnce(Append.of(sale()));
+            });
+            own.killAll();
+            rolledBack.forEach(node -> Folders.copy(node.dataDir(), snapshotOf(node)));
+            rest.forEach(LocalNode::start);
+            rest.forEach(LocalNode::awaitReady);
+            client.connect(own.grpcAddresses()).expect("connected");
+            Subscribed subscription = client.subscribe(Query.ALL, 0);
+            client.append(sale()).expect("committed").has("last", 2);
+            reaches(subscription, 1, 2);
+            own.killAllAndLoseSeals();
+            for (LocalNode node : rolledBack) {
+                Folders.delete(node.dataDir());
+                Folders.copy(snapshotOf(node), node.dataDir());
+            }
+
+            vouchFor(rolledBack, own);
+
+            assertThat(base.awaitReady()
+                            .ancestors()
+                            .getFirst()
+                            .fork()
+                            .position()
+                            .value())
+                    .isEqualTo(2);
+            await("its subscription to end", () -> subscription.replies().size() > 2);
+            isStopped(List.copyOf(subscription.replies()).get(2));
         }
     }
 

@@ -227,6 +227,31 @@ class NewHistoryTest extends RealProcessTest {
         assertThat(firstEventAfter(old + ":1", replica)).contains("fan:bo");
     }
 
+    @Test
+    void aReplicaThatHasOnlyAnElectionBeyondTheForkPointCarriesOn() {
+        start(options(3).replicas(1));
+        committed(client().append(sale("A1", "ada")));
+        logOfEveryNode();
+        LocalNode survivor = cluster.leader();
+        LocalNode replica = cluster.replicas().getFirst();
+        UUID old = historyOf(replica);
+        survivor.kill();
+        long term = cluster.leader().awaitReady().term();
+        replica.await("the election", status -> status.ready() && status.term() >= term);
+        logOfEveryNode();
+        replica.stop();
+        cluster.killAll();
+        cluster.voters().stream().filter(voter -> voter != survivor).forEach(LocalNode::wipe);
+        cluster.startAll();
+        cluster.voters().forEach(voter -> voter.await("the history", status -> old.equals(status.history())));
+
+        kestrel("member", "vouch", "--all", "--accept-loss", "--parent-dead").succeeded();
+
+        committed(at(survivor).settle(sale("A2", "bo")));
+        replica.await("following", status -> status.ready() && !old.equals(status.history()));
+        assertThat(firstEventAfter(old + ":1", replica)).contains("fan:bo");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anEventSourceFollowsARestoreOnlyFromWithinTheBackupAndIfTheParentIsDead(boolean parentDead) {

@@ -48,14 +48,16 @@ public record Descent(PeerNetwork network, Duration limit) {
         return answer.isPresent();
     }
 
-    /** @param last the replica's last entry, which is committed */
+    /**
+     * Only its batches count. An election among the last voters to die may have left it later entries, which no reader has seen.
+     *
+     * @param last the replica's last entry, which is committed
+     */
     public Finding judge(String address, UUID own, Fingerprint last) {
         if (!(statusAt(address, own).orElse(null) instanceof HistoryStatus peer)
                 || !(peer.lineage() instanceof Lineage next)
                 || !(next.forkFrom(own) instanceof Fork fork)) return new Finding.Unrelated();
-        if (fork.followers() == Followers.NOBODY
-                || !fork.covers(new LogPoint(last.index(), last.term()))
-                || fork.endsBefore(last.chain())) return new Finding.Stop();
+        if (fork.followers() == Followers.NOBODY || fork.endsBefore(last.chain())) return new Finding.Stop();
         if (!peer.hasCommitted()) return new Finding.Undecided();
         if (last.chain().equals(ChainHead.EMPTY)) return new Finding.Follow(next);
         return KeptBatches.ask(network, address, next.history(), last.chain(), limit)

@@ -7,6 +7,7 @@ import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.ConsensusServices;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
@@ -129,9 +130,15 @@ public final class ReplicaFile {
                 .anyMatch(next -> next.forkFrom(own) instanceof Fork fork && fork.followers() != Followers.NOBODY);
     }
 
-    /** For a replica that is shut down. It stays as it was if its log has grown beyond the fork point since the decision. */
+    /** For a replica that is shut down. It gives up its entries beyond the fork point, but stays as it was if one is a batch. */
     public void enter(HistoryChange change, SegmentLog log) {
-        if (!(content instanceof Content known) || !change.fits(known.history, log)) return;
+        if (!(content instanceof Content known) || !(change.lineage().forkFrom(known.history) instanceof Fork fork))
+            return;
+        long kept = log.lastIndex();
+        while (!fork.covers(new LogPoint(kept, log.termAt(kept)))) {
+            if (!log.chainAt(--kept).equals(log.head())) return;
+        }
+        if (kept < log.lastIndex()) log.truncateAfter(kept);
         save(new Content(known.cluster, known.node, change.lineage().history(), known.voters, change.lineage()));
         change.announce(known.history);
     }
