@@ -37,15 +37,19 @@ final class AdminReply {
         });
     }
 
-    /** Blocks, and throws what the work threw at {@code node}. */
-    static void await(String node, CompletableFuture<byte[]> call) {
-        Decoder in;
+    /** Blocks. */
+    static byte[] bytesOf(String node, CompletableFuture<byte[]> call) {
         try {
-            in = new Decoder(call.join());
+            return call.join();
         } catch (CompletionException e) {
             throw Raft.unavailable("%s did not answer (%s)"
                     .formatted(node, Objects.requireNonNullElse(e.getCause(), e).getMessage()));
         }
+    }
+
+    /** Blocks, and throws what the work threw at {@code node}. */
+    static void await(String node, CompletableFuture<byte[]> call) {
+        var in = new Decoder(bytesOf(node, call));
         switch (in.choice(Kind.values())) {
             case DONE -> {}
             case INVALID -> throw InvalidRequestException.malformed(in.text(), in.text());

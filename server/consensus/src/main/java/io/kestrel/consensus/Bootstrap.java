@@ -10,6 +10,8 @@ import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.raft.AgreedFormat;
+import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Candidacy;
@@ -19,6 +21,7 @@ import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.InvalidRequestException;
 import java.time.Duration;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +47,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Voters may also found on a restored or imported log, if each has the very same one. Such a node never joins a history to which
  * it did not pledge, unless {@link RestoreRecord} shows that it once did: Raft would take its entries for that history's own, wherever index and term happen to match.
+ * Promoted read replicas first take from each other what they lack; see {@link PromotedTail}.
  */
 final class Bootstrap {
     private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
@@ -54,7 +59,9 @@ final class Bootstrap {
 
     private enum Step {
         LEAD,
-        PLEDGE
+        PLEDGE,
+        CATCH_UP,
+        GIVE_TAIL
     }
 
     private final VoterContext context;
@@ -68,7 +75,10 @@ final class Bootstrap {
     private final RestoreMark restoreMark;
     private final RestoreRecord restoreRecord;
     private final boolean restored;
+    private final boolean promoted;
     private volatile @Nullable Lineage lineage;
+    private volatile long restoredTerm;
+    private volatile @Nullable CommitListener listener;
     private boolean pledgedSinceBoot;
     private boolean takenUp;
 
@@ -80,15 +90,22 @@ final class Bootstrap {
         restoreMark = new RestoreMark(context.options().directory());
         restoreRecord = new RestoreRecord(context, folder);
         restored = folder.history() == null && restoreMark.exists();
+        promoted = restoreMark.exists() && restoreMark.isOfAPromotion();
         if (restored) {
-            restoreMark.requireWhole(log);
-            folder.bootFrom(restoredCheckpoint(Voters.NONE));
+            startFromRestoredLog();
         } else {
             closeRestore();
             // A crash can come between taking up a history and adopting the log.
             if (folder.history() != null && log.lastIndex() == 0 && folder.logStatus() != Candidacy.Log.ADOPTED)
                 folder.adoptLog();
         }
+    }
+
+    private void startFromRestoredLog() {
+        restoreMark.extendTo(log);
+        restoreMark.requireWhole(log);
+        restoredTerm = log.termAt(log.lastIndex());
+        folder.bootFrom(restoredCheckpoint(Voters.NONE));
     }
 
     boolean isRestored() {
@@ -99,12 +116,15 @@ final class Bootstrap {
         return restoreRecord;
     }
 
-    void serve() {
+    void serve(CommitListener started) {
+        listener = started;
         restoreRecord.serve();
-        context.network()
-                .serve(
-                        ConsensusServices.BOOTSTRAP,
-                        request -> AdminReply.of(() -> onRequest(new Decoder(request)), context.pool()));
+        context.network().serve(ConsensusServices.BOOTSTRAP, request -> {
+            var in = new Decoder(request);
+            return in.choice(Step.values()) == Step.GIVE_TAIL
+                    ? CompletableFuture.supplyAsync(() -> tailFor(in.text(), in.fingerprint()), context.pool())
+                    : AdminReply.of(() -> onRequest(new Decoder(request)), context.pool());
+        });
     }
 
     /** Blocks until this node is confirmed in the new cluster. */
@@ -201,7 +221,7 @@ final class Bootstrap {
             folder.bootFrom(checkpoint);
             log.append(List.of(new LogEntry(
                     log.lastIndex() + 1,
-                    RestoreMark.TERM,
+                    log.termAt(log.lastIndex()),
                     LogEntry.Kind.CONFIGURATION,
                     founders.writeTo(new Encoder()).toBytes())));
         }
@@ -211,11 +231,11 @@ final class Bootstrap {
 
     /**
      * Spares Raft the reading of a restored log. It stops short of the last entry, which a further import may replace: a
-     * node that waits for {@code init} indexes all that lies before its checkpoint.
+     * node that waits for {@code init} indexes all that lies before its checkpoint. But a promoted log's last entry is final, and may name the old voters.
      */
     private Checkpoint restoredCheckpoint(Voters founders) {
-        if (log.lastIndex() <= 1) return Checkpoint.START;
-        return new Checkpoint(log.lastIndex() - 1, RestoreMark.TERM, founders, Map.of(), Map.of());
+        long index = promoted ? log.lastIndex() : log.lastIndex() - 1;
+        return index <= 0 ? Checkpoint.START : new Checkpoint(index, log.termAt(index), founders, Map.of(), Map.of());
     }
 
     private void saveHistory(UUID history, Map<String, String> founders) {
@@ -277,16 +297,59 @@ final class Bootstrap {
         }
         switch (step) {
             case LEAD -> lead();
+            case CATCH_UP -> catchUp();
+            case GIVE_TAIL -> throw new IllegalStateException("that step has an answer of its own");
             case PLEDGE -> pledge(in.uuid(), in.text(), in.number(), in.hasMore() ? in.text() : "");
         }
     }
 
     private void lead() {
         synchronized (leading) {
+            if (promoted) voters().keySet().forEach(voter -> ask(voter, Step.CATCH_UP));
             voters().keySet().forEach(voter -> ask(voter, Step.PLEDGE));
             takeUp(proposal, voters());
             LOG.info("Founded cluster {} with history {}", context.network().cluster(), proposal);
         }
+    }
+
+    private synchronized void catchUp() {
+        requireEmpty();
+        if (!promoted) return;
+        voters().forEach((voter, address) -> {
+            for (boolean more = !voter.equals(context.id());
+                    more && !context.self().isStopped(); ) more = takeTailFrom(voter, address);
+        });
+    }
+
+    /** Returns whether there was any. Raft has not started, so the entries are applied here. */
+    private boolean takeTailFrom(String voter, String address) {
+        Fingerprint last = log.fingerprintAt(log.lastIndex());
+        byte[] request = new Encoder()
+                .choice(Step.GIVE_TAIL)
+                .text(parent())
+                .fingerprint(last)
+                .toBytes();
+        byte[] answer = AdminReply.bytesOf(
+                "Every voter must be running, but " + voter,
+                context.network().call(address, Lane.BULK, ConsensusServices.BOOTSTRAP, request, STEP_LIMIT));
+        List<LogEntry> entries = PromotedTail.parse(answer, last);
+        if (entries.isEmpty()) return false;
+        entries.forEach(entry -> context.format().raiseTo(AgreedFormat.of(entry)));
+        context.format().save();
+        log.append(entries);
+        CommitListener applier = Objects.requireNonNull(listener);
+        for (LogEntry entry : entries)
+            applier.onApply(entry.index(), entry.term(), entry.kind() == LogEntry.Kind.BATCH ? entry.payload() : null);
+        startFromRestoredLog();
+        applier.onDurable();
+        return true;
+    }
+
+    private byte[] tailFor(String askersParent, Fingerprint last) {
+        if (!promoted || !askersParent.equals(parent())) return new byte[0];
+        byte[] tail = PromotedTail.after(last, log);
+        // Asked last, since once it has a history this log has entries that are not the parent's.
+        return folder.history() == null ? tail : new byte[0];
     }
 
     private synchronized void pledge(
@@ -302,7 +365,7 @@ final class Bootstrap {
         if (!leadersStartingPoint.equals(startingPoint())) {
             throw InvalidRequestException.malformed(
                     "cluster",
-                    "%s starts from %s, but the first voter from %s. Restore the same backup, or import the same events, on every voter."
+                    "%s starts from %s, but the first voter from %s. Restore the same backup, import the same events, or run the same promotion, on every voter."
                             .formatted(context.id(), startingPoint(), leadersStartingPoint));
         }
         if (!leadersParent.isEmpty() && !parent().isEmpty() && !leadersParent.equals(parent())) {
@@ -330,13 +393,16 @@ final class Bootstrap {
     }
 
     private boolean hasNoEntryOfItsOwn() {
-        return log.lastIndex() == 0 || (restored && log.termAt(log.lastIndex()) == RestoreMark.TERM);
+        return log.lastIndex() == 0 || (restored && log.termAt(log.lastIndex()) == restoredTerm);
     }
 
     private String startingPoint() {
         if (log.lastIndex() == 0) return "an empty folder";
-        return "%d events with hash %s"
+        String events = "%d events with hash %s"
                 .formatted(log.head().position(), log.head().hash());
+        if (!promoted) return events;
+        Fingerprint last = log.fingerprintAt(log.lastIndex());
+        return "%s, promoted at entry %d of term %d (%s)".formatted(events, last.index(), last.term(), last.link());
     }
 
     /** Empty if this folder does not say. */

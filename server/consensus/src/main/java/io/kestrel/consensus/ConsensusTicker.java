@@ -87,7 +87,7 @@ final class ConsensusTicker implements RaftHost {
     void start(CommitListener listener) {
         this.listener = listener;
         driver.serve();
-        bootstrap.serve();
+        bootstrap.serve(listener);
         thread.start();
     }
 
@@ -143,6 +143,7 @@ final class ConsensusTicker implements RaftHost {
     private void onHistory() {
         Identity identity = Objects.requireNonNull(folder.identity());
         context.addresses().setFounders(identity.founders());
+        context.addresses().disregardThrough(folder::inheritedIndex);
         context.network().setHistory(identity.history());
         historySaved = true;
     }

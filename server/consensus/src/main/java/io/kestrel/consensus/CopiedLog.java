@@ -50,7 +50,7 @@ public record CopiedLog(long afterIndex, Fingerprint last, List<LogEntry> contro
             }
             if (entry.kind() != LogEntry.Kind.BARRIER) continue;
             Barrier barrier = Barrier.parse(entry.payload());
-            addresses.putAll(barrier.addresses());
+            if (entry.index() > folder.inheritedIndex()) addresses.putAll(barrier.addresses());
             var start = new UnsealedStart(new LogPoint(entry.index(), entry.term()), barrier.boots());
             for (String node : barrier.unsealed()) unsealedStarts.merge(node, start, UnsealedStart::later);
         }

@@ -65,7 +65,7 @@ final class NotReadyMessages {
             return "this node holds a restored backup or an import, which never joins a cluster that was not founded on this very folder. "
                     + "Restore or import on every voter to found a new one, or move this folder elsewhere and start again to catch up with the others.";
         }
-        return "this node holds a restored backup or an import. " + unreachable(voters, self, peers)
+        return "this node holds a restored backup or an import, or was promoted. " + unreachable(voters, self, peers)
                 + "When every voter is running on the same events, run `kestrel init --connect NODE`.";
     }
 

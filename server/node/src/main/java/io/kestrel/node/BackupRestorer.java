@@ -1,22 +1,17 @@
 package io.kestrel.node;
 
-import io.kestrel.consensus.folder.FormatFile;
+import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
-import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.StartupException;
-import io.kestrel.node.config.NodeSize;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -28,24 +23,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupRestorer implements AutoCloseable {
 
-    private static final LogOptions LOG_OPTIONS =
-            NodeSize.forThisProcess().log().forAnyNode();
-
-    private static final int BYTES_PER_SYNC = Math.min(8 << 20, LOG_OPTIONS.segmentBytes() / 4);
     private static final Set<String> HARMLESS = Set.of("lock", "lost+found");
 
     private final FolderLock lock;
     private final RestoreMark mark;
-    private final FormatFile format;
-    private final SegmentLog log;
-    private final List<LogEntry> unwritten = new ArrayList<>();
-    private long unwrittenBytes;
+    private final LogFiller filler;
 
-    private BackupRestorer(FolderLock lock, RestoreMark mark, FormatFile format, SegmentLog log) {
+    private BackupRestorer(FolderLock lock, RestoreMark mark, LogFiller filler) {
         this.lock = lock;
         this.mark = mark;
-        this.format = format;
-        this.log = log;
+        this.filler = filler;
     }
 
     /** @throws StartupException if the folder is in use or not empty */
@@ -55,11 +42,7 @@ public final class BackupRestorer implements AutoCloseable {
         try {
             var mark = new RestoreMark(folder);
             mark.begin();
-            return new BackupRestorer(
-                    lock,
-                    mark,
-                    FormatFile.inspect(folder, EntryFormat.NEWEST),
-                    SegmentLog.open(folder.toAbsolutePath().resolve("log"), LOG_OPTIONS));
+            return new BackupRestorer(lock, mark, new LogFiller(folder, folder.resolve("log")));
         } catch (RuntimeException e) {
             lock.close();
             throw e;
@@ -67,11 +50,7 @@ public final class BackupRestorer implements AutoCloseable {
     }
 
     public void add(Batch batch) {
-        format.raiseTo(EntryFormat.ofBatch(batch.bytes()));
-        unwritten.add(new LogEntry(
-                log.lastIndex() + unwritten.size() + 1, RestoreMark.TERM, LogEntry.Kind.BATCH, batch.bytes()));
-        unwrittenBytes += batch.bytes().length;
-        if (unwrittenBytes >= BYTES_PER_SYNC) write();
+        filler.add(new LogEntry(filler.nextIndex(), RestoreMark.TERM, LogEntry.Kind.BATCH, batch.bytes()));
     }
 
     /** Removes what a restore that is closed has written. */
@@ -94,14 +73,14 @@ public final class BackupRestorer implements AutoCloseable {
      * @param parentDead the operator's word that it will never serve again
      */
     public ChainHead finish(UUID parent, @Nullable Lineage parents, boolean parentDead) {
-        write();
-        mark.finish(log, parent, parents, parentDead);
+        SegmentLog log = filler.written();
+        mark.finish(log, Fork.restoring(parent, log.head(), parentDead), parents);
         return log.head();
     }
 
     /** The same for batches whose history is not known. */
     public ChainHead finish() {
-        write();
+        SegmentLog log = filler.written();
         mark.finish(log);
         return log.head();
     }
@@ -109,17 +88,8 @@ public final class BackupRestorer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         try (lock) {
-            log.close();
+            filler.close();
         }
-    }
-
-    private void write() {
-        if (unwritten.isEmpty()) return;
-        // The log would wait for room, as a running node should. A command should say so and end.
-        if (!log.hasRoom()) throw new StartupException("The disk is full. Make room, and restore again.");
-        log.append(List.copyOf(unwritten));
-        unwritten.clear();
-        unwrittenBytes = 0;
     }
 
     private static void requireEmpty(Path folder) throws IOException {

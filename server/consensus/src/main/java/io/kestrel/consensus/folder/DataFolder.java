@@ -336,6 +336,11 @@ public final class DataFolder {
         return lineage instanceof Lineage found && found.history().equals(history()) ? found : null;
     }
 
+    /** See {@link Lineage#inheritedIndex}. */
+    public long inheritedIndex() {
+        return lineage() instanceof Lineage own ? own.inheritedIndex() : 0;
+    }
+
     /** For the history that this folder has. */
     public synchronized void saveLineage(Lineage own) {
         check(own.history().equals(Objects.requireNonNull(identity).history()), "the lineage is another history's");

@@ -5,6 +5,7 @@ import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Ancestor.Cause;
 import io.kestrel.model.Ancestor.Followers;
@@ -47,7 +48,23 @@ public record Fork(
         return new Fork(parent, Cause.RESTORE, parentDead, LogPoint.START, head, head.position());
     }
 
-    /** Whether the log runs on with the same indexes and terms, so that a node can cross this fork with its folder. */
+    /** A promotion is a restore that keeps the entries' indexes and terms. */
+    public static Fork promoting(UUID parent, Fingerprint last, boolean parentDead) {
+        var base = new LogPoint(last.index(), last.term());
+        return new Fork(
+                parent,
+                Cause.RESTORE,
+                parentDead,
+                base,
+                last.chain(),
+                last.chain().position());
+    }
+
+    public boolean isPromotion() {
+        return cause == Cause.RESTORE && base.index() > 0;
+    }
+
+    /** Whether the log runs on with the same indexes, terms and voters, so that a voter can cross this fork with its folder. */
     public boolean keepsTheLog() {
         return cause != Cause.RESTORE;
     }

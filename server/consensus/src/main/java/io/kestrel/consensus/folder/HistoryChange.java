@@ -74,7 +74,7 @@ public record HistoryChange(Lineage lineage, boolean trusted, boolean leads, lon
                 switch (lineage.fork().cause()) {
                     case VOUCH -> "An operator vouched for the running voters";
                     case ACCEPTED_LOSS -> "A loss was accepted";
-                    case RESTORE -> "A backup was restored";
+                    case RESTORE -> "Read replicas were promoted";
                 },
                 left,
                 lineage.history(),

@@ -75,8 +75,13 @@ public record Lineage(UUID history, List<Fork> forks, Set<Long> willingBoots) {
 
     /** Every fork from that history to this one, taken as one. Null if it is no ancestor, or a restore lies between. */
     public @Nullable Fork forkFrom(UUID ancestor) {
+        return forkOfTheLogFrom(ancestor) instanceof Fork whole && whole.keepsTheLog() ? whole : null;
+    }
+
+    /** The same, but also across a promotion, which a read replica can cross and a voter cannot. */
+    public @Nullable Fork forkOfTheLogFrom(UUID ancestor) {
         return wholeForks().stream()
-                .filter(whole -> whole.parent().equals(ancestor) && whole.keepsTheLog())
+                .filter(whole -> whole.parent().equals(ancestor) && (whole.keepsTheLog() || whole.isPromotion()))
                 .findFirst()
                 .orElse(null);
     }
@@ -84,6 +89,15 @@ public record Lineage(UUID history, List<Fork> forks, Set<Long> willingBoots) {
     /** Whether only plain vouches lead here from that history, and they kept all its batches up to {@code end}, by position. */
     public boolean carriesOn(UUID ancestor, ChainHead end) {
         return forkFrom(ancestor) instanceof Fork fork && fork.cause() == Cause.VOUCH && !fork.endsBefore(end);
+    }
+
+    /** The entries up to this index are from before a promotion, so the voters that they name are another cluster's. */
+    public long inheritedIndex() {
+        return forks.stream()
+                .filter(fork -> !fork.keepsTheLog())
+                .mapToLong(fork -> fork.base().index())
+                .findFirst()
+                .orElse(0);
     }
 
     /** As they are published. */

@@ -20,13 +20,16 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says that a folder's log came from a backup or an import, and belongs to no history yet. It is written empty before the first
+ * Says that a folder's log came from a backup, an import or a promotion, and belongs to no history yet. It is written empty before the first
  * event, holds the log's end once the last is synced, and goes when a cluster is founded on that log. No other
  * node can say where such a log must end, so a finished mark has a copy.
  */
 public final class RestoreMark {
     /** The term of every restored entry. Those of the old cluster mean nothing in the new one, whose first leader has a higher one. */
     public static final long TERM = 1;
+
+    /** Where a promotion keeps the read replica's record, so that it can be run again until the founding. */
+    public static final String PROMOTED_REPLICA = "promoted-replica";
 
     private static final int FORMAT_VERSION = 1;
     private static final int END_BYTES = ChainHead.BYTES + Long.BYTES;
@@ -90,9 +93,9 @@ public final class RestoreMark {
                 && new String(bytes, 0, ID_BYTES, StandardCharsets.ISO_8859_1).matches("[0-9a-f-]+");
     }
 
-    private void drawId(@Nullable Lineage source) {
+    private void writeId(String id, @Nullable Lineage source) {
         var content = new ByteArrayOutputStream();
-        content.writeBytes(UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8));
+        content.writeBytes(id.getBytes(StandardCharsets.UTF_8));
         if (source != null) content.writeBytes(source.toBytes());
         new CheckedFile(idPath, FORMAT_VERSION).write(content.toByteArray());
     }
@@ -103,13 +106,30 @@ public final class RestoreMark {
     }
 
     /**
-     * For a log that is the start of that history's.
+     * For a log that ends at that fork point.
      *
-     * @param parents that history's own lineage, if it is known to have one
+     * @param parents the parent's own lineage, if it is known to have one
      */
-    public void finish(SegmentLog log, UUID parent, @Nullable Lineage parents, boolean parentDead) {
-        Fork fork = Fork.restoring(parent, log.head(), parentDead);
+    public void finish(SegmentLog log, Fork fork, @Nullable Lineage parents) {
         finish(encode(log.head(), log.lastIndex()), Lineage.of(NOT_FOUNDED_YET, fork, parents, Set.of()));
+    }
+
+    public boolean isOfAPromotion() {
+        return source().filter(source -> source.fork().isPromotion()).isPresent();
+    }
+
+    /** Moves a promotion's fork point to the end of its log, if that has only grown since, by the parent's entries. */
+    public void extendTo(SegmentLog log) {
+        byte[] end = end();
+        if (end.length == 0 || !isOfAPromotion()) return;
+        long marked = ByteBuffer.wrap(end).getLong(ChainHead.BYTES);
+        if (marked >= log.lastIndex() || !matches(log.chainAt(marked), marked)) return;
+        Lineage source = source().orElseThrow();
+        Fork fork = Fork.promoting(
+                source.parent(),
+                log.fingerprintAt(log.lastIndex()),
+                source.fork().parentDead());
+        finish(encode(log.head(), log.lastIndex()), id().orElseThrow(), source.withFork(fork));
     }
 
     /** For a folder whose log is a copy of that one's. */
@@ -119,7 +139,11 @@ public final class RestoreMark {
     }
 
     private void finish(byte[] end, @Nullable Lineage source) {
-        drawId(source);
+        finish(end, UUID.randomUUID().toString(), source);
+    }
+
+    private void finish(byte[] end, String id, @Nullable Lineage source) {
+        writeId(id, source);
         file.write(end);
         copy.write(end);
     }
@@ -177,13 +201,20 @@ public final class RestoreMark {
     /** @throws StartupException if the restore did not finish, or the log has lost its end since */
     public void requireWhole(SegmentLog log) {
         if (matches(log)) return;
+        if (Files.exists(path.resolveSibling(PROMOTED_REPLICA))) throw unfinishedPromotion();
         throw new StartupException(
                 "The restore or import into %s did not finish, or its files have been damaged since. Move that folder elsewhere, and fill it again."
                         .formatted(path.getParent()));
     }
 
+    public StartupException unfinishedPromotion() {
+        return new StartupException(
+                "The promotion of %s did not finish. Run 'kestrel promote' on it again.".formatted(path.getParent()));
+    }
+
     public void remove() {
         try {
+            Files.deleteIfExists(path.resolveSibling(PROMOTED_REPLICA));
             Files.deleteIfExists(idPath);
             Files.deleteIfExists(copyPath);
             Files.deleteIfExists(path);

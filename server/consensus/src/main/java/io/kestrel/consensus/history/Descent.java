@@ -56,7 +56,7 @@ public record Descent(PeerNetwork network, Duration limit) {
     public Finding judge(String address, UUID own, Fingerprint last) {
         if (!(statusAt(address, own).orElse(null) instanceof HistoryStatus peer)
                 || !(peer.lineage() instanceof Lineage next)
-                || !(next.forkFrom(own) instanceof Fork fork)) return new Finding.Unrelated();
+                || !(next.forkOfTheLogFrom(own) instanceof Fork fork)) return new Finding.Unrelated();
         if (fork.followers() == Followers.NOBODY || fork.endsBefore(last.chain())) return new Finding.Stop();
         if (!peer.hasCommitted()) return new Finding.Undecided();
         if (last.chain().equals(ChainHead.EMPTY)) return new Finding.Follow(next);

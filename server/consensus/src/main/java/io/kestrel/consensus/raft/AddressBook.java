@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Raft knows nodes by id alone, so that a machine can move without a change of membership. */
@@ -17,6 +18,8 @@ public final class AddressBook {
     private final Map<String, String> added = new ConcurrentHashMap<>();
     private final Set<String> everVoters = ConcurrentHashMap.newKeySet();
     private volatile Map<String, String> founders = Map.of();
+
+    private volatile LongSupplier inheritedIndex = () -> 0;
 
     public AddressBook(Map<String, String> configured, Map<String, String> added) {
         this.configured = configured;
@@ -55,8 +58,13 @@ public final class AddressBook {
         return founders.containsKey(id) || everVoters.contains(id);
     }
 
-    void learnVoters(Collection<String> ids) {
-        everVoters.addAll(ids);
+    /** The entries up to that index name the voters from before a promotion, whose ids this cluster is free to use. */
+    public void disregardThrough(LongSupplier index) {
+        inheritedIndex = index;
+    }
+
+    void learnVoters(Collection<String> ids, long index) {
+        if (index > inheritedIndex.getAsLong()) everVoters.addAll(ids);
     }
 
     /** The nodes that were added and have voted, and are not among these. */
@@ -70,8 +78,8 @@ public final class AddressBook {
         founders = addresses;
     }
 
-    void learn(Barrier barrier) {
-        added.putAll(barrier.addresses());
+    void learn(Barrier barrier, long index) {
+        if (index > inheritedIndex.getAsLong()) added.putAll(barrier.addresses());
     }
 
     public Map<String, String> added() {

@@ -114,8 +114,8 @@ public final class Raft {
                 this::onFlushed,
                 this::onFatal);
         checkpoint.unsealedStarts().forEach(rejoin::onUnsealedStart);
-        addresses.learnVoters(checkpoint.voters().all());
-        addresses.learnVoters(checkpoint.retired());
+        addresses.learnVoters(checkpoint.voters().all(), checkpoint.index());
+        addresses.learnVoters(checkpoint.retired(), checkpoint.index());
         storage.readAfter(checkpoint);
         LogPoint sealedAt = raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall);
         LogPoint sealedCommit = raftHost.sealer().lastCommit();
@@ -444,7 +444,7 @@ public final class Raft {
     private void onBarrierStored(Barrier barrier, LogPoint at) {
         // A node that went back to an older release a moment ago must not help to commit a format that it cannot read.
         raftHost.format().requireReadable(barrier.format());
-        addresses.learn(barrier);
+        addresses.learn(barrier, at.index());
         if (barrier.notes().get(ArchiveGate.NOTE) instanceof String identity)
             listener.archiveGate().onNoted(identity);
         rejoin.onStored(barrier, at);

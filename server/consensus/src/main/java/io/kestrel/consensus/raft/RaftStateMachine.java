@@ -154,7 +154,7 @@ final class RaftStateMachine extends StateMachineAdapter {
 
     @Override
     public void onConfigurationCommitted(Configuration voters) {
-        addresses.learnVoters(voters.getPeers().stream().map(PeerId::getIp).toList());
+        addresses.learnVoters(voters.getPeers().stream().map(PeerId::getIp).toList(), appliedIndex + 1);
     }
 
     @Override

@@ -3,13 +3,12 @@ package io.kestrel.node.tree;
 import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.rejoin.LogPoint;
-import io.kestrel.consensus.wire.Decoder;
-import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Fingerprint;
@@ -39,33 +38,20 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaFile {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaFile.class);
-    private static final String NAME = "replica";
     private static final List<String> VOTER_FILES =
             List.of("identity", "vote", "checkpoint-a", "checkpoint-b", "restored", "restored-copy");
-    private static final int FORMAT_VERSION = 1;
     private static final Duration ASK_LIMIT = Duration.ofSeconds(2);
-
-    private record Content(
-            String cluster,
-            String node,
-            UUID history,
-            List<String> voters,
-            @Nullable Lineage lineage) {}
 
     private final NodeConfig config;
     private final CheckedFile file;
-    private volatile @Nullable Content content;
+    private volatile @Nullable ReplicaRecord content;
     private boolean damaged;
 
     private ReplicaFile(NodeConfig config) {
         this.config = config;
-        this.file = new CheckedFile(config.folder().resolve(NAME), FORMAT_VERSION);
+        this.file = new CheckedFile(config.folder().resolve(ReplicaRecord.NAME), ReplicaRecord.FORMAT_VERSION);
         try {
-            content = file.readIfShaped(_ -> true)
-                    .map(Decoder::new)
-                    .map(in -> new Content(
-                            in.name(), in.name(), in.uuid(), in.texts(), in.hasMore() ? Lineage.readFrom(in) : null))
-                    .orElse(null);
+            content = ReplicaRecord.readFrom(file);
         } catch (DamagedFileException | MalformedException _) {
             damaged = true;
         }
@@ -78,15 +64,17 @@ public final class ReplicaFile {
      */
     public static ReplicaFile inspect(NodeConfig config) {
         Path folder = config.folder();
+        var mark = new RestoreMark(folder);
+        if (mark.exists() && Files.exists(folder.resolve(ReplicaRecord.NAME))) throw mark.unfinishedPromotion();
         ReplicaFile found = new ReplicaFile(config);
         String cluster = config.peer().cluster();
-        if (found.content instanceof Content owner
-                && !(owner.cluster.equals(cluster) && owner.node.equals(config.id()))) {
+        if (found.content instanceof ReplicaRecord owner
+                && !(owner.cluster().equals(cluster) && owner.node().equals(config.id()))) {
             throw new StartupException(
                     "%s belongs to node %s of cluster %s, but this is node %s of cluster %s. Nothing was changed. Correct --id and --cluster, or mount this node's own disk."
-                            .formatted(folder, owner.node, owner.cluster, config.id(), cluster));
+                            .formatted(folder, owner.node(), owner.cluster(), config.id(), cluster));
         }
-        if (!config.tree().isReadReplica() && Files.exists(folder.resolve(NAME))) {
+        if (!config.tree().isReadReplica() && Files.exists(folder.resolve(ReplicaRecord.NAME))) {
             throw new StartupException(
                     folder
                             + " belongs to a read replica. Nothing was changed. Start it with --replica-of, or give the voter a new folder.");
@@ -127,20 +115,21 @@ public final class ReplicaFile {
         List<Lineage> shown = new ArrayList<>();
         new Descent(network, ASK_LIMIT).askLineage(address, theirs, shown::add);
         return shown.stream()
-                .anyMatch(next -> next.forkFrom(own) instanceof Fork fork && fork.followers() != Followers.NOBODY);
+                .anyMatch(next ->
+                        next.forkOfTheLogFrom(own) instanceof Fork fork && fork.followers() != Followers.NOBODY);
     }
 
     /** For a replica that is shut down. It gives up its entries beyond the fork point, but stays as it was if one is a batch. */
     public void enter(HistoryChange change, SegmentLog log) {
-        if (!(content instanceof Content known) || !(change.lineage().forkFrom(known.history) instanceof Fork fork))
-            return;
+        if (!(content instanceof ReplicaRecord known)
+                || !(change.lineage().forkOfTheLogFrom(known.history()) instanceof Fork fork)) return;
         long kept = log.lastIndex();
         while (!fork.covers(new LogPoint(kept, log.termAt(kept)))) {
             if (!log.chainAt(--kept).equals(log.head())) return;
         }
         if (kept < log.lastIndex()) log.truncateAfter(kept);
-        save(new Content(known.cluster, known.node, change.lineage().history(), known.voters, change.lineage()));
-        change.announce(known.history);
+        save(known.in(change.lineage()));
+        change.announce(known.history());
     }
 
     /** Blocks. What each contact that has shown another history means for a replica whose log ends there, by address. */
@@ -161,39 +150,42 @@ public final class ReplicaFile {
      */
     @Nullable
     String whySuperseded(PeerNetwork network, FirstBatch firstBatch, Map<String, Descent.Finding> findings) {
-        if (!(content instanceof Content known)) return null;
+        if (!(content instanceof ReplicaRecord known)) return null;
         Predicate<String> differs = findings::containsKey;
         boolean mayYetFollow = findings.containsValue(new Descent.Finding.Undecided());
-        boolean outvoted =
-                !mayYetFollow && known.voters.stream().filter(differs).count() > known.voters.size() / 2;
+        boolean outvoted = !mayYetFollow
+                && known.voters().stream().filter(differs).count()
+                        > known.voters().size() / 2;
         // A cluster that was restored from this one at other addresses may be a mere copy, so only a voter of this one
         // counts.
         Predicate<String> followsThis = address -> findings.get(address) instanceof Descent.Finding.Stop
-                || (!mayYetFollow && known.voters.contains(address) && firstBatch.showsARestoreAt(address, ASK_LIMIT));
-        return (outvoted ? known.voters : contacts())
+                || (!mayYetFollow
+                        && known.voters().contains(address)
+                        && firstBatch.showsARestoreAt(address, ASK_LIMIT));
+        return (outvoted ? known.voters() : contacts())
                 .stream()
                         .filter(differs)
                         .filter(address -> outvoted || followsThis.test(address))
                         .findFirst()
                         .map(address ->
                                 "it holds history %s, but its voters now have history %s. If a backup was restored, a loss accepted or disks vouched for that lack some of its events, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."
-                                        .formatted(known.history, network.historyAt(address)))
+                                        .formatted(known.history(), network.historyAt(address)))
                         .orElse(null);
     }
 
     @Nullable
     UUID history() {
-        return content instanceof Content known ? known.history : null;
+        return content instanceof ReplicaRecord known ? known.history() : null;
     }
 
     @Nullable
     Lineage lineage() {
-        return content instanceof Content known ? known.lineage : null;
+        return content instanceof ReplicaRecord known ? known.lineage() : null;
     }
 
     /** The members given at the start, and then the voters. */
     List<String> contacts() {
-        List<String> voters = content instanceof Content known ? known.voters : List.of();
+        List<String> voters = content instanceof ReplicaRecord known ? known.voters() : List.of();
         return Stream.concat(config.tree().replicaOf().stream(), voters.stream())
                 .distinct()
                 .toList();
@@ -202,20 +194,15 @@ public final class ReplicaFile {
     /** @param learnt null if there is no news of the history's lineage */
     synchronized void remember(UUID history, List<Member> voters, @Nullable Lineage learnt) {
         List<String> addresses = voters.stream().map(Member::peerAddress).toList();
-        save(new Content(
+        save(new ReplicaRecord(
                 config.peer().cluster(), config.id(), history, addresses, learnt == null ? lineage() : learnt));
     }
 
-    private synchronized void save(Content next) {
+    private synchronized void save(ReplicaRecord next) {
         if (next.equals(content)) return;
         if (damaged) LOG.warn("A damaged file is being replaced. Its bytes are now in {}.", file.setAside());
         damaged = false;
-        Encoder out = new Encoder()
-                .text(next.cluster)
-                .text(next.node)
-                .uuid(next.history)
-                .texts(next.voters);
-        file.write((next.lineage == null ? out : next.lineage.writeTo(out)).toBytes());
+        file.write(next.toBytes());
         content = next;
     }
 
