@@ -108,7 +108,7 @@ export class Kestrel {
       events: encode.listOf(events).map(encode.event),
       condition: encode.listOf(condition).map(encode.clause),
       limits: encode.limits(limits),
-      ack: options.ack === undefined ? undefined : { consumer: options.ack.consumer, receipt: options.ack.token },
+      ack: encode.ack(options.ack),
       notAfterMillis: encode.notAfter(options.notAfter),
       followUp: encode.followUp(options.followUp),
     };
@@ -122,10 +122,17 @@ export class Kestrel {
   async decide<F extends Facts, const R = never>(
     facts: F,
     logic: Logic<F, R>,
-    options: model.CallOptions & { key?: string } = {},
+    options: model.CallOptions & { key?: string; ack?: model.Receipt } = {},
   ): Promise<Outcome<R>> {
-    encode.checkFields("options", options, [...CALL, "key"]);
-    return new Decision(this.#cluster, facts, logic, options.key, this.#deadline(options)).run();
+    encode.checkFields("options", options, [...CALL, "key", "ack"]);
+    return new Decision(
+      this.#cluster,
+      facts,
+      logic,
+      options.key,
+      encode.ack(options.ack),
+      this.#deadline(options),
+    ).run();
   }
 
   /** Closes a key, which cancels an append whose answer was `unknown`, or reports that it has committed. */

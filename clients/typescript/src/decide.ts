@@ -59,6 +59,7 @@ export class Decision<F extends Facts, R> {
     facts: F,
     private readonly logic: Logic<F, R>,
     private readonly callersKey: string | undefined,
+    private readonly ack: wire.Ack | undefined,
     private readonly deadline: Deadline,
   ) {
     this.#facts = Object.entries(encode.plain("facts", facts));
@@ -90,7 +91,7 @@ export class Decision<F extends Facts, R> {
       if (!verdict.events) return this.#reject(verdict.reason);
 
       const condition = selections.map(({ query }) => create(wire.ClauseSchema, { query, after: found.head }));
-      const answer = await append(this.cluster, { key, condition, ...verdict }, this.deadline);
+      const answer = await append(this.cluster, { key, condition, ack: this.ack, ...verdict }, this.deadline);
       if (answer.kind === "invalid" && answer.code === "KEY_REUSED") return this.#replay();
       if (answer.kind === "invalid" && ["MALFORMED", "TOO_LARGE"].includes(answer.code)) {
         return (await this.#earlierOutcome()) ?? answer;

@@ -5,7 +5,8 @@ import { randomUUID } from "node:crypto";
 import { isDate } from "node:util/types";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { showsAllItHolds, wholeJson } from "./json.js";
-import type { Clause, FollowUp, Limit, NewEvent, Query, ReadOptions } from "./model.js";
+import type { Clause, FollowUp, Limit, NewEvent, Query, ReadOptions, Receipt } from "./model.js";
+import { addTrace } from "./traces.js";
 
 /** A Map or a Promise has no fields, and would pass for an empty object. */
 export function plain<T extends object>(name: string, value: T): T {
@@ -84,7 +85,7 @@ export function event(value: NewEvent): wire.Event {
     tags: texts("tags", value.tags),
     data: data(value.data),
     id: text("id", value.id ?? "").toLowerCase(),
-    metadata: metadata(value.metadata ?? {}),
+    metadata: addTrace(metadata(value.metadata ?? {})),
     amounts: value.amounts === undefined ? undefined : amounts(value.amounts),
   });
 }
@@ -120,6 +121,14 @@ function limit(value: Limit): wire.Limit {
     returned: query(returned),
     atMost: wholeNumber("atMost", atMost),
     sum,
+  });
+}
+
+export function ack(value: Receipt | undefined): wire.Ack | undefined {
+  if (value === undefined) return undefined;
+  return create(wire.AckSchema, {
+    consumer: text("ack.consumer", value.consumer),
+    receipt: text("ack.token", value.token),
   });
 }
 

@@ -4,4 +4,5 @@ export type { Handler, WorkOptions } from "./worker.js";
 export type { KeyReused, Logic, Outcome, Rejected, Verdict } from "./decide.js";
 export { InvalidError, UnavailableError } from "./errors.js";
 export { Fact, type Facts, type Values } from "./facts.js";
+export { resumeTrace } from "./traces.js";
 export type * from "./model.js";

@@ -2,6 +2,7 @@ import type { Consumers, Message } from "./consumers.js";
 import * as encode from "./encode.js";
 import { UnavailableError } from "./errors.js";
 import type { Receipt } from "./model.js";
+import { resumeTrace } from "./traces.js";
 
 const POLL_MILLIS = 500;
 const LONGEST_RETRY_MILLIS = 300_000;
@@ -43,7 +44,7 @@ export async function work(
 
   const handle = async (message: Message) => {
     try {
-      await handler(message);
+      await resumeTrace(message.events[0], () => handler(message));
     } catch (error) {
       onError(error, message);
       const delayMillis = Math.min(1000 * 4 ** (message.attempt - 1), LONGEST_RETRY_MILLIS);

@@ -11,7 +11,7 @@ import type { AbandonResult, AppendResult, Invalid } from "./model.js";
 
 const MOST_DATA_BYTES = 8 << 20;
 
-type Append = Pick<wire.Append, "key" | "events" | "condition" | "limits" | "notAfterMillis" | "followUp">;
+type Append = Pick<wire.Append, "key" | "events" | "condition" | "limits" | "notAfterMillis" | "followUp" | "ack">;
 
 /** It is never marked as `neverSent`, so the log records every Declined, and each one is final whoever sees the key. */
 export async function append(cluster: Cluster, request: Append, deadline: Deadline): Promise<AppendResult> {

@@ -21,6 +21,7 @@ from ._model import (
     StoredEvent,
     new_key,
 )
+from ._traces import resume_trace
 
 __all__ = [
     "AsyncClient",
@@ -53,4 +54,5 @@ __all__ = [
     "StoredEvent",
     "Unknown",
     "new_key",
+    "resume_trace",
 ]

@@ -58,6 +58,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         *,
         limits: Limits = (),
         follow_up: _decide.FollowUpOf = None,
+        ack: Receipt | None = None,
         not_after: datetime | None = None,
         key: str | None = None,
         timeout: float | None = None,
@@ -67,7 +68,9 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         See `Client.decide`.
         """
         budget = self._budget(timeout)
-        return await self._run(_decide.decide(self._cluster, facts, logic, limits, key, budget, not_after, follow_up))
+        return await self._run(
+            _decide.decide(self._cluster, facts, logic, limits, key, budget, not_after, follow_up, ack)
+        )
 
     async def abandon(self, key: str, *, timeout: float | None = None) -> Committed | None:
         """Cancels an `Unknown`. Returns None if nothing ever will commit with this key, or else what has."""

@@ -63,6 +63,7 @@ class Client(BaseClient[grpc.Channel]):
         *,
         limits: Limits = (),
         follow_up: _decide.FollowUpOf = None,
+        ack: Receipt | None = None,
         not_after: datetime | None = None,
         key: str | None = None,
         timeout: float | None = None,
@@ -75,7 +76,7 @@ class Client(BaseClient[grpc.Channel]):
         That returns a `duplicate` if it gives the same events, and otherwise raises `KeyReused`.
         """
         budget = self._budget(timeout)
-        return self._run(_decide.decide(self._cluster, facts, logic, limits, key, budget, not_after, follow_up))
+        return self._run(_decide.decide(self._cluster, facts, logic, limits, key, budget, not_after, follow_up, ack))
 
     def abandon(self, key: str, *, timeout: float | None = None) -> Committed | None:
         """Cancels an `Unknown`. Returns None if nothing ever will commit with this key, or else what has."""

@@ -11,6 +11,7 @@ from ._consumer_calls import ConsumerCalls, ConsumerStatus, Message, ParkedMessa
 from ._errors import KestrelError, Refused
 from ._model import Query, Receipt
 from ._steps import Steps, T
+from ._traces import resume_trace
 
 _LOG = logging.getLogger("kestrel_client")
 _POLL_SECONDS = 0.5
@@ -99,7 +100,8 @@ class Consumers:
 
         def handle(message: Message) -> None:
             try:
-                _require_finished(handler(message))
+                with resume_trace(message.events[0]):
+                    _require_finished(handler(message))
             except Exception as failure:
                 self._run(worker.fail(message, failure))
             else:
@@ -166,7 +168,8 @@ class AsyncConsumers:
 
         async def handle(message: Message) -> None:
             try:
-                await handler(message)
+                with resume_trace(message.events[0]):
+                    await handler(message)
             except Exception as failure:
                 await self._run(worker.fail(message, failure))
             else:

@@ -8,7 +8,7 @@ from . import _calls, _wire
 from ._cluster import Cluster
 from ._errors import Conflict, Invalid, KeyReused, Refused, Rejected, Unknown
 from ._facts import Fact, Facts, Limits, Logic
-from ._model import Committed, Event, FollowUp
+from ._model import Committed, Event, FollowUp, Receipt
 from ._proto import store_pb2 as pb
 from ._steps import Budget, Steps
 
@@ -27,6 +27,7 @@ def decide(
     budget: Budget,
     not_after: datetime | None = None,
     follow_up: FollowUpOf = None,
+    ack: Receipt | None = None,
 ) -> Steps[Committed]:
     key = _wire.key(own_key)
     facts = list(given)
@@ -43,7 +44,7 @@ def decide(
             events = _wire.listed(logic(values))
             bounds = limits(values) if callable(limits) else limits
             later = follow_up(values) if callable(follow_up) else follow_up
-            request = _wire.append(events, condition, bounds, key, not_after, follow_up=later)
+            request = _wire.append(events, condition, bounds, key, not_after, ack, later)
         except Rejected:
             # Each attempt with a key of our own has had a Conflict, after which no copy of it can commit.
             # A caller's key may be on its way from an earlier call, or have committed already.

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 
+from . import _traces
 from ._errors import Declined, Invalid, KeyReused
 from ._model import Clause, Committed, Event, FollowUp, Limit, Newest, Query, Receipt, StoredEvent, new_key, text
 from ._proto import store_pb2 as pb
@@ -65,8 +66,11 @@ def _millis(deadline: datetime | None) -> int | None:
 
 
 def _add_events(message: pb.Append | pb.FollowUp, events: Event | Iterable[Event]) -> None:
+    trace = _traces.current()
     for e in listed(events):
         added = message.events.add(type=e.type, tags=e.tags, data=e.data, id=str(e.id or ""), metadata=e.metadata)
+        if trace and _traces.PARENT not in e.metadata:
+            added.metadata.update(trace)
         if e.amounts:
             added.amounts.update(e.amounts)
 

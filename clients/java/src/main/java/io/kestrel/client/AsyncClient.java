@@ -43,14 +43,16 @@ public final class AsyncClient {
     /** This future never fails. */
     public CompletableFuture<AppendResult> append(Append append) {
         if (route.refusesNewCalls()) return CompletableFuture.completedFuture(OVERLOADED);
-        return route.append(unmarked(append), timeout);
+        return route.append(Traces.capture().apply(unmarked(append)), timeout);
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group) {
         if (route.refusesNewCalls()) return CompletableFuture.completedFuture(group.answerAll(OVERLOADED));
-        if (group.members().size() != 1) return route.append(group, timeout);
+        if (group.members().size() != 1) return route.append(Traces.addTo(group), timeout);
         return route.append(
-                new Group(group.shared(), List.of(unmarked(group.members().get(0)))), timeout);
+                Traces.addTo(new Group(
+                        group.shared(), List.of(unmarked(group.members().get(0))))),
+                timeout);
     }
 
     /** This future never fails. */
@@ -60,7 +62,8 @@ public final class AsyncClient {
 
     /** This future fails only if the decision's own code throws. */
     public <R> CompletableFuture<Outcome<R>> decide(Decision<R> decision) {
-        PendingDecision<R> call = new PendingDecision<>(route.decider, decision, Route.deadline(timeout));
+        PendingDecision<R> call =
+                new PendingDecision<>(route.decider, decision, Traces.capture(), Route.deadline(timeout));
         if (!route.refusesNewCalls()) return route.loop.submit(call, call.outcome);
         call.giveUp(OVERLOADED);
         return call.outcome;

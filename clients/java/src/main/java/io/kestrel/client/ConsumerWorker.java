@@ -129,6 +129,7 @@ public final class ConsumerWorker implements AutoCloseable {
         }
     }
 
+    @SuppressWarnings("WaitNotInLoop") // Its caller has the loop.
     private int awaitRoom() throws InterruptedException {
         if (room() <= 0) roomMade.awaitNanos(LOOK_AHEAD_NANOS);
         if (running == concurrency && System.nanoTime() - lastStartNanos > LONGEST_STALL_NANOS) giveBackWaiting();
@@ -204,8 +205,9 @@ public final class ConsumerWorker implements AutoCloseable {
         return Optional.of(waiting.remove());
     }
 
+    @SuppressWarnings("try")
     private Finished handle(ConsumerMessage message) {
-        try {
+        try (Traces.Scope ignored = Traces.resume(message.events().get(0))) {
             handler.handle(message);
             return new Finished(message.receipt(), null);
         } catch (Throwable failure) {

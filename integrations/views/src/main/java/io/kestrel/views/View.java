@@ -1,6 +1,7 @@
 package io.kestrel.views;
 
 import io.kestrel.client.KestrelClient;
+import io.kestrel.client.Traces;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
@@ -233,9 +234,14 @@ public final class View {
             return this;
         }
 
+        @SuppressWarnings("try")
         public View onEvent(EventHandler handler) {
             return onBatch((events, sql) -> {
-                for (StoredEvent event : events) handler.handle(event, sql);
+                for (StoredEvent event : events) {
+                    try (Traces.Scope ignored = Traces.resume(event)) {
+                        handler.handle(event, sql);
+                    }
+                }
             });
         }
 

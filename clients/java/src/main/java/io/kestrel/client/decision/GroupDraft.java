@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +81,7 @@ final class GroupDraft implements Facts {
     }
 
     /** Makes the last verdict a member, on the condition that its facts stay true. */
-    void add(List<Event> events, String key, boolean keyIsNew) {
+    void add(List<Event> events, String key, boolean keyIsNew, UnaryOperator<Append> tracing) {
         Decision<?> decision = Objects.requireNonNull(current);
         List<Limit> limits = decision.limits(this);
         Clause[] clauses = new Clause[decision.facts.size()];
@@ -93,14 +94,14 @@ final class GroupDraft implements Facts {
             shared.add(clauses[i]);
         }
         boolean isFirst = members.isEmpty();
-        members.add(new Append(
+        members.add(tracing.apply(new Append(
                 events,
                 Condition.of(clauses),
                 limits,
                 key,
                 isFirst && wantsMissed,
                 isFirst && keyIsNew,
-                decision.extras.apply(this)));
+                decision.extras.apply(this))));
         addDataOf(events);
         FollowUp followUp = members.get(members.size() - 1).extras().followUp();
         if (followUp != null) addDataOf(followUp.events());

@@ -239,7 +239,7 @@ final class Lane {
         try {
             Verdict<R> verdict = draft.verdictOf(call.decision);
             if (verdict instanceof Verdict.Yes<R> yes) {
-                draft.add(yes.events(), call.key(), !call.keyIsKnown);
+                draft.add(yes.events(), call.key(), !call.keyIsKnown, call.tracing);
                 return true;
             }
             ending = head -> call.onNo(((Verdict.No<R>) verdict).reason(), head);

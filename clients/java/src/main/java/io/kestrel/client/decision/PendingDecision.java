@@ -2,6 +2,7 @@ package io.kestrel.client.decision;
 
 import io.kestrel.client.flow.Promise;
 import io.kestrel.client.flow.Task;
+import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
@@ -18,6 +19,7 @@ import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One call of {@code decide} on its way to an outcome. Applications do not use it. */
@@ -28,6 +30,9 @@ public final class PendingDecision<R> extends Task {
     public final Promise<Outcome<R>> outcome = new Promise<>();
 
     final Decision<R> decision;
+
+    /** Adds the trace context of the thread that made the call. */
+    final UnaryOperator<Append> tracing;
 
     /** Its next read must be fresh: it has a "no" or an exception to confirm, or lost to events that it has not seen. */
     boolean needsFreshRead;
@@ -47,10 +52,11 @@ public final class PendingDecision<R> extends Task {
     private @Nullable String key;
     private boolean settlingItsKey;
 
-    public PendingDecision(Decider decider, Decision<R> decision, long deadlineNanos) {
+    public PendingDecision(Decider decider, Decision<R> decision, UnaryOperator<Append> tracing, long deadlineNanos) {
         super(decider.store, deadlineNanos);
         this.decider = decider;
         this.decision = decision;
+        this.tracing = tracing;
         this.key = decision.key;
         this.keyIsKnown = key != null;
     }

@@ -37,7 +37,7 @@ class LaneTest implements Store {
     private PendingDecision<String> start() {
         Decision<String> invoice =
                 Decision.given(Fact.count(Query.ofTypes("Invoice"))).then(facts -> Verdict.append(Event.of("Invoice")));
-        var call = new PendingDecision<>(decider, invoice, Long.MAX_VALUE);
+        var call = new PendingDecision<>(decider, invoice, append -> append, Long.MAX_VALUE);
         call.start();
         return call;
     }

@@ -75,6 +75,19 @@ class ConsumerGuideTest extends RealProcessTest {
         issueTickets(() -> startWorker(sources, "node", "build/examples/worker.js"));
     }
 
+    @Test
+    void pythonCarriesTraceContext() {
+        Toolchain.prepare("python", ClientBuilds::installPython);
+        Toolchain.run(ClientBuilds.pythonFolder(), ClientBuilds.python(), "tests/check_traces.py", address());
+    }
+
+    @Test
+    void typeScriptCarriesTraceContext() {
+        Toolchain.prepare("typescript", ClientBuilds::installTypeScript);
+        ClientBuilds.buildTypeScript();
+        Toolchain.run(ClientBuilds.typeScriptFolder(), "node", "build/test/check-traces.js", address());
+    }
+
     /** The first sale has no order, so its handler fails. */
     private void issueTickets(Runnable startWorker) {
         run("create", "--max-attempts", "1", "--ack-within", "3600");

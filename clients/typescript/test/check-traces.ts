@@ -1,0 +1,44 @@
+// Trace context, with OpenTelemetry's SDK, against the cluster at the given address. ConsumerGuideTest runs it.
+import { Kestrel, resumeTrace, type Message } from "@kestrel/client";
+import { context, propagation, trace } from "@opentelemetry/api";
+import { NodeTracerProvider } from "@opentelemetry/sdk-trace-node";
+import assert from "node:assert/strict";
+
+new NodeTracerProvider().register();
+const tracer = trace.getTracer("shop");
+const currentTrace = () => trace.getActiveSpan()?.spanContext().traceId;
+const kestrel = new Kestrel(process.argv[2] ?? "", { timeout: 120_000 });
+const tags = ["traced:ts"];
+
+const withBaggage = propagation.setBaggage(context.active(), propagation.createBaggage({ secret: { value: "x" } }));
+const paying = await tracer.startActiveSpan("pay", {}, withBaggage, async () => {
+  await kestrel.append({ type: "Paid", tags }, { key: "traced" });
+  return currentTrace();
+});
+assert.ok(paying);
+await tracer.startActiveSpan("retry", async () => {
+  assert.equal((await kestrel.append({ type: "Paid", tags }, { key: "traced" })).kind, "committed");
+  await kestrel.append({ type: "Odd", tags, metadata: { traceparent: "nonsense" } });
+});
+
+const stop = new AbortController();
+const stale: unknown[] = [];
+const mail = async ({ receipt }: Message) => {
+  stop.abort();
+  await kestrel.decide({}, () => ({ append: { type: "Mailed", tags } }), { ack: receipt });
+  stale.push(...(await kestrel.consumers.ack("traced", [receipt])));
+};
+await kestrel.consumers.put("traced", { types: ["Paid"] });
+await kestrel.consumers.work("traced", mail, { signal: stop.signal });
+await kestrel.consumers.delete("traced");
+assert.equal(stale.length, 1, "the decision did not use its receipt");
+await kestrel.append({ type: "Plain", tags });
+
+assert.deepEqual(
+  (await kestrel.read({ tags })).events.map((event) => [
+    resumeTrace(event, currentTrace),
+    ...Object.keys(event.metadata),
+  ]),
+  [[paying, "traceparent"], [undefined, "traceparent"], [paying, "traceparent"], [undefined]],
+);
+kestrel.close();
