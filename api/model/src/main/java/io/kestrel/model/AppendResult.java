@@ -23,8 +23,20 @@ public sealed interface AppendResult {
      * @param position the end of the log when it was judged, which is when the reason's balance was as it says
      */
     record Declined(Reason reason, Position position, boolean duplicate) implements AppendResult {
+        public static final String HIDDEN_TAG = "(hidden)";
+
         public Declined asDuplicate() {
             return new Declined(reason, position, true);
+        }
+
+        /** For a token that may not see them: the tag is {@link #HIDDEN_TAG}, and the balance 0. */
+        public Declined withoutBalance() {
+            Reason shown = reason;
+            if (reason instanceof BrokenRule rule) shown = new BrokenRule(rule.rule(), HIDDEN_TAG, 0, rule.atMost());
+            if (reason instanceof BrokenLimit limit)
+                shown = new BrokenLimit(limit.limit(), HIDDEN_TAG, 0, limit.atMost());
+            if (reason instanceof MissingAmount missing) shown = new MissingAmount(missing.rule(), HIDDEN_TAG);
+            return new Declined(shown, position, duplicate);
         }
 
         /** The tag whose balance stood in the way, or empty. */
@@ -37,6 +49,10 @@ public sealed interface AppendResult {
 
         /** A sentence for people. */
         public String explanation() {
+            if (tag().equals(HIDDEN_TAG) && !(reason instanceof MissingAmount))
+                return "%s closed the key at position %s; this token may not see the tag or its balance"
+                        .formatted(
+                                reason instanceof BrokenRule rule ? "rule '" + rule.rule() + "'" : "a limit", position);
             if (reason instanceof BrokenRule rule)
                 return "rule '%s' keeps the balance of %s %s, and it was %d at position %s"
                         .formatted(rule.rule(), rule.tag(), range(rule.atMost()), rule.balance(), position);

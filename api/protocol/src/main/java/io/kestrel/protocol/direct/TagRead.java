@@ -82,6 +82,19 @@ public final class TagRead {
         return size;
     }
 
+    /** Whether each selection lists types, and no others than these. */
+    public boolean namesOnly(NameTest allowed) {
+        for (int i = 0; i < size; i++) {
+            Question question = questions[i];
+            if (question.types == 0) return false;
+            for (int type = 0; type < question.types; type++) {
+                int offset = question.typeOffsets[type];
+                if (!allowed.contains(bytes, offset, question.typeEnds[type] - offset)) return false;
+            }
+        }
+        return true;
+    }
+
     public Question question(int index) {
         return questions[index];
     }
@@ -140,6 +153,11 @@ public final class TagRead {
         for (int at = offset; at < offset + length; at++) allBits |= bytes[at];
         return allBits >= 0
                 || UnsafeByteOperations.unsafeWrap(bytes, offset, length).isValidUtf8();
+    }
+
+    /** Tests a name in UTF-8. */
+    public interface NameTest {
+        boolean contains(byte[] bytes, int offset, int length);
     }
 
     /** One selection. It is answered by showing it each type that its tag has events of. */

@@ -17,6 +17,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A scenario on nodes with TLS and tokens. */
@@ -29,6 +30,19 @@ abstract class SecureProcessTest extends RealProcessTest {
 
     final Secrets secrets() {
         return cluster.secrets().orElseThrow();
+    }
+
+    /** Returns its secret, once the first node knows it. */
+    final String addToken(String name, String grant, String... options) {
+        String file = secrets().tokens().path().toString();
+        String secret = CommandRun.of(
+                        Stream.concat(Stream.of("token", "add", name, grant, "--tokens", file), Stream.of(options))
+                                .toArray(String[]::new))
+                .succeeded()
+                .out()
+                .strip();
+        await("the new token", () -> statusOf("GET /v1/status", secret) != 401);
+        return secret;
     }
 
     final LocalNode first() {

@@ -308,21 +308,6 @@ class TokensTest extends SecureProcessTest {
         assertThat(client.count(SALES)).isEqualTo(2);
     }
 
-    private String addToken(String name, String grant) {
-        String secret = CommandRun.of(
-                        "token",
-                        "add",
-                        name,
-                        grant,
-                        "--tokens",
-                        secrets().tokens().path().toString())
-                .succeeded()
-                .out()
-                .strip();
-        await("the new token", () -> statusOf("GET /v1/status", secret) == 200);
-        return secret;
-    }
-
     private int codeOf(String route, @Nullable String token) {
         var response = https(route, token, "", BodyHandlers.ofInputStream());
         closedAfterwards(response.body());

@@ -2,6 +2,7 @@ package io.kestrel.cli.credentials;
 
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.access.Scope;
 import io.kestrel.gateway.access.Token;
 import io.kestrel.protocol.text.TextFiles;
 import java.io.IOException;
@@ -38,8 +39,13 @@ public record TokensFile(Path path) {
 
     /** Returns the secret, which is stored nowhere, or nothing if the name is taken. */
     public Optional<String> add(String name, Grant grant) {
+        return add(name, grant, Scope.UNLIMITED);
+    }
+
+    /** @throws IllegalArgumentException if the scope does not suit the grant */
+    public Optional<String> add(String name, Grant grant, Scope scope) {
         String secret = Token.newSecret();
-        String added = Token.of(name, grant, secret).toLine();
+        String added = Token.of(name, grant, secret).within(scope).toLine();
         boolean isNew = edit(lines -> lines.stream().noneMatch(line -> isOf(name, line)) && lines.add(added));
         return isNew ? Optional.of(secret) : Optional.empty();
     }

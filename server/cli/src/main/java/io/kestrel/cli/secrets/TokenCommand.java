@@ -7,8 +7,13 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.cli.credentials.TokensFile;
 import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.access.Scope;
 import io.kestrel.gateway.access.Token;
+import io.kestrel.gateway.access.TypeSet;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,6 +30,7 @@ import picocli.CommandLine.Parameters;
 
         Examples:
           kestrel token add box-office append > box-office.token
+          kestrel token add mailer append --append-types 'Mail*' --read-types SeatPaid --rate 500
           kestrel token revoke box-office --tokens /etc/kestrel/tokens""")
 public final class TokenCommand {
     static final class Place {
@@ -32,23 +38,67 @@ public final class TokenCommand {
         Path path = Path.of("secrets", "tokens");
     }
 
+    static final class ScopeOptions {
+        @Option(
+                names = "--append-types",
+                paramLabel = "TYPES",
+                description =
+                        "The only types that it may append, with commas between. Mail* is a prefix, and '' is none.")
+        @Nullable
+        List<String> appends;
+
+        @Option(
+                names = "--read-types",
+                paramLabel = "TYPES",
+                description = "The only types that its reads, conditions, limits and consumers may name.")
+        @Nullable
+        List<String> reads;
+
+        @Option(
+                names = "--rate",
+                paramLabel = "N",
+                description = "The most requests a second that each node takes from it.")
+        int rate = Scope.ANY_RATE;
+
+        Scope toScope() {
+            return new Scope(typesIn(appends), typesIn(reads), rate);
+        }
+
+        private static TypeSet typesIn(@Nullable List<String> lists) {
+            if (lists == null) return TypeSet.ALL;
+            return TypeSet.of(lists.stream()
+                    .filter(list -> !list.isEmpty())
+                    .flatMap(list -> Stream.of(list.split(",", -1)))
+                    .map(String::strip)
+                    .toList());
+        }
+    }
+
     @Command(description = "Make a token, and print its secret. Only its hash is kept.")
     void add(
             @Parameters(paramLabel = "NAME", description = "Who it is for.") String name,
             @Parameters(
                             paramLabel = "GRANT",
-                            description = "metrics, read, append or admin. Each includes those before it.")
+                            description = "metrics, read, append, rules or admin. Each includes those before it.")
                     Grant grant,
+            @Mixin ScopeOptions limits,
             @Mixin Place place,
             @Mixin Output output) {
         var file = new TokensFile(place.path);
         if (!name.matches(Token.NAME_PATTERN))
             throw CommandFailure.invalid(
                     "A token's name is up to 63 letters, digits, dots, dashes, underscores and @.");
-        String secret = file.add(name, grant)
-                .orElseThrow(() ->
-                        CommandFailure.invalid("There is a token named " + name + " already. Choose another name."));
-        output.result(() -> secret, () -> toJson(name, grant).put("secret", secret));
+        Scope scope;
+        String secret;
+        try {
+            scope = limits.toScope();
+            secret = file.add(name, grant, scope)
+                    .orElseThrow(() -> CommandFailure.invalid(
+                            "There is a token named " + name + " already. Choose another name."));
+        } catch (IllegalArgumentException badScope) {
+            throw CommandFailure.invalid("No token was added: " + badScope.getMessage() + ".");
+        }
+        output.result(() -> secret, () -> toJson(name, grant, scope).put("secret", secret));
         if (output.isClosed()) {
             file.revoke(name);
             throw new CommandFailure(
@@ -68,14 +118,21 @@ public final class TokenCommand {
                 () -> JsonNodeFactory.instance.objectNode().put("revoked", name));
     }
 
-    @Command(description = "Show each token's name and grant.")
+    @Command(description = "Show each token's name, grant and scope.")
     void list(@Mixin Place place, @Mixin Output output) {
         for (Token token : new TokensFile(place.path).list()) {
-            output.result(() -> token.name() + " " + token.grant(), () -> toJson(token.name(), token.grant()));
+            output.result(
+                    () -> token.name() + " " + token.grant() + token.scope().toWords(),
+                    () -> toJson(token.name(), token.grant(), token.scope()));
         }
     }
 
-    private static ObjectNode toJson(String name, Grant grant) {
-        return JsonNodeFactory.instance.objectNode().put("name", name).put("grant", grant.toString());
+    private static ObjectNode toJson(String name, Grant grant, Scope scope) {
+        ObjectNode json =
+                JsonNodeFactory.instance.objectNode().put("name", name).put("grant", grant.toString());
+        if (!scope.appends().isAll()) scope.appends().patterns().forEach(json.putArray("appendTypes")::add);
+        if (!scope.reads().isAll()) scope.reads().patterns().forEach(json.putArray("readTypes")::add);
+        if (scope.rate() != Scope.ANY_RATE) json.put("rate", scope.rate());
+        return json;
     }
 }

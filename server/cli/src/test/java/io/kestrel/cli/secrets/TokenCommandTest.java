@@ -7,6 +7,7 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.credentials.TokensFile;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,6 +89,45 @@ class TokenCommandTest {
         broken.close();
         assertThat(token(broken, "add", "unseen", "admin")).isEqualTo(ExitCode.FAILED);
         assertThat(new TokensFile(tokens).list()).isEmpty();
+    }
+
+    @Test
+    void aScopeIsListedAsItWasGiven() {
+        assertThat(token(
+                        Writer.nullWriter(),
+                        "add",
+                        "mailer",
+                        "append",
+                        "--append-types",
+                        "",
+                        "--read-types",
+                        "SeatPaid, Mail*",
+                        "--read-types",
+                        "A",
+                        "--rate",
+                        "500"))
+                .isZero();
+
+        var listed = new StringWriter();
+        token(listed, "list");
+        assertThat(listed.toString().strip())
+                .isEqualTo("mailer append append-types= read-types=A,Mail*,SeatPaid rate=500");
+        assertThat(token(Writer.nullWriter(), "revoke", "mailer")).isZero();
+    }
+
+    @Test
+    void aScopeThatWouldNotHoldIsRefused() {
+        for (String words : List.of(
+                "admin --read-types A",
+                "read --append-types A",
+                "metrics --read-types A",
+                "append --rate 0",
+                "append --read-types *Paid",
+                "append --read-types A,,B"))
+            assertThat(token(Writer.nullWriter(), ("add a " + words).split(" ")))
+                    .as(words)
+                    .isEqualTo(ExitCode.INVALID);
+        assertThat(tokens).doesNotExist();
     }
 
     private int token(Writer out, String... arguments) {

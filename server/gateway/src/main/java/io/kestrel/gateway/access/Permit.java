@@ -1,5 +1,6 @@
 package io.kestrel.gateway.access;
 
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
@@ -34,6 +35,25 @@ public record Permit(
         }
     }
 
+    public Scope scope() {
+        return token.scope();
+    }
+
+    public boolean readsEverything() {
+        return !token.limitsTypes() || scope().reads().isAll();
+    }
+
+    /** For a call whose answer may quote events of any type. */
+    public void requireToReadEverything() {
+        if (!readsEverything()) throw forbid("call", "may show events of any type, and this token reads only some");
+    }
+
+    /** Logs a denial, and returns it to be thrown. */
+    public InvalidRequestException forbid(String field, String why) {
+        audit.denied(token, call, from, field + ": " + why);
+        return new InvalidRequestException(new AppendResult.Invalid(AppendResult.Invalid.Kind.FORBIDDEN, field, why));
+    }
+
     /** A read can wait for a position that does not exist yet, and must not show it to a token that was revoked meanwhile. */
     public <T> CompletableFuture<T> stillHoldsFor(Consistency reach, CompletableFuture<T> answer) {
         if (needed != Grant.READ || !(reach instanceof Consistency.AtLeast) || answer.isDone()) return answer;
@@ -43,9 +63,9 @@ public record Permit(
         });
     }
 
-    /** Does the call's work. If that takes admin rights it is logged first, so that not even a crash hides it. */
+    /** Does the call's work. If that takes more than the right to append, it is logged first, so that not even a crash hides it. */
     public void audited(Supplier<String> arguments, Runnable work) {
-        if (needed != Grant.ADMIN) {
+        if (needed.compareTo(Grant.RULES) < 0) {
             work.run();
             return;
         }

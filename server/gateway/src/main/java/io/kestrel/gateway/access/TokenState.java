@@ -12,21 +12,31 @@ import org.jspecify.annotations.Nullable;
 /** One token's standing. Every call made with the token shares it, so a change reaches open streams at once. */
 public final class TokenState {
     /** For where no token is asked for. */
-    public static final TokenState ANYONE = new TokenState("", Grant.ADMIN, 0);
+    public static final TokenState ANYONE = new TokenState("", Grant.ADMIN, 0, Scope.UNLIMITED);
+
+    /** Or all that were refused would come back for the one next turn. */
+    private static final long LEAST_RETRY_NANOS = 100_000_000;
 
     private final Set<Runnable> onRevoked = ConcurrentHashMap.newKeySet();
     private final long hash;
+    private final Scope scope;
+    private final boolean limitsTypes;
+    private final @Nullable RequestRate rate;
     private volatile String name;
     private volatile @Nullable Grant grant;
 
-    private TokenState(String name, Grant grant, long hash) {
+    private TokenState(String name, Grant grant, long hash, Scope scope) {
+        this.scope = scope;
+        this.limitsTypes = scope.limitsTypes();
+        this.rate = scope.rate() == Scope.ANY_RATE ? null : new RequestRate(scope.rate(), System.nanoTime());
         this.hash = hash;
         this.name = name;
         this.grant = grant;
     }
 
     static TokenState of(Token token) {
-        return new TokenState(token.name(), token.grant(), HexFormat.fromHexDigitsToLong(token.sha256(), 0, 16));
+        return new TokenState(
+                token.name(), token.grant(), HexFormat.fromHexDigitsToLong(token.sha256(), 0, 16), token.scope());
     }
 
     /** The start of its secret's hash, which every node knows it by. */
@@ -42,6 +52,33 @@ public final class TokenState {
     /** As the audit log names it. */
     String holder() {
         return name.isEmpty() ? "a caller with no token" : "token '" + name + "'";
+    }
+
+    /** It never changes, so a stream's query is checked once. Another scope makes another state. */
+    Scope scope() {
+        return scope;
+    }
+
+    public boolean limitsTypes() {
+        return limitsTypes;
+    }
+
+    public boolean trySpendRequest() {
+        return rate == null || rate.tryAcquire(System.nanoTime()) == 0;
+    }
+
+    /** @throws UnavailableException if one more request would exceed its rate */
+    public void spendRequest() {
+        long waitNanos = rate == null ? 0 : rate.tryAcquire(System.nanoTime());
+        if (waitNanos > 0)
+            throw new UnavailableException(
+                    "this token is over its rate of " + scope.rate() + " requests a second",
+                    Duration.ofNanos(Math.max(waitNanos, LEAST_RETRY_NANOS)));
+    }
+
+    /** Each member of a group counts as a request, and the first has been counted. */
+    public void spendOnGroupOf(int members) {
+        if (rate != null) rate.add(members - 1);
     }
 
     public boolean grants(Grant needed) {
@@ -88,6 +125,6 @@ public final class TokenState {
     /** Not final, since the client may hold the token's successor. If not, its next call is turned away for good. */
     private static UnavailableException withdrawn() {
         return new UnavailableException(
-                "this stream's token has been revoked; connect again with another", Duration.ZERO);
+                "this stream's token has been revoked, or given another scope; connect again", Duration.ZERO);
     }
 }

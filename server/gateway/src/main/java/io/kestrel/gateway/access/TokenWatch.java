@@ -90,7 +90,8 @@ public final class TokenWatch implements AutoCloseable {
         LOG.info(
                 "The tokens have changed, and are now {}.",
                 parsed.tokens.stream()
-                        .map(token -> token.name() + " (" + token.grant() + ")")
+                        .map(token -> token.name() + " (" + token.grant()
+                                + token.scope().toWords() + ")")
                         .toList());
     }
 
@@ -112,7 +113,7 @@ public final class TokenWatch implements AutoCloseable {
     private String complaintAbout(Parsed parsed) {
         if (applied.stream().anyMatch(TextFiles::hasNul))
             return "In %s, the text of lines %s %s.".formatted(file, parsed.badLines, TextFiles.NOT_UTF_8);
-        return "In %s, lines %s are not 'NAME metrics|read|append|admin sha256:HASH'. Remove them, and use 'kestrel token add'."
+        return "In %s, lines %s are not 'NAME metrics|read|append|rules|admin sha256:HASH', with or without a valid scope. Remove them, and use 'kestrel token add'."
                 .formatted(file, parsed.badLines);
     }
 }

@@ -40,15 +40,15 @@ public final class Tokens {
         return found;
     }
 
-    /** Of two lines with one secret, the lesser grant counts. */
     synchronized void replace(List<Token> tokens) {
         Map<String, Token> byHash = new HashMap<>();
-        for (Token token : tokens)
-            byHash.merge(token.sha256(), token, (a, b) -> a.grant().compareTo(b.grant()) <= 0 ? a : b);
+        for (Token token : tokens) byHash.merge(token.sha256(), token, Token::intersection);
 
-        Map<String, TokenState> earlier = passesByHash;
+        Map<String, TokenState> earlier = new HashMap<>(passesByHash);
         Map<String, TokenState> passes = new HashMap<>();
-        earlier.forEach((hash, token) -> token.change(byHash.get(hash)));
+        earlier.forEach((hash, token) -> token.change(
+                byHash.get(hash) instanceof Token line && line.scope().equals(token.scope()) ? line : null));
+        earlier.values().removeIf(TokenState::isRevoked);
         byHash.forEach((hash, token) -> passes.put(hash, earlier.getOrDefault(hash, TokenState.of(token))));
         passesByHash = passes;
         entries = passes.entrySet().stream()

@@ -1,11 +1,16 @@
 package io.kestrel.gateway.call;
 
 import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.access.TokenState;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.LoadShedder;
 import io.kestrel.node.admission.MemoryAccount;
@@ -207,8 +212,27 @@ public final class AdmissionControl {
         while (unanswered.sum() > 0 && deadlineNanos - System.nanoTime() > 0) LockSupport.parkNanos(1_000_000);
     }
 
+    /** Throws only if the token's scope forbids the group, which the store then never sees. */
+    public CompletableFuture<List<AppendResult>> append(FlatGroup group, Permit permit, Caller caller) {
+        permit.token().spendOnGroupOf(group.members());
+        return permit.token().limitsTypes()
+                ? new ScopedStore(this, permit, caller).append(group)
+                : append(group, caller);
+    }
+
+    public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Permit permit, Caller caller) {
+        Limits.validateKey(key);
+        return permit.stillHoldsFor(consistency, new ScopedStore(this, permit, caller).lookUp(key, consistency));
+    }
+
+    public CompletableFuture<ReadResult> read(Read read, Permit permit, Caller caller) {
+        Limits.validate(read);
+        ScopeCheck.require(permit, read);
+        return permit.stillHoldsFor(read.consistency(), store.read(read, caller));
+    }
+
     /** The store promises that this neither throws nor fails. If it ever does, only Unknown is sure to be true. */
-    public CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {
+    CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {
         try {
             return store.append(group, caller);
         } catch (RuntimeException e) {

@@ -3,10 +3,12 @@ package io.kestrel.gateway.call;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.gateway.access.Permit;
+import io.kestrel.gateway.access.StatusFilter;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Delivery;
+import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limits;
@@ -39,6 +41,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -62,6 +65,9 @@ public final class Call {
     private static final int STREAM_BYTES = 10 << 10;
     /** The node keeps each tag and type of a subscription in a table. */
     private static final int SUBSCRIBED_NAME_BYTES = 128;
+
+    /** A client that is refused these takes the node for dead. */
+    private static final Set<String> FREE_OF_RATE = Set.of("kestrel.v1.Admin/Status", "grpc.health.v1.Health/Check");
 
     private final AdmissionControl admission;
     private final MemoryAccount.Share streams;
@@ -143,6 +149,7 @@ public final class Call {
     /** Makes a shutdown wait for the answer. To be called before {@link #start}. */
     public void admit() {
         permit.require();
+        if (!FREE_OF_RATE.contains(permit.call())) permit.token().spendRequest();
         admission.admit();
         admitted.set(true);
     }
@@ -169,7 +176,24 @@ public final class Call {
     }
 
     public NodeStatus status() {
-        return admission.store().status();
+        return StatusFilter.shownTo(permit, admission.store().status());
+    }
+
+    public Permit permit() {
+        return permit;
+    }
+
+    /** Checks its size, and the token's scope. A long answer needs this before it begins. */
+    public void validate(Query query) {
+        Limits.validate(query);
+        ScopeCheck.require(permit, "query", query);
+    }
+
+    /** The same for the queries of an append that will only be explained. */
+    public void validateQueries(Append append) {
+        Limits.validate(append);
+        append.condition().clauses().forEach(clause -> ScopeCheck.require(permit, "condition", clause.query()));
+        append.limits().forEach(limit -> ScopeCheck.require(permit, limit));
     }
 
     boolean isClusterUpgraded() {
@@ -223,6 +247,12 @@ public final class Call {
                 .join());
     }
 
+    /** No rule's name lies between this and {@code name}, as a tilde sorts after all that a name may hold. */
+    public static String justBefore(String name) {
+        int last = name.length() - 1;
+        return name.substring(0, last) + (char) (name.charAt(last) - 1) + '~';
+    }
+
     /** See {@link EventStore#rulesCovering}. */
     public RuleList rulesCovering(Set<String> tags, int mostCoverings, Consistency consistency) {
         var found = admission.store().rulesCovering(tags, mostCoverings, consistency, caller);
@@ -240,16 +270,24 @@ public final class Call {
     /** A worker may wait for a minute, and can send any of these again. So a shutdown does not wait for them. */
     public ConsumerCalls consumers() {
         markAnswered();
-        return new ConsumerCalls(admission.store().consumers(), caller, this::requireOpen);
+        return new ConsumerCalls(new ScopedStore(admission, permit, caller), this::requireOpen);
     }
 
     public Position changeRule(Administration admin, RuleChange change) {
         Limits.validate(change);
+        if (!permit.readsEverything()) {
+            if (change.rule() instanceof Rule added) ScopeCheck.require(permit, added);
+            rules(justBefore(change.name()), Consistency.FRESH).rules().stream()
+                    .limit(1)
+                    .filter(rule -> rule.name().equals(change.name()))
+                    .forEach(replaced -> ScopeCheck.require(permit, replaced));
+        }
         return admin.changeRule(change, caller).join();
     }
 
     public RuleViolations checkRule(Administration admin, Rule rule, String afterTag) {
         Limits.validate(RuleChange.set(rule));
+        ScopeCheck.require(permit, rule);
         return admin.checkRule(rule, afterTag, caller).join();
     }
 
@@ -259,9 +297,7 @@ public final class Call {
 
     /** Does not block. The future completes on one of the node's threads. */
     public CompletableFuture<ReadResult> submit(Read read) {
-        Limits.validate(read);
-        CompletableFuture<ReadResult> answer =
-                permit.stillHoldsFor(read.consistency(), admission.store().read(read, caller));
+        CompletableFuture<ReadResult> answer = admission.read(read, permit, caller);
         Charge charge = caller.charge().retain();
         return answer.handle((result, failure) -> {
             try {
@@ -275,9 +311,7 @@ public final class Call {
     }
 
     public KeyLookup lookUp(String key, Consistency consistency) {
-        Limits.validateKey(key);
-        return permit.stillHoldsFor(consistency, admission.store().lookUp(key, consistency, caller))
-                .join();
+        return admission.lookUp(key, consistency, permit, caller).join();
     }
 
     public Snapshot snapshot(Consistency consistency) {
@@ -292,6 +326,7 @@ public final class Call {
 
     /** A count in a stream, which may take longer than the call's timeout. */
     public Matches count(Snapshot snapshot, Selection selection) {
+        ScopeCheck.require(permit, "query", selection.query());
         try (PagePool.Slot slot = openSlot()) {
             return snapshot.select(selection, slot);
         }
@@ -299,6 +334,25 @@ public final class Call {
 
     /** Hands over all of a selection's events, however many. Returns whether its limit cut it short. */
     public boolean scan(Snapshot snapshot, Selection selection, PageSink sink) {
+        ScopeCheck.require(permit, "query", selection.query());
+        return scanBeyondScope(snapshot, selection, sink);
+    }
+
+    /** Whether the log has these very events next after a position. That shows the caller nothing but what it sent. */
+    public boolean holds(Snapshot snapshot, long after, List<Event> events) {
+        var same = new AtomicInteger();
+        scanBeyondScope(
+                snapshot,
+                Selection.events(Query.ALL).after(Position.of(after)).limit(events.size()),
+                (page, _) -> page.forEach(stored -> {
+                    Event sent = events.get((int) (stored.position().value() - after - 1));
+                    if (stored.event().sameAs(sent)) same.incrementAndGet();
+                }));
+        return same.get() == events.size();
+    }
+
+    /** As {@link #scan}, for events of which the caller will be told nothing but a position. */
+    public boolean scanBeyondScope(Snapshot snapshot, Selection selection, PageSink sink) {
         var sentAtNanos = new AtomicLong(System.nanoTime());
         // A client takes silence for a dead node, so a long search sends empty pages.
         Runnable whileSearching = () -> {
@@ -349,7 +403,7 @@ public final class Call {
             Runnable onOpen,
             Consumer<Delivery> sink,
             Subscription.@Nullable Shortcut liveSink) {
-        Limits.validate(query);
+        validate(query);
         long names = query.items().stream()
                 .mapToLong(item -> item.tags().size() + item.types().size())
                 .sum();
@@ -425,9 +479,9 @@ public final class Call {
     }
 
     private CompletableFuture<List<AppendResult>> commit(Group group) {
-        FlatGroup flat = FlatGroup.of(group);
+        CompletableFuture<List<AppendResult>> outcome = admission.append(FlatGroup.of(group), permit, caller);
         Charge charge = caller.charge().retain();
-        return admission.append(flat, caller).handle((answers, failure) -> {
+        return outcome.handle((answers, failure) -> {
             try {
                 if (failure != null) return group.answerAll(AdmissionControl.unknownAfter(failure));
                 return AnswerSize.charge(charge, answers);

@@ -1,5 +1,7 @@
 package io.kestrel.gateway.call;
 
+import io.kestrel.gateway.access.Permit;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.ConsumerMessage;
@@ -7,51 +9,73 @@ import io.kestrel.model.ConsumerStatus;
 import io.kestrel.model.Nack;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** One call about consumers, in either protocol. It checks the request, and blocks. See {@link Consumers}. */
 public final class ConsumerCalls {
     private final Consumers store;
     private final Caller caller;
+    private final ScopedStore scoped;
+    private final Permit permit;
     private final Runnable requireOpen;
 
     /** @param requireOpen throws once the client has gone, or its token has been revoked */
-    ConsumerCalls(Consumers store, Caller caller, Runnable requireOpen) {
+    ConsumerCalls(ScopedStore scoped, Runnable requireOpen) {
+        this.store = scoped.admission().store().consumers();
         store.requireAvailable();
-        this.store = store;
-        this.caller = caller;
+        this.caller = scoped.caller();
+        this.scoped = scoped;
+        this.permit = scoped.permit();
         this.requireOpen = requireOpen;
     }
 
     public boolean put(ConsumerDefinition consumer) {
         ConsumerLimits.validate(consumer);
+        ScopeCheck.require(permit, "query", consumer.query());
+        allowed(consumer.name());
         return store.put(consumer, caller);
     }
 
     public boolean delete(String consumer) {
-        return store.delete(valid(consumer), caller);
+        return store.delete(allowed(consumer), caller);
     }
 
+    /** Those that the token may work for. */
     public List<ConsumerStatus> list() {
-        return store.list(caller);
+        return store.list(caller).stream()
+                .filter(status ->
+                        permit.scope().reads().confines(status.definition().query()))
+                .toList();
+    }
+
+    public Optional<ConsumerStatus> find(String consumer) {
+        allowed(consumer);
+        return list().stream()
+                .filter(status -> status.definition().name().equals(consumer))
+                .findFirst();
     }
 
     /** The call's timeout bounds each question to the leader, and not the wait. */
     public List<ConsumerMessage> receive(String consumer, int max, Duration wait) {
         ConsumerLimits.validateReceive(max, wait);
+        allowed(consumer, Consistency.ANY);
         long timeoutNanos = caller.nanosLeft();
         long untilNanos = System.nanoTime() + wait.toNanos();
         while (true) {
             var asking = new Caller(caller.client(), System.nanoTime() + timeoutNanos, caller.charge());
-            List<ConsumerMessage> messages = store.receive(
-                    valid(consumer), max, Duration.ofNanos(Math.max(0, untilNanos - System.nanoTime())), asking);
+            List<ConsumerMessage> messages =
+                    store.receive(consumer, max, Duration.ofNanos(Math.max(0, untilNanos - System.nanoTime())), asking);
             try {
                 requireOpen.run();
+                requireReadable(messages);
             } catch (RuntimeException gone) {
                 List<String> receipts = messages.stream()
                         .map(message -> message.receipt().token())
@@ -67,11 +91,11 @@ public final class ConsumerCalls {
     public List<String> settle(String consumer, List<String> receipts, @Nullable Nack nack) {
         ConsumerLimits.validate(receipts);
         if (nack != null) ConsumerLimits.validate(nack);
-        return store.settle(valid(consumer), receipts, nack, caller);
+        return store.settle(allowed(consumer, Consistency.ANY), receipts, nack, caller);
     }
 
     public List<ParkedMessage> parked(String consumer, Position after) {
-        List<ParkedMessage> page = store.parked(valid(consumer), after, caller);
+        List<ParkedMessage> page = store.parked(allowed(consumer), after, caller);
         long bytes = page.stream()
                 .mapToLong(parked -> 128 + 3L * parked.error().length())
                 .sum();
@@ -80,15 +104,35 @@ public final class ConsumerCalls {
     }
 
     public long replay(String consumer, @Nullable Position position) {
-        return store.replay(valid(consumer), position, caller);
+        return store.replay(allowed(consumer), position, caller);
     }
 
     public long discard(String consumer, Position position) {
-        return store.discard(valid(consumer), position, caller);
+        return store.discard(allowed(consumer), position, caller);
     }
 
-    private static String valid(String consumer) {
+    /** The consumer may have been replaced by another of its name since it was checked. */
+    private void requireReadable(List<ConsumerMessage> messages) {
+        if (permit.readsEverything()) return;
+        for (ConsumerMessage message : messages) {
+            for (StoredEvent stored : message.events()) {
+                if (!permit.scope().reads().contains(stored.event().type())) throw scoped.foreignConsumer();
+            }
+        }
+    }
+
+    private String allowed(String consumer) {
+        return allowed(consumer, Consistency.FRESH);
+    }
+
+    private String allowed(String consumer, Consistency consistency) {
         ConsumerLimits.validateName(consumer);
+        try {
+            if (!permit.readsEverything())
+                scoped.requireConsumer(consumer, consistency).join();
+        } catch (CompletionException failure) {
+            throw AdmissionControl.explain(failure);
+        }
         return consumer;
     }
 }

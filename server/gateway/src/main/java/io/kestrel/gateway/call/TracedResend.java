@@ -6,7 +6,6 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Position;
-import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.api.Snapshot;
@@ -16,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -97,14 +95,6 @@ public final class TracedResend {
         long before = first.getFirst().position().value() - index - 1;
         if (index < 0 || before < 0) return null;
 
-        var same = new AtomicInteger();
-        call.scan(
-                log,
-                Selection.events(Query.ALL).after(Position.of(before)).limit(events.size()),
-                (page, _) -> page.forEach(stored -> {
-                    if (stored.event()
-                            .sameAs(events.get((int) (stored.position().value() - before - 1)))) same.incrementAndGet();
-                }));
-        return same.get() == events.size() ? Position.of(before + events.size()) : null;
+        return call.holds(log, before, events) ? Position.of(before + events.size()) : null;
     }
 }

@@ -21,9 +21,7 @@ final class AdminService {
 
     static Service bind(AdmissionControl admission, Administration admin) {
         return new Service(AdminGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
-                .unary(
-                        AdminGrpc.getStatusMethod(),
-                        (_, _) -> StatusWire.toWire(admission.store().status()))
+                .unary(AdminGrpc.getStatusMethod(), (_, call) -> StatusWire.toWire(call.status()))
                 .unary(
                         AdminGrpc.getInitMethod(),
                         (_, _) -> AdminWire.Founded.newBuilder()

@@ -66,6 +66,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
             admission.requireHistory(pinned);
             admission.admit();
             admitted = true;
+            permit.token().spendRequest();
             ExchangeRequest request = bytes.decode(charge);
             boolean appends = request.ask().writes();
             permit.require(appends ? Grant.APPEND : Grant.READ);
@@ -108,29 +109,24 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
             case ExchangeRequest.Flat(FlatGroup group) -> {
                 lone = group.isLone();
                 members = group.members();
-                yield admission.append(group, caller);
+                yield admission.append(group, permit, caller);
             }
             case ExchangeRequest.Appending appending -> {
                 Group group = appending.group();
                 if (appending.lone()) Limits.validate(group.members().getFirst());
                 else Limits.validate(group);
                 noteMembers(appending);
-                yield admission.append(FlatGroup.of(group), caller);
+                yield admission.append(FlatGroup.of(group), permit, caller);
             }
             case ExchangeRequest.Abandoning(String key) -> {
                 Limits.validateKey(key);
                 Group group = Group.abandoning(key);
                 noteMembers(new ExchangeRequest.Appending(group, true, Set.of()));
-                yield admission.append(FlatGroup.of(group), caller);
+                yield admission.append(FlatGroup.of(group), permit, caller);
             }
-            case ExchangeRequest.Reading(Read read) -> {
-                Limits.validate(read);
-                yield permit.stillHoldsFor(read.consistency(), admission.store().read(read, caller));
-            }
-            case ExchangeRequest.LookingUp(String key, Consistency consistency) -> {
-                Limits.validateKey(key);
-                yield permit.stillHoldsFor(consistency, admission.store().lookUp(key, consistency, caller));
-            }
+            case ExchangeRequest.Reading(Read read) -> admission.read(read, permit, caller);
+            case ExchangeRequest.LookingUp(String key, Consistency consistency) ->
+                admission.lookUp(key, consistency, permit, caller);
         };
     }
 

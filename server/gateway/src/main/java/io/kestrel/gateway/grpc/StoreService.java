@@ -5,7 +5,6 @@ import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.views.ViewReports;
 import io.kestrel.model.Append;
 import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
@@ -86,7 +85,7 @@ final class StoreService {
         if (out.acceptsBlocks()) call.takeBlocks();
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
         Selection selection = FromWire.selection(request.getSelection());
-        Limits.validate(selection.query());
+        call.validate(selection.query());
         if (selection.mode() == Selection.Mode.NEWEST || selection.mode() == Selection.Mode.SUM)
             throw InvalidRequestException.malformed(
                     "mode", "is " + selection.mode() + ", which has no events to scan; use Read");

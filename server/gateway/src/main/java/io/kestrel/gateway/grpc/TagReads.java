@@ -65,6 +65,8 @@ final class TagReads {
         try {
             if (length > AdmissionControl.LARGE_REQUEST_BYTES
                     || !read.parse(array, offset, length)
+                    || !(permit.readsEverything()
+                            || read.namesOnly(permit.scope().reads()))
                     || !(admission.store().index() instanceof IndexAccess index)
                     || !(index.view() instanceof IndexView view)
                     || admission.isClosing()
@@ -106,6 +108,8 @@ final class TagReads {
         } catch (OutOfTimeException | DamagedIndexException | IndexClosedException _) {
             return false;
         }
+        // Last, since a read that is passed on is counted there.
+        if (!permit.token().trySpendRequest()) return false;
         replies.add(read, view.head());
         index.answered(arrivalNanos);
         return true;

@@ -1,5 +1,7 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.Permit;
+import io.kestrel.gateway.access.StatusFilter;
 import io.kestrel.gateway.call.AdminRejectedException;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.InvalidRequestException;
@@ -7,7 +9,6 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Vouch;
 import io.kestrel.node.api.Administration;
-import io.kestrel.node.api.EventStore;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,13 +25,14 @@ final class AdminRoutes {
 
     private AdminRoutes() {}
 
-    static List<Route> all(EventStore store, Administration admin) {
+    static List<Route> all(Administration admin) {
         return List.of(
-                Route.get(STATUS, (_, _, response) -> response.json(out -> status(store.status(), out)))
+                Route.get(STATUS, (_, call, response) -> response.json(out -> status(call.status(), out)))
                         .nonBlocking(),
                 Route.get(
                                 "/v1/cluster",
-                                (_, _, response) -> response.when(admin.survey(), nodes -> cluster(nodes, response)))
+                                (_, call, response) ->
+                                        response.when(admin.survey(), nodes -> cluster(nodes, call.permit(), response)))
                         .nonBlocking(),
                 Route.post("/v1/admin/init", (request, _, response) -> {
                     arguments(request);
@@ -64,8 +66,9 @@ final class AdminRoutes {
         });
     }
 
-    private static void cluster(List<NodeStatus> nodes, Response response) {
-        response.json(out -> out.object(() -> out.name("nodes").array(() -> nodes.forEach(node -> status(node, out)))));
+    private static void cluster(List<NodeStatus> nodes, Permit permit, Response response) {
+        response.json(out -> out.object(() ->
+                out.name("nodes").array(() -> nodes.forEach(node -> status(StatusFilter.shownTo(permit, node), out)))));
     }
 
     private static void status(NodeStatus status, JsonOut out) {

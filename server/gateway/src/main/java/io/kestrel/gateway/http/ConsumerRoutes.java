@@ -3,7 +3,6 @@ package io.kestrel.gateway.http;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.call.ConsumerCalls;
-import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import io.netty.handler.codec.http.HttpMethod;
@@ -29,29 +28,30 @@ final class ConsumerRoutes {
                                 sendList(response, "consumers", call.consumers().list(), ConsumerJson::write)),
                 Route.get(ONE, ConsumerRoutes::show),
                 Route.of(
-                        HttpMethod.PUT,
-                        ONE,
-                        changing(
-                                "changed",
-                                (request, calls) ->
-                                        calls.put(request.json(in -> ConsumerJson.definition(in, nameIn(request)))))),
-                Route.of(
-                        HttpMethod.DELETE, ONE, changing("changed", (request, calls) -> calls.delete(nameIn(request)))),
+                                HttpMethod.PUT,
+                                ONE,
+                                changing(
+                                        "changed",
+                                        (request, calls) -> calls.put(
+                                                request.json(in -> ConsumerJson.definition(in, nameIn(request))))))
+                        .needing(Grant.RULES),
+                Route.of(HttpMethod.DELETE, ONE, changing("changed", (request, calls) -> calls.delete(nameIn(request))))
+                        .needing(Grant.RULES),
                 Route.post(ONE + "/receive", ConsumerRoutes::receive).needing(Grant.APPEND),
                 Route.post(ONE + "/ack", changing("stale", ConsumerRoutes::ack)).needing(Grant.APPEND),
                 Route.post(ONE + "/nack", changing("stale", ConsumerRoutes::nack))
                         .needing(Grant.APPEND),
                 Route.get(ONE + "/parked", ConsumerRoutes::parked, "after"),
-                Route.post(ONE + "/replay", changing("messages", ConsumerRoutes::replay)),
-                Route.post(ONE + "/discard", changing("messages", ConsumerRoutes::discard)));
+                Route.post(ONE + "/replay", changing("messages", ConsumerRoutes::replay))
+                        .needing(Grant.RULES),
+                Route.post(ONE + "/discard", changing("messages", ConsumerRoutes::discard))
+                        .needing(Grant.RULES));
     }
 
     private static void show(Request request, Call call, Response response) {
         String name = nameIn(request);
-        ConsumerLimits.validateName(name);
-        call.consumers().list().stream()
-                .filter(status -> status.definition().name().equals(name))
-                .findFirst()
+        call.consumers()
+                .find(name)
                 .ifPresentOrElse(
                         status -> response.json(out -> ConsumerJson.write(status, out)),
                         () -> HttpAnswers.sendError(

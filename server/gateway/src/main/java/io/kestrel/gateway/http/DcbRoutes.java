@@ -30,7 +30,7 @@ final class DcbRoutes {
 
     private static void read(Request request, Call call, Response response) {
         Selection everything = Selection.events(request.jsonParameter("query", FromJson::query, Query.ALL));
-        Limits.validate(everything.query());
+        call.validate(everything.query());
         Selection selection = request.jsonParameter("options", in -> narrow(everything, in), everything);
         Snapshot snapshot = call.snapshot(Consistency.FRESH);
         response.json(out ->

@@ -14,7 +14,6 @@ import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limit;
-import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -31,7 +30,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Judges an append by reading alone, so it commits nothing and closes no key. Each count is an ordinary read, which waits
@@ -54,7 +52,7 @@ final class Explainer {
     }
 
     static Explanation explain(Append append, Call call) {
-        Limits.validate(append);
+        call.validateQueries(append);
         KeyLookup key = call.lookUp(append.key(), Consistency.FRESH);
         var explainer = new Explainer(append, call, key.head());
         if (key.committed() == null && key.declined() == null) explainer.requireClausesWithinLog();
@@ -82,16 +80,8 @@ final class Explainer {
     private boolean hasSameEventsAs(Committed earlier) {
         long before = earlier.first().value() - 1;
         List<Event> events = append.events();
-        if (earlier.last().value() - before != events.size()) return false;
-        var same = new AtomicBoolean(true);
-        call.scan(
-                call.snapshot(Consistency.atLeast(head)),
-                Selection.events(Query.ALL).after(Position.of(before)).limit(events.size()),
-                (page, _) -> page.forEach(stored -> {
-                    int index = (int) (stored.position().value() - before - 1);
-                    if (!stored.event().sameAs(events.get(index))) same.set(false);
-                }));
-        return same.get();
+        return earlier.last().value() - before == events.size()
+                && call.holds(call.snapshot(Consistency.atLeast(head)), before, events);
     }
 
     private List<ClauseCheck> clauses() {

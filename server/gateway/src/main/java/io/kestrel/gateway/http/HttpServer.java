@@ -41,7 +41,7 @@ public final class HttpServer implements AutoCloseable {
             Administration admin,
             ViewReports views) {
         List<Route> routes = new ArrayList<>(StoreRoutes.all());
-        routes.addAll(AdminRoutes.all(admission.store(), admin));
+        routes.addAll(AdminRoutes.all(admin));
         routes.addAll(new RuleRoutes(admin).all());
         routes.addAll(ConsumerRoutes.all());
         routes.addAll(DcbRoutes.all());

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
@@ -28,12 +29,15 @@ record RuleRoutes(Administration admin) {
         return List.of(
                 Route.get("/v1/rules", RuleRoutes::list, "after", "tag", "limit", "consistency", "atLeast"),
                 Route.get(ONE_RULE, RuleRoutes::show, "consistency", "atLeast"),
-                Route.of(HttpMethod.PUT, ONE_RULE, this::set),
+                Route.of(HttpMethod.PUT, ONE_RULE, this::set).needing(Grant.RULES),
                 Route.of(
-                        HttpMethod.DELETE,
-                        ONE_RULE,
-                        (request, call, response) -> change(null, request, call, response)),
-                Route.post("/v1/admin/check-rule", this::check).taking("after"));
+                                HttpMethod.DELETE,
+                                ONE_RULE,
+                                (request, call, response) -> change(null, request, call, response))
+                        .needing(Grant.RULES),
+                Route.post("/v1/admin/check-rule", this::check)
+                        .needing(Grant.RULES)
+                        .taking("after"));
     }
 
     private static void list(Request request, Call call, Response response) {
@@ -65,18 +69,12 @@ record RuleRoutes(Administration admin) {
     private static void show(Request request, Call call, Response response) {
         String name = request.lastSegment();
         Limits.validateRuleName(name);
-        List<Rule> next = firstPage(justBefore(name), request, call).rules();
+        List<Rule> next = firstPage(Call.justBefore(name), request, call).rules();
         if (!next.isEmpty() && next.getFirst().name().equals(name))
             response.json(out -> RuleJson.write(next.getFirst(), out));
         else
             HttpAnswers.sendError(
                     response, HttpResponseStatus.NOT_FOUND, "not_found", "there is no rule named " + name);
-    }
-
-    /** No name lies between this and {@code name}, as a tilde sorts after all that a name may hold. */
-    private static String justBefore(String name) {
-        int last = name.length() - 1;
-        return name.substring(0, last) + (char) (name.charAt(last) - 1) + '~';
     }
 
     private static RuleList firstPage(String afterName, Request request, Call call) {

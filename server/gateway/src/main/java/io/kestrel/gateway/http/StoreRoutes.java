@@ -102,7 +102,7 @@ final class StoreRoutes {
     private static void read(FromJson.ReadRequest read, Call call, Response response) {
         List<Selection> selections = read.selections();
         if (read.several()) Limits.validate(new Read(selections, Consistency.ANY));
-        else Limits.validate(selections.getFirst().query());
+        for (Selection each : selections) call.validate(each.query());
         Consistency consistency = read.reach().single();
         if (consistency == null
                 || selections.stream().anyMatch(each -> each.mode().returnsEvents())) {

@@ -9,7 +9,9 @@ final class ViewRoutes {
     private ViewRoutes() {}
 
     static Route list(EventStore store, ViewReports views) {
-        return Route.get("/v1/views", (_, _, response) -> {
+        return Route.get("/v1/views", (_, call, response) -> {
+            // A problem may quote the event that caused it.
+            call.permit().requireToReadEverything();
             List<ViewReports.Entry> entries = views.list(store.status().head());
             response.json(out ->
                     out.object(() -> out.name("views").array(() -> entries.forEach(view -> write(view, out)))));

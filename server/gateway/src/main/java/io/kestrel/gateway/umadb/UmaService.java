@@ -7,7 +7,6 @@ import io.kestrel.gateway.grpc.Service;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
-import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.FromWire;
 import java.util.ArrayList;
@@ -46,9 +45,9 @@ public final class UmaService {
     /** The last event that a client can see, so that one who waits for a subscription to reach it is not left waiting. */
     private static Uma.OptionalPosition head(Uma.HeadRequest request, Call call) {
         FromWire.requireKnownFields(request);
-        StoredEvent last = new UmaView(call).first(Selection.latest(Query.ALL));
+        Position last = new UmaView(call).lastPosition();
         var answer = Uma.OptionalPosition.newBuilder();
-        if (last != null) answer.setPosition(last.position().value());
+        if (last != null) answer.setPosition(last.value());
         return answer.build();
     }
 

@@ -2,7 +2,6 @@ package io.kestrel.gateway.umadb;
 
 import io.kestrel.gateway.call.Call;
 import io.kestrel.model.Consistency;
-import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
@@ -55,12 +54,26 @@ final class UmaView {
 
     /** Hands over pages, none of them empty, and returns how many events they held. */
     long scan(Selection selection, Consumer<List<StoredEvent>> sink) {
+        call.validate(selection.query());
+        return walk(selection, sink);
+    }
+
+    /** That of the last event that a client can see, whatever its token's scope. */
+    @Nullable
+    Position lastPosition() {
+        List<Position> found = new ArrayList<>();
+        walk(Selection.latest(Query.ALL), events -> found.add(events.getFirst().position()));
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    private long walk(Selection selection, Consumer<List<StoredEvent>> sink) {
         var walk = new Walk(selection, sink);
         boolean more = true;
         while (more && walk.shown < selection.limit()) {
             // Markers count against the store's limit but not the client's. Asking for more each time keeps a long run
             // of them cheap.
-            more = call.scan(snapshot, walk.rest.limit(Math.max(selection.limit() - walk.shown, walk.hidden)), walk);
+            more = call.scanBeyondScope(
+                    snapshot, walk.rest.limit(Math.max(selection.limit() - walk.shown, walk.hidden)), walk);
         }
         return walk.shown;
     }
@@ -75,7 +88,7 @@ final class UmaView {
     @Nullable
     Tracking tracked(String source) {
         Query query = Tracking.ofSource(source);
-        Limits.validate(query);
+        call.validate(query);
         List<StoredEvent> latest = snapshot.select(Selection.latest(query)).events();
         return latest.isEmpty() ? null : Tracking.on(latest.getFirst().event());
     }

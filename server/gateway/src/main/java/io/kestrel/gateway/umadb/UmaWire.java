@@ -14,6 +14,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.ToWire;
 import java.util.HashMap;
@@ -112,6 +113,9 @@ final class UmaWire {
     static StatusRuntimeException toStatus(RuntimeException failure) {
         if (failure instanceof StatusRuntimeException status) return status;
         RuntimeException reason = AdmissionControl.explain(failure);
+        // As for too small a grant.
+        if (reason instanceof InvalidRequestException invalid
+                && invalid.answer().kind() == AppendResult.Invalid.Kind.FORBIDDEN) return CallErrors.toStatus(invalid);
         String message = String.valueOf(reason.getMessage());
         return reason instanceof InvalidRequestException
                 ? error(Status.INVALID_ARGUMENT, Uma.ErrorResponse.Kind.INVALID_ARGUMENT, message)

@@ -1,5 +1,6 @@
 package io.kestrel.node.api;
 
+import io.kestrel.model.Consistency;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.ConsumerStatus;
@@ -8,6 +9,8 @@ import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,9 @@ public interface Consumers {
 
     /** Returns whether it existed. */
     boolean delete(String consumer, Caller caller);
+
+    /** Empty if there is none of that name. Unlike the others, this call does not block. */
+    CompletableFuture<Optional<ConsumerDefinition>> definition(String consumer, Consistency consistency, Caller caller);
 
     /** As of a fresh head, in the order of their names. */
     List<ConsumerStatus> list(Caller caller);

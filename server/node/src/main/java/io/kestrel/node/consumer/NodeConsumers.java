@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -62,6 +63,13 @@ public final class NodeConsumers implements Consumers {
     @Override
     public boolean delete(String consumer, Caller caller) {
         return leader.delete(consumer, caller);
+    }
+
+    @Override
+    public CompletableFuture<Optional<ConsumerDefinition>> definition(
+            String consumer, Consistency consistency, Caller caller) {
+        return reads.inPool(
+                consistency, caller, view -> ConsumerRows.named(consumer, view).map(StoredConsumer::definition));
     }
 
     @Override

@@ -1,0 +1,77 @@
+package io.kestrel.gateway.access;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much of its {@link Grant} a token may use.
+ *
+ * @param rate requests a second on each node, or {@link #ANY_RATE}
+ */
+public record Scope(TypeSet appends, TypeSet reads, int rate) {
+    public static final int ANY_RATE = Integer.MAX_VALUE;
+    public static final Scope UNLIMITED = new Scope(TypeSet.ALL, TypeSet.ALL, ANY_RATE);
+
+    private static final String APPENDS = "append-types";
+    private static final String READS = "read-types";
+    private static final String RATE = "rate";
+
+    public Scope {
+        if (rate < 1) throw new IllegalArgumentException("a rate is 1 or more requests a second");
+    }
+
+    /**
+     * Reads what {@link #toWords} wrote.
+     *
+     * @throws IllegalArgumentException for a word that is unknown or repeated, since ignoring it could grant too much
+     */
+    static Scope parse(String words) {
+        Map<String, String> given = new HashMap<>();
+        for (String word : words.split("\\s+", -1)) {
+            String[] parts = word.split("=", 2);
+            if (!word.isEmpty() && (parts.length < 2 || given.put(parts[0], parts[1]) != null))
+                throw new IllegalArgumentException("each limit is given once, as NAME=VALUE");
+        }
+        var scope = new Scope(
+                decode(given.remove(APPENDS)),
+                decode(given.remove(READS)),
+                given.remove(RATE) instanceof String rate ? Integer.parseInt(rate) : ANY_RATE);
+        if (!given.isEmpty()) throw new IllegalArgumentException("no scope has " + given.keySet());
+        return scope;
+    }
+
+    /** As the end of a token's line: each limit after a space, with its types encoded as in a URL. */
+    public String toWords() {
+        return encode(APPENDS, appends) + encode(READS, reads) + (rate == ANY_RATE ? "" : " " + RATE + "=" + rate);
+    }
+
+    public boolean limitsTypes() {
+        return !appends.isAll() || !reads.isAll();
+    }
+
+    Scope intersection(Scope other) {
+        return new Scope(
+                appends.intersection(other.appends), reads.intersection(other.reads), Math.min(rate, other.rate));
+    }
+
+    private static String encode(String name, TypeSet types) {
+        if (types.isAll()) return "";
+        return types.patterns().stream()
+                .map(pattern -> URLEncoder.encode(pattern, StandardCharsets.UTF_8))
+                .collect(Collectors.joining(",", " " + name + "=", ""));
+    }
+
+    private static TypeSet decode(@Nullable String list) {
+        if (list == null) return TypeSet.ALL;
+        if (list.isEmpty()) return TypeSet.NONE;
+        return TypeSet.of(Stream.of(list.split(",", -1))
+                .map(pattern -> URLDecoder.decode(pattern, StandardCharsets.UTF_8))
+                .toList());
+    }
+}

@@ -1,0 +1,179 @@
+package io.kestrel.gateway.call;
+
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.access.Permit;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Receipt;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.api.Caller;
+import io.kestrel.sequencer.flat.Decoded;
+import io.kestrel.sequencer.flat.FlatGroup;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Appends and looks keys up for a token that is limited to some types. Keys are global, so only the store's answer shows whose key
+ * one is. No method blocks.
+ */
+record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
+    /** As {@link AdmissionControl#append}. It throws only before the store has the group. */
+    CompletableFuture<List<AppendResult>> append(FlatGroup group) {
+        ScopeCheck.require(permit, group);
+        if (group.isAbandon(0)) return abandon(group);
+        if (permit.readsEverything()) return admission.append(group, caller);
+        if (!group.hasReceipts()) return commit(group);
+        return requireConsumersOf(group)
+                .handle((_, failure) -> failure == null
+                        ? commit(group)
+                        : CompletableFuture.completedFuture(Collections.nCopies(group.members(), notApplied(failure))))
+                .thenCompose(Function.identity());
+    }
+
+    CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency) {
+        CompletableFuture<KeyLookup> lookup = admission.store().lookUp(key, consistency, caller);
+        if (permit.readsEverything()) return lookup;
+        return lookup.thenCompose(found -> {
+            if (found.committed() instanceof Committed committed)
+                return requireTypes(committed.first(), committed.last(), this::readsOrAppends)
+                        .thenApply(_ -> found);
+            Declined closed = found.declined();
+            return CompletableFuture.completedFuture(
+                    new KeyLookup(found.head(), null, closed == null ? null : closed.withoutBalance()));
+        });
+    }
+
+    /**
+     * Fails unless the token reads all that the consumer delivers. One that does not exist passes, and the store then says so.
+     *
+     * @param consistency for letting it pass. A refusal always rests on a fresh look.
+     */
+    CompletableFuture<Void> requireConsumer(String name, Consistency consistency) {
+        return admission
+                .store()
+                .consumers()
+                .definition(name, consistency, caller)
+                .thenCompose(found -> {
+                    if (found.isPresent()
+                            && permit.scope().reads().confines(found.get().query())) return done();
+                    if (!consistency.equals(Consistency.FRESH)) return requireConsumer(name, Consistency.FRESH);
+                    if (found.isPresent()) throw foreignConsumer();
+                    return done();
+                });
+    }
+
+    InvalidRequestException foreignConsumer() {
+        return permit.forbid("consumer", "could deliver a type that this token does not read");
+    }
+
+    private CompletableFuture<Void> requireConsumersOf(FlatGroup group) {
+        Set<String> consumers = new HashSet<>();
+        CompletableFuture<Void> checked = done();
+        for (int member = 0; member < group.members(); member++) {
+            if (group.receipt(member) instanceof Receipt receipt && consumers.add(receipt.consumer()))
+                checked = checked.thenCompose(_ -> requireConsumer(receipt.consumer(), Consistency.ANY));
+        }
+        return checked;
+    }
+
+    /** Abandoning a key that has committed changes nothing, so it is enough to withhold the answer. */
+    private CompletableFuture<List<AppendResult>> abandon(FlatGroup group) {
+        return commit(group)
+                .thenCompose(answers -> answers.getFirst() instanceof Committed committed
+                        ? requireTypes(
+                                        committed.first(),
+                                        committed.last(),
+                                        permit.scope().appends()::contains)
+                                .handle((_, failure) -> failure == null ? answers : List.of(notApplied(failure)))
+                        : CompletableFuture.completedFuture(answers));
+    }
+
+    private CompletableFuture<List<AppendResult>> commit(FlatGroup group) {
+        return admission.append(group, caller).thenApply(answers -> {
+            if (permit.readsEverything() || (answers.size() == 1 && answers.getFirst() instanceof Committed))
+                return answers;
+            List<AppendResult> shown = new ArrayList<>(answers.size());
+            for (AppendResult answer : answers) shown.add(withoutSecrets(answer, group, shown.size()));
+            return shown;
+        });
+    }
+
+    /** An append with another's key must not serve as a look-up of it. */
+    private static AppendResult withoutSecrets(AppendResult answer, FlatGroup group, int member) {
+        if (answer instanceof Invalid invalid && invalid.kind() == Invalid.Kind.KEY_REUSED)
+            return new Invalid(
+                    invalid.kind(),
+                    invalid.field(),
+                    "has already committed other events or another follow-up, and this request appended nothing."
+                            + " If it is a retry, look the key up: sending it with another key would append twice.");
+        return answer instanceof Declined closed && closed.duplicate() && !couldCause(closed, group, member)
+                ? closed.withoutBalance()
+                : answer;
+    }
+
+    /** The log does not keep a declined append's types. But a resend names the balance that stood in its way. */
+    private static boolean couldCause(Declined closed, FlatGroup group, int member) {
+        if (closed.reason() instanceof AppendResult.BrokenLimit broken) {
+            for (int limit = group.firstLimit(member); limit < group.endOfLimits(member); limit = group.end(limit)) {
+                if (group.atMost(limit) == broken.atMost()
+                        && Decoded.limit(group, limit).tag().equals(broken.tag())) return true;
+            }
+            return false;
+        }
+        for (int event = group.firstEvent(member); event < group.endOfEvents(member); event = group.next(event)) {
+            if (Decoded.item(group, event).tags().contains(closed.tag())) return true;
+        }
+        return false;
+    }
+
+    /** Reads those events, a page at a time. */
+    private CompletableFuture<Void> requireTypes(Position first, Position last, Predicate<String> isAllowed) {
+        Selection range = Selection.events(Query.ALL).startingAt(first).before(Position.of(last.value() + 1));
+        return admission
+                .store()
+                .read(new Read(List.of(range), Consistency.atLeast(last)), caller)
+                .thenCompose(page -> {
+                    List<StoredEvent> events = page.first().events();
+                    if (!events.stream()
+                            .allMatch(stored -> isAllowed.test(stored.event().type())))
+                        throw permit.forbid("key", "belongs to events outside this token's scope");
+                    Position reached = events.getLast().position();
+                    return reached.equals(last)
+                            ? done()
+                            : requireTypes(Position.of(reached.value() + 1), last, isAllowed);
+                });
+    }
+
+    private boolean readsOrAppends(String type) {
+        return permit.scope().reads().contains(type)
+                || (permit.token().grants(Grant.APPEND)
+                        && permit.scope().appends().contains(type));
+    }
+
+    private static AppendResult notApplied(Throwable failure) {
+        RuntimeException reason = AdmissionControl.explain(failure);
+        return reason instanceof InvalidRequestException invalid
+                ? invalid.answer()
+                : ((UnavailableException) reason).asRefusal();
+    }
+
+    private static CompletableFuture<Void> done() {
+        return CompletableFuture.allOf();
+    }
+}
