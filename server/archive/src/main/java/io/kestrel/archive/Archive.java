@@ -4,7 +4,6 @@ import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.log.batch.Fingerprint;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Archive {
     private static final String VERSION = "v1";
-    /** A store that has not answered yet has more likely been mistyped than broken down. */
-    private static final Duration PATIENCE_AT_FIRST = Duration.ofSeconds(5);
 
     /** Who writes the archive. One cannot continue the other's, since they number the entries differently. */
     public enum Kind {
@@ -81,7 +78,7 @@ public final class Archive {
      */
     public static Archive of(UUID history, Kind kind, ObjectStore store, Duration patience) throws IOException {
         var place = new ArchiveObjects(store, "", patience);
-        if (impatient(place).isEmpty()) return new Archive(folderOf(place, kind, history), kind, history, List.of());
+        if (place.atFirst().isEmpty()) return new Archive(folderOf(place, kind, history), kind, history, List.of());
         if (!(find(place) instanceof Archive found)) {
             throw new ArchiveException(
                     "It is neither empty nor an archive. Nothing was changed. Choose another folder or prefix.");
@@ -127,7 +124,7 @@ public final class Archive {
     }
 
     private static @Nullable Archive find(ArchiveObjects place) throws IOException {
-        List<Root> roots = impatient(place).list(Root::parse);
+        List<Root> roots = place.atFirst().list(Root::parse);
         if (roots.isEmpty()) return null;
         if (roots.size() > 1) {
             throw new ArchiveException("It holds several archives: %s. Move all but one away."
@@ -143,11 +140,6 @@ public final class Archive {
                 kind,
                 UUID.fromString(root.history),
                 historiesIn(objects).list());
-    }
-
-    private static ArchiveObjects impatient(ArchiveObjects place) {
-        return new ArchiveObjects(
-                place.store(), place.root(), Collections.min(List.of(place.patience(), PATIENCE_AT_FIRST)));
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.kestrel.archive;
 
+import io.kestrel.archive.store.StoreUnavailableException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CancellationException;
@@ -17,6 +18,7 @@ public sealed class ArchiveException extends RuntimeException permits ForkedArch
         boolean speaks = failure instanceof FileSystemException file
                 ? file.getFile() == null
                 : failure instanceof ArchiveException
+                        || failure instanceof StoreUnavailableException
                         || failure instanceof CancellationException
                         || failure.getClass() == IOException.class;
         String text = speaks ? String.valueOf(failure.getMessage()) : failure.toString();

@@ -1,6 +1,7 @@
 package io.kestrel.archive;
 
 import io.kestrel.archive.store.ObjectStore;
+import io.kestrel.archive.store.StoreUnavailableException;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.compress.CompressedFile;
 import io.kestrel.log.compress.CompressedFileWriter;
@@ -28,18 +29,29 @@ import org.slf4j.LoggerFactory;
  *
  * @param root empty, or ending with a slash
  * @param patience for how long a store that fails is tried again
+ * @param mayBeMistyped whether the store has yet to answer
  */
-record ArchiveObjects(ObjectStore store, String root, Duration patience) {
+record ArchiveObjects(ObjectStore store, String root, Duration patience, boolean mayBeMistyped) {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveObjects.class);
     /** Bytes that are damaged so often in a row were not damaged on their way. */
     private static final int MOST_DAMAGED_READS = 10;
 
     private static final int LEAST_TRIES = 2;
+    private static final Duration BRIEFLY = Duration.ofSeconds(5);
     private static final Duration FIRST_REST = Duration.ofMillis(20);
     private static final Duration LONGEST_REST = Duration.ofSeconds(2);
 
     private interface Call<T> {
         T run() throws IOException;
+    }
+
+    ArchiveObjects(ObjectStore store, String root, Duration patience) {
+        this(store, root, patience, false);
+    }
+
+    /** For the first call, which soon gives up on an address at which there is nothing. */
+    ArchiveObjects atFirst() {
+        return new ArchiveObjects(store, root, patience, true);
     }
 
     ArchiveObjects under(String folder) {
@@ -143,17 +155,32 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience) {
     }
 
     private <T> T retrying(Call<T> call) throws IOException {
-        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        long beganNanos = System.nanoTime();
         long restNanos = FIRST_REST.toNanos();
+        String lastRefusal = "";
+        boolean warned = false;
         for (int failed = 0, damaged = 0; ; ) {
             try {
                 return call.run();
-            } catch (NoSuchFileException | AccessDeniedException settled) {
+            } catch (NoSuchFileException settled) {
                 throw settled;
+            } catch (AccessDeniedException refusal) {
+                // An error's code can be damaged on its way too, so it counts when it is repeated.
+                if (refusal.toString().equals(lastRefusal) || ++damaged >= MOST_DAMAGED_READS) throw refusal;
+                lastRefusal = refusal.toString();
             } catch (DamagedBlockException damage) {
-                if (++damaged == MOST_DAMAGED_READS) throw damage;
+                if (++damaged >= MOST_DAMAGED_READS) throw damage;
             } catch (IOException failure) {
-                if (++failed >= LEAST_TRIES && System.nanoTime() - deadlineNanos >= 0) throw failure;
+                Duration waited = Duration.ofNanos(System.nanoTime() - beganNanos);
+                if (++failed >= LEAST_TRIES && waited.compareTo(patience) >= 0) throw failure;
+                if (failed >= LEAST_TRIES && !warned && waited.compareTo(BRIEFLY) >= 0) {
+                    if (mayBeMistyped && !(failure instanceof StoreUnavailableException)) throw failure;
+                    LOG.warn(
+                            "Trying again for up to {} s, since {}",
+                            patience.toSeconds(),
+                            ArchiveException.explain(failure));
+                    warned = true;
+                }
                 LockSupport.parkNanos(restNanos);
                 restNanos = Math.min(2 * restNanos, LONGEST_REST.toNanos());
             }

@@ -8,11 +8,14 @@ public final class TestCredentials {
     private TestCredentials() {}
 
     public static String[] jvmFlags() {
-        return new String[] {"-Daws.accessKeyId=" + ACCESS_KEY, "-Daws.secretAccessKey=" + SECRET_KEY};
+        return new String[] {
+            "-Daws.accessKeyId=" + ACCESS_KEY, "-Daws.secretAccessKey=" + SECRET_KEY, "-Daws.disableEc2Metadata=true"
+        };
     }
 
     public static void useInThisProcess() {
         System.setProperty("aws.accessKeyId", ACCESS_KEY);
         System.setProperty("aws.secretAccessKey", SECRET_KEY);
+        System.setProperty("aws.disableEc2Metadata", "true");
     }
 }

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
@@ -23,20 +22,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** A bucket, through the four calls that every S3-compatible store has. Each call is tried once, and fails if the bucket falls silent. */
+/** A bucket, through the four calls that every S3-compatible store has. The SDK tries each a few times, and it fails if the bucket falls silent. */
 final class S3Store implements ObjectStore {
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
     /** What has been written to a socket may still be on its way, unseen. It is given the time that this rate needs. */
@@ -51,8 +46,7 @@ final class S3Store implements ObjectStore {
 
     private final ArchiveLocation.Bucket bucket;
     private final Duration longestSilence;
-    private final DefaultCredentialsProvider credentials =
-            DefaultCredentialsProvider.builder().build();
+    private final AwsSettings credentials = new AwsSettings();
     private volatile @Nullable S3Client client;
 
     S3Store(ArchiveLocation.Bucket bucket) {
@@ -181,15 +175,16 @@ final class S3Store implements ObjectStore {
     }
 
     /** Made on first use, since finding the region may take the network. */
-    private synchronized S3Client client() {
+    private synchronized S3Client client() throws IOException {
         if (client instanceof S3Client open) return open;
+        AwsSettings.requireReadableProfiles();
         S3Client made = S3Client.builder()
                 .httpClientBuilder(UrlConnectionHttpClient.builder())
                 .credentialsProvider(credentials)
-                .region(region())
+                .region(AwsSettings.adoptRegionOf(bucket))
                 .endpointOverride(bucket.endpoint())
-                .forcePathStyle(bucket.endpoint() != null)
-                .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                .forcePathStyle(AwsSettings.hasEndpoint(bucket))
+                .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.standardRetryStrategy()))
                 // Many compatible stores know neither the newer checksums nor a body that is signed in chunks.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -197,16 +192,6 @@ final class S3Store implements ObjectStore {
                 .build();
         client = made;
         return made;
-    }
-
-    private Region region() {
-        if (bucket.region() instanceof String given) return Region.of(given);
-        if (bucket.endpoint() != null) return Region.US_EAST_1;
-        try {
-            return new DefaultAwsRegionProviderChain().getRegion();
-        } catch (SdkClientException noneIsSet) {
-            return Region.US_EAST_1;
-        }
     }
 
     /**
@@ -228,42 +213,18 @@ final class S3Store implements ObjectStore {
                     return task.get(heard + silence.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
                 } catch (TimeoutException _) {
                     if (heardNanos.get() == heard)
-                        throw new IOException("the bucket gave no answer within " + silence.toSeconds() + " s");
+                        throw new StoreUnavailableException(
+                                "the bucket gave no answer within " + silence.toSeconds() + " s");
                 }
             }
         } catch (ExecutionException e) {
-            throw withoutSecrets(key, Objects.requireNonNull(e.getCause()));
+            throw S3Failures.translate(key, Objects.requireNonNull(e.getCause()));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
         } finally {
             task.cancel(true);
         }
-    }
-
-    /** A server may repeat the request's headers in its message, and so may the library. So only codes are passed on. */
-    private IOException withoutSecrets(String key, Throwable failure) {
-        if (failure instanceof S3Exception answer) {
-            String given = answer.awsErrorDetails() == null
-                    ? null
-                    : answer.awsErrorDetails().errorCode();
-            String code = given != null && given.matches("[A-Z][a-z][A-Za-z]{0,40}") ? " " + given : "";
-            String said = "the bucket answered " + answer.statusCode() + code;
-            if ("NoSuchKey".equals(given)) return new NoSuchFileException(key);
-            if ("NoSuchBucket".equals(given) || answer.statusCode() == 301)
-                return new AccessDeniedException(null, null, said + "; check its name and its region");
-            if (answer.statusCode() == 401 || answer.statusCode() == 403)
-                return new AccessDeniedException(null, null, said + "; check the credentials and their rights");
-            return new IOException(said);
-        }
-        if (String.valueOf(failure.getMessage()).startsWith("Unable to load credentials"))
-            return new AccessDeniedException(
-                    null, null, "no credentials were found; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
-        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-            if (cause instanceof IOException) return new IOException("the call to the bucket failed: " + cause);
-        }
-        return new IOException("the call to the bucket failed, or its answer was damaged: "
-                + failure.getClass().getSimpleName());
     }
 
     private static String md5Of(ByteSource content, long bytes) throws IOException {

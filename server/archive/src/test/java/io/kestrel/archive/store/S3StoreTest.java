@@ -34,6 +34,7 @@ class S3StoreTest {
     static void giveCredentials() {
         System.setProperty("aws.accessKeyId", "KESTRELTESTACCESSKEY");
         System.setProperty("aws.secretAccessKey", "kestrel-test-secret-key");
+        System.setProperty("aws.disableEc2Metadata", "true");
     }
 
     @AfterEach
