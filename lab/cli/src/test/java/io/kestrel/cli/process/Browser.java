@@ -84,6 +84,44 @@ final class Browser implements AutoCloseable {
         return String.valueOf(driver.executeScript("return navigator.clipboard.readText()"));
     }
 
+    String evaluate(String expression, Object... arguments) {
+        return String.valueOf(driver.executeScript("return " + expression, arguments));
+    }
+
+    /** Selects the text of the first that matches, and returns it. */
+    String select(String selector) {
+        evaluate("getSelection().selectAllChildren(document.querySelector(arguments[0]))", selector);
+        return selection();
+    }
+
+    String selection() {
+        return evaluate("String(getSelection())");
+    }
+
+    /** The text of all that matches and is wider than its box. */
+    String cutOff(String selector) {
+        return evaluate(
+                "[...document.querySelectorAll(arguments[0])].filter(each => each.scrollWidth > each.clientWidth).map(each => each.innerText).join()",
+                selector);
+    }
+
+    void resize(int width) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", 1500, "deviceScaleFactor", 1, "mobile", false));
+    }
+
+    /** The second click of a double click, however long ago the first was. */
+    void clickAgain(String selector) {
+        evaluate(
+                "document.querySelector(arguments[0]).dispatchEvent(new MouseEvent('click', { detail: 2, bubbles: true, cancelable: true }))",
+                selector);
+    }
+
+    void reload() {
+        driver.navigate().refresh();
+    }
+
     void back() {
         driver.navigate().back();
     }

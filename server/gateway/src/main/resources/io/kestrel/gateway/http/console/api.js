@@ -1,8 +1,11 @@
 // Calls to the node that served the page.
 
-import { byId } from "./dom.js";
+import { byId, redraw } from "./dom.js";
 
 const TIMEOUT_MILLIS = 8000;
+
+/** Why each path has turned the present token away. The sign-in form shows while there is any. */
+const refusals = new Map();
 
 /** A body that is a string is sent as it is. */
 export async function call(path, body) {
@@ -10,15 +13,29 @@ export async function call(path, body) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: typeof body === "string" ? body : JSON.stringify(body),
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    // No token has other characters, and with those fetch would fail as if the node were down.
+    headers: token ? { Authorization: `Bearer ${token.replace(/[^ -~]/g, "?")}` } : {},
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
   });
-  const refused = response.status === 401 || response.status === 403;
-  byId("sign-in").hidden = !refused;
-  if (refused) throw Object.assign(new Error(token ? "That token does not grant read." : "Sign in to see events."), { refused });
-  const answer = await response.json();
+  const answer = await response.json().catch(() => {
+    throw new Error(`Something other than the node has answered, with status ${response.status}.`);
+  });
+  const refusal =
+    response.status === 403 ? `That token is not enough: ${answer.message}`
+    : response.status !== 401 ? null
+    : token ? "That token does not grant read: this node does not know it."
+    : "Sign in to see events.";
+  if (token === sessionStorage.getItem("token")) noteRefusal(path.split("?")[0], refusal);
+  if (refusal) throw Object.assign(new Error(refusal), { refused: true });
   if (!response.ok) throw Object.assign(new Error(answer.message ?? response.statusText), { kind: answer.kind });
   return answer;
+}
+
+function noteRefusal(path, refusal) {
+  if (refusal) refusals.set(path, refusal);
+  else refusals.delete(path);
+  byId("sign-in").hidden = !refusals.size;
+  redraw(byId("token-problem"), (sessionStorage.getItem("token") && [...refusals.values()][0]) ?? "");
 }
 
 export function onSignIn(then) {
@@ -26,6 +43,8 @@ export function onSignIn(then) {
     submission.preventDefault();
     sessionStorage.setItem("token", byId("token").value.trim());
     byId("token").value = "";
+    refusals.clear();
+    redraw(byId("token-problem"));
     then();
   };
 }

@@ -1,6 +1,6 @@
 // A plot of the last minute, under the newest value of each series.
 
-import { element, figure, shape } from "./dom.js";
+import { element, figure, redraw, shape } from "./dom.js";
 
 const SPAN_MILLIS = 60_000;
 const LONGEST_STEP_MILLIS = 5000;
@@ -21,7 +21,7 @@ export class Chart {
   add(millis, rates) {
     const values = this.series.map(series => (rates && series.value(rates)) ?? null);
     this.#points = [...this.#points.filter(point => millis - point.millis <= SPAN_MILLIS), { millis, values }];
-    this.#legend.replaceChildren(...this.series.map(({ label, tone }, i) =>
+    redraw(this.#legend, ...this.series.map(({ label, tone }, i) =>
       element("span", { class: tone }, element("b", {}, figure(values[i])), element("small", {}, label))));
 
     const top = roundedUp(Math.max(1, ...this.#points.flatMap(point => point.values)));

@@ -1,7 +1,7 @@
 // The card of consumers, with the oldest parked messages of each. It appears once there is one.
 
 import { call, repeat } from "./api.js";
-import { byId, cell, element, figure, numberCell } from "./dom.js";
+import { byId, cell, element, figure, numberCell, redraw } from "./dom.js";
 
 const PARKED_SHOWN = 3;
 
@@ -17,7 +17,7 @@ export function startConsumers() {
   repeat(2000, async () => {
     const answer = await call("v1/consumers").catch(() => null);
     if (!answer) return;
-    rows.replaceChildren(...await Promise.all(answer.consumers.map(row)));
+    redraw(rows, ...await Promise.all(answer.consumers.map(row)));
     card.hidden = answer.consumers.length === 0;
   });
 }

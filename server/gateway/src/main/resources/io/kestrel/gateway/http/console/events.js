@@ -2,7 +2,7 @@
 // every event, which is far more than a browser can show.
 
 import { call, repeat } from "./api.js";
-import { byId, whole } from "./dom.js";
+import { byId, isSelected, redraw, whole } from "./dom.js";
 import { rulesCovering, tagHistory } from "./history.js";
 import { go } from "./links.js";
 import { loneTag, parseQuery } from "./query.js";
@@ -67,6 +67,7 @@ async function load(wanted) {
     const changed = page.events !== wanted.page?.events || rules !== wanted.rules;
     const history = changed && tag ? await tagHistory(tag, covering, page) : null;
     if (wanted !== current) return;
+    if (changed && wanted.page && ["events", "tag-card"].map(byId).some(isSelected)) return say("The tail waits while text is selected.", "warn");
     Object.assign(wanted, { page, rules });
     if (changed) draw(wanted, history);
     byId("older").disabled = !page.hasOlder || !page.events.length;
@@ -116,6 +117,6 @@ function draw({ page: { events, found }, opened }, history) {
 }
 
 function say(text, tone) {
-  byId("found").textContent = text;
   byId("found").className = tone;
+  redraw(byId("found"), text);
 }

@@ -1,7 +1,7 @@
 // Shows how a pasted append would fare. The node judges it, from the text exactly as it was pasted.
 
 import { call } from "./api.js";
-import { byId, element, plural, whole } from "./dom.js";
+import { byId, element, exactly, plural, whole } from "./dom.js";
 import { chip, go, link, positionLink } from "./links.js";
 import { spellQuery } from "./query.js";
 import { eventTable } from "./table.js";
@@ -56,12 +56,12 @@ const show = parts => byId("explanation").replaceChildren(...parts);
 
 const quiet = (...children) => element("p", { class: "quiet" }, ...children);
 
-const code = text => element("code", {}, text);
+const code = text => element("code", {}, exactly(text));
 
 async function explain(text) {
   const answer = await call("v1/explain", text);
   const { wouldBe, key, clauses, deadline, balances, head } = answer;
-  const append = JSON.parse(text);
+  const append = JSON.parse(text.trim());
   const [verdict, tone] = VERDICTS[wouldBe];
   const keyIsUsed = key.committed || key.declined;
   const section = (heading, checks) => (checks.length ? [element("h2", {}, keyIsUsed ? `${heading}, if it had a new key` : heading), ...checks] : []);

@@ -1,6 +1,6 @@
 // The card of follow-ups. It appears once the log has had one.
 
-import { byId, cell, element, figure, numberCell } from "./dom.js";
+import { byId, cell, element, figure, numberCell, redraw } from "./dom.js";
 
 const COUNTS = ["Pending", "Committed", "Dropped", "Declined"];
 
@@ -19,7 +19,7 @@ export function showFollowUps(followUps = {}) {
   const { nextDue, nextPosition, overdueMs, lastDeclined = "" } = followUps;
   const overdue = overdueMs > 1000 ? element("span", { class: "bad" }, ` ${figure(overdueMs / 1000)} s overdue`) : "";
   const next = nextDue ? `${nextDue}, of position ${nextPosition}` : "";
-  row.replaceChildren(...counts.map(count => numberCell(count)), cell(next, overdue));
-  remark.textContent = lastDeclined;
+  redraw(row, ...counts.map(count => numberCell(count)), cell(next, overdue));
+  redraw(remark, lastDeclined);
   if (!card.isConnected) byId("rules-card").after(card);
 }

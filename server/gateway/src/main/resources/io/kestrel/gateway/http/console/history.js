@@ -1,7 +1,7 @@
 // A tag's history: how many events it has, and its balance under each rule, now and after each event on show.
 
 import { call } from "./api.js";
-import { element, plural, whole } from "./dom.js";
+import { element, exactly, plural, whole } from "./dom.js";
 import { amountOf } from "./table.js";
 
 const RULES_SHOWN = 6;
@@ -43,7 +43,7 @@ export async function tagHistory(tag, { rules, truncated }, { events, head }) {
 }
 
 const figure = (heading, attributes, contents, note) =>
-  element("div", attributes, element("h2", {}, heading), ...contents, element("small", {}, note));
+  element("div", attributes, element("h2", {}, exactly(heading)), ...contents, element("small", {}, exactly(note)));
 
 function balanceFigure({ name, taken, returned, atMost }, balance) {
   return figure(name, balance >= atMost || balance < 0 ? { class: "full-up" } : {},

@@ -1,7 +1,7 @@
 // What is on show is all in the address, after its #, so it can be shared and the browser's Back works.
 // Browsers send that part to no server. The token is never in it.
 
-import { byId, element, whole } from "./dom.js";
+import { byId, element, exactly, whole } from "./dom.js";
 import { spell } from "./query.js";
 
 const NOTICE_MILLIS = 2000;
@@ -47,7 +47,7 @@ export const positionLink = position => link({ position }, whole(position));
 
 /** A type or tag that leads to its events. */
 export const chip = (kind, name) =>
-  element("a", { href: address("events", { query: spell(kind, name) }), class: kind === "type" ? "tag blue" : "tag", title: name }, name);
+  element("a", { href: address("events", { query: spell(kind, name) }), class: kind === "type" ? "tag blue" : "tag", title: name }, exactly(name));
 
 function address(page, parameters) {
   const given = Object.entries({ ...parameters, history: parameters.history ?? ownHistory }).filter(([, value]) => (value ?? "") !== "");

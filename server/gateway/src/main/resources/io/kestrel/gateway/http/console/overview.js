@@ -1,6 +1,6 @@
 // The heading, the members and the hottest tags. The first of `nodes` is the one that served the page.
 
-import { byId, cell, element, figure, numberCell, plural, whole } from "./dom.js";
+import { byId, cell, element, figure, numberCell, plural, redraw, whole } from "./dom.js";
 import { chip } from "./links.js";
 
 const HOTTEST_SHOWN = 4;
@@ -27,8 +27,8 @@ export function showOverview(nodes, rates, views) {
   showFacts(nodes[0], leader, head);
   const rows = [...nodes.map(node => [node.node, memberRow(node, head, rates)]), ...silent.map(member => [member.id, silentRow(member)])];
   rows.sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
-  byId("members").replaceChildren(...rows.map(([, row]) => row));
-  byId("repairs").replaceChildren(...nodes.flatMap(repairs));
+  redraw(byId("members"), ...rows.map(([, row]) => row));
+  redraw(byId("repairs"), ...nodes.flatMap(repairs));
   showHottest(leader?.details.hottestTags ?? []);
 }
 
@@ -45,7 +45,7 @@ function replicasInTrouble(node) {
 }
 
 export function showHealth(text, tone) {
-  byId("health").textContent = text;
+  if (byId("health").textContent !== text) byId("health").textContent = text;
   byId("health").className = `pill ${tone}`;
 }
 
@@ -58,7 +58,7 @@ function showFacts(self, leader, head) {
     "History": self.history?.slice(0, 8) ?? "none",
     "Served by": self.node,
   };
-  byId("facts").replaceChildren(...Object.entries(facts).map(([name, value]) =>
+  redraw(byId("facts"), ...Object.entries(facts).map(([name, value]) =>
     element("div", {}, element("dt", {}, name), element("dd", {}, value))));
   document.title = `${self.node} · Kestrel`;
 }
@@ -107,5 +107,5 @@ function showHottest(tags) {
   const rows = tags.slice(0, HOTTEST_SHOWN).map(({ tag, conflictsPerSecond, waiting }) =>
     element("tr", {}, cell(chip("tag", tag)), element("td", { class: "number" }, figure(conflictsPerSecond)), numberCell(waiting)));
   if (!rows.length) rows.push(element("tr", {}, element("td", { class: "quiet", colspan: 3 }, "Nobody is competing.")));
-  byId("hottest").replaceChildren(...rows);
+  redraw(byId("hottest"), ...rows);
 }

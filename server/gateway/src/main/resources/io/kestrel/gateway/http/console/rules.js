@@ -1,6 +1,6 @@
 // The rules: first those that the leader has applied lately, with their fullest tags, and then others by name.
 
-import { byId, cell, element, figure, numberCell, whole } from "./dom.js";
+import { byId, cell, element, exactly, figure, numberCell, redraw, whole } from "./dom.js";
 import { chip } from "./links.js";
 
 export const RULES_SHOWN = 8;
@@ -14,16 +14,16 @@ export function showRules(listed, activity, rates) {
   const rows = [...active, ...listed.filter(rule => !active.some(other => other.name === rule.name))].slice(0, RULES_SHOWN);
   const count = Math.max(activity?.count ?? 0, rows.length);
   byId("rules-card").hidden = count === 0;
-  byId("rules").replaceChildren(...rows.map(rule =>
+  redraw(byId("rules"), ...rows.map(rule =>
     row({ ...listed.find(other => other.name === rule.name), ...rule }, rates?.declinedBy.get(rule.name))));
-  byId("more-rules").textContent = count > rows.length ? `${whole(count - rows.length)} more; 'kestrel rule list' shows them all.` : "";
+  redraw(byId("more-rules"), count > rows.length ? `${whole(count - rows.length)} more; 'kestrel rule list' shows them all.` : "");
 }
 
 function row({ name, tag, tagPrefix, taken, returned, atMost, declined, hotTags = [] }, declinedPerSecond) {
   const counted = taken ? [...taken.map(type => `+${type}`), ...returned.map(type => `−${type}`)].join(" ") : "";
   return element("tr", {},
     cell(element("b", {}, name)),
-    element("td", { class: "covers" }, tag ?? (tagPrefix ? `${tagPrefix}*` : ""), element("small", {}, counted)),
+    element("td", { class: "covers" }, exactly(tag ?? (tagPrefix ? `${tagPrefix}*` : "")), element("small", {}, exactly(counted))),
     numberCell(atMost ?? hotTags.find(hot => hot.atMost < UNBOUNDED)?.atMost),
     element("td", { class: "number" }, figure(declinedPerSecond ?? 0)),
     numberCell(declined ?? 0),

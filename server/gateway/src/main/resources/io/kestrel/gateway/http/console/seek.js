@@ -5,7 +5,7 @@ import { whole } from "./dom.js";
 
 export const SEEK_HINTS = { position: "41", key: "order-17", time: "2027-01-04 15:00 (UTC)" };
 
-const TIME = /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d(?::\d\d(?:\.\d+)?)?))? ?(?:(Z|[+-]\d\d:\d\d)|UTC)?$/;
+const TIME = /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d(?::\d\d(?:\.\d+)?)?))? ?(?:([+-]\d\d):?(\d\d)?|Z|UTC|\(UTC\))?$/;
 
 /**
  * Gives { around, first, last, atLeast, remark }: the position to centre the page on, the events to mark, how far the
@@ -59,8 +59,8 @@ async function seekTime(millis, query) {
 
 /** Without an offset it is UTC, as in the table, so a link means the same to everyone. */
 function parseTime(text) {
-  const [, date, clock = "00:00", offset = "Z"] = TIME.exec(text.trim()) ?? [];
-  const millis = date ? Date.parse(`${date}T${clock}${offset}`) : NaN;
+  const [, date, clock = "00:00", hours = "+00", minutes = "00"] = TIME.exec(text.trim().toUpperCase().replace(",", ".")) ?? [];
+  const millis = date ? Date.parse(`${date}T${clock}${hours}:${minutes}`) : NaN;
   // Date.parse would take February 30 for a day in March.
   if (Number.isNaN(millis) || !new Date(date).toISOString().startsWith(date)) {
     throw new Error("Write a time as 2027-01-04 15:00:30, which is UTC, or add an offset such as +01:00.");

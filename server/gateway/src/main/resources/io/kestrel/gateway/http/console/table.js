@@ -1,6 +1,6 @@
 // A table of events.
 
-import { cell, element } from "./dom.js";
+import { cell, element, exactly, labelCells } from "./dom.js";
 import { jsonNodes } from "./json.js";
 import { chip, positionLink } from "./links.js";
 
@@ -12,7 +12,7 @@ const PREVIEW_CHARACTERS = 200;
  */
 export function eventTable(events, { isMarked = () => false, columns = [], opened = new Set() } = {}) {
   const heading = (text, attributes = {}) => element("th", attributes, text);
-  return element("table", { class: "events" },
+  return labelCells(element("table", { class: "events" },
     element("thead", {}, element("tr", {},
       heading("Position", { class: "number" }), heading("Time, UTC"), heading("Type"), heading("Tags"),
       ...columns.map(column => heading(column.heading, { class: "number" })),
@@ -23,7 +23,7 @@ export function eventTable(events, { isMarked = () => false, columns = [], opene
       cell(chip("type", event.type)),
       cell(...event.tags.flatMap(tag => [chip("tag", tag), ...amount(amountOf(event, tag))])),
       ...columns.map(column => column.cells[i]),
-      cell(contents(event, opened))))));
+      cell(contents(event, opened)))))));
 }
 
 export const amountOf = ({ amounts = {} }, tag) => (Object.hasOwn(amounts, tag) ? amounts[tag] : undefined);
@@ -49,6 +49,6 @@ function unfolded({ id, writer, metadata = {} }, text) {
   ];
   return [
     element("pre", text ? {} : { hidden: "" }, jsonNodes(text) ?? text),
-    element("dl", {}, ...facts.flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, value)])),
+    element("dl", {}, ...facts.flatMap(([name, value]) => [element("dt", {}, exactly(name)), element("dd", {}, exactly(value))])),
   ];
 }

@@ -1,7 +1,7 @@
 // The card of read views, as their applications report them to this node. It appears once there is one.
 
 import { call, repeat } from "./api.js";
-import { byId, cell, element, figure, numberCell } from "./dom.js";
+import { byId, cell, element, figure, numberCell, redraw } from "./dom.js";
 
 const TONES = { live: "good", building: "blue", stopped: "bad", silent: "bad" };
 
@@ -23,7 +23,7 @@ export function startViews(onReport) {
     if (!answer) return;
     onReport(answer.views);
     card.hidden = answer.views.length === 0;
-    rows.replaceChildren(...answer.views.map(row));
+    redraw(rows, ...answer.views.map(row));
   });
 }
 
