@@ -2,6 +2,7 @@ package io.kestrel.stadium;
 
 import io.kestrel.tickets.Order;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ record OrderForm(
         @Nullable String key) {
     /** More than a fan may have, so that it is the store that holds them to their limit. */
     private static final int MOST_SEATS = 20;
+
+    /** Names have all sorts of punctuation. Whatever shows one must treat it as text. */
+    private static final Pattern NAME = Pattern.compile("(?=.*[\\p{L}\\p{N}])[^\\p{Cc}\\p{Cs}]{1,100}");
 
     Order toOrder(String show) {
         String name = checkedFan(fan);
@@ -32,8 +36,7 @@ record OrderForm(
     }
 
     static String checkedFan(@Nullable String fan) {
-        if (fan == null || !fan.matches("[\\p{L}\\p{M}\\p{N} .'-]{1,30}"))
-            throw new BadRequest("Give a name of up to 30 letters and digits.");
+        if (fan == null || !NAME.matcher(fan).matches()) throw new BadRequest("Give a name of up to 100 characters.");
         return fan;
     }
 

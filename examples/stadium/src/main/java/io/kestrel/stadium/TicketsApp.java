@@ -91,6 +91,7 @@ public final class TicketsApp implements AutoCloseable {
                 Stadium.codeOf(show),
                 rush.progress(),
                 status.lagEvents(),
-                status.problem());
+                // The view has logged the cause, which is nothing for a buyer.
+                status.problem() == null ? null : "The seat map is not being updated. You can still buy.");
     }
 }

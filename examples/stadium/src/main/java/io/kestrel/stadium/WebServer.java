@@ -93,7 +93,7 @@ final class WebServer implements AutoCloseable {
             return error(400, String.valueOf(e.getMessage()));
         } catch (Exception e) {
             LOG.warn("{} failed: {}", request.getRequestURI(), e.toString());
-            return error(500, "The application failed: " + e);
+            return error(500, "Something went wrong on our side. Try again in a moment.");
         }
     }
 

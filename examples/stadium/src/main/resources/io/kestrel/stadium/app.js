@@ -5,7 +5,9 @@ import { startHolds } from './holds.js';
 const POLL_MILLIS = 200;
 
 export const $ = id => document.getElementById(id);
-export const write = (id, number) => $(id).textContent = number.toLocaleString('en');
+// Text that is written again, even unchanged, would lose its selection.
+const say = (id, text) => $(id).textContent === text || ($(id).textContent = text);
+export const write = (id, number) => say(id, number.toLocaleString('en'));
 const element = (tag, properties) => Object.assign(document.createElement(tag), properties);
 
 /** A GET, or with a body a POST. Throws if the server gives no answer or fails. */
@@ -38,7 +40,8 @@ function drawSeat({ name, x, y }) {
 }
 
 const wanted = () => $('wanted').value.toUpperCase().match(/[^\s,]+/g) ?? [];
-export const fan = () => $('fan').value.trim();
+// Tags are compared byte for byte, and keyboards differ in how they spell an accent.
+export const fan = () => $('fan').value.normalize().replace(/\s+/g, ' ').trim();
 
 function paint() {
   const bySeat = new Map(tickets.map(ticket => [ticket.seat, ticket]));
@@ -50,7 +53,8 @@ function paint() {
     if (circle.getAttribute('class') !== classes) circle.setAttribute('class', classes);
   }
   const byFan = Map.groupBy(tickets, ticket => ticket.fan);
-  $('mine').replaceChildren(...(byFan.get(fan()) ?? []).map(ticket => element('li', { textContent: ticket.seat })));
+  const mine = (byFan.get(fan()) ?? []).map(ticket => ticket.seat);
+  if ($('mine').textContent !== mine.join('')) $('mine').replaceChildren(...mine.map(seat => element('li', { textContent: seat })));
   write('sold', bySeat.size);
   write('code-uses', tickets.filter(ticket => ticket.withCode).length);
   write('most', Math.max(0, ...[...byFan.values()].map(own => own.length)));
@@ -75,38 +79,66 @@ function display({ tickets: sold, code, rush, viewLag, viewProblem }) {
   else showHealth('good', viewLag ? `The view is ${viewLag} event${viewLag > 1 ? 's' : ''} behind` : 'The view is up to date');
 }
 
-const showHealth = (className, textContent) => Object.assign($('health'), { className, textContent });
+function showHealth(tone, text) {
+  $('health').className = tone;
+  say('health', text);
+}
 
 // ---- Buying
 
-// An order keeps its key until it has an answer. So sending it again cannot buy twice, or be refused for its own seats.
-const unanswered = new Map();
+/**
+ * An order keeps its key until it has an answer, even across a reload. So sending it again cannot buy twice, or be
+ * refused for its own seats.
+ */
+export async function submit(step, order) {
+  const id = `${show}/${step} ${JSON.stringify(order)}`;
+  const key = sessionStorage[id] ??= order.key ?? crypto.randomUUID();
+  const { result = 'REFUSED', message } = await call(`${show}/${step}`, { ...order, key })
+    .catch(() => ({ result: 'UNKNOWN', message: 'No answer came. Press it again: it cannot count twice.' }));
+  if (result !== 'UNKNOWN') sessionStorage.removeItem(id);
+  return { result, message, key };
+}
 
 const orderOnForm = () => ({ fan: fan(), seats: wanted(), code: $('code').value.trim().toUpperCase() });
 
-async function buy() {
+/** Buys or holds what is on the form. Gives the order, with its key, if it is now held. */
+async function place(step) {
   const order = orderOnForm();
-  const id = JSON.stringify(order);
-  if (!unanswered.has(id)) unanswered.set(id, crypto.randomUUID());
-  const { result = 'REFUSED', message } = await call(show + '/orders', { ...order, key: unanswered.get(id) })
-    .catch(() => ({ result: 'UNKNOWN', message: 'No answer came. Press Buy again: it cannot count twice.' }));
-  if (result !== 'UNKNOWN') unanswered.delete(id);
-  if (result === 'BOUGHT') $('wanted').value = '';
-  await tell(result, message);
+  // A second press finds the form empty, which is no reason to take the confirmation away.
+  if (!order.seats.length && $('answer').matches('.bought, .held')) return null;
+  Object.assign($('answer'), { className: '', textContent: 'One moment ...' });
+  $('buy').disabled = $('hold').disabled = true;
+  const answer = await submit(step, order);
+  await refresh();
+  await holds.refresh();
+  const isOurs = seat => ['BOUGHT', 'HELD'].includes(answer.result) && order.seats.includes(seat);
+  const isFree = seat => !isOurs(seat) && circles.get(seat)?.matches('.free:not([data-held])');
+  if (answer.result !== 'UNKNOWN') $('wanted').value = wanted().filter(isFree).join(', ');
+  paint();
+  $('buy').disabled = $('hold').disabled = false;
+  tell(answer);
+  return answer.result === 'HELD' ? { ...order, key: answer.key } : null;
 }
 
-async function tell(result, message) {
-  await refresh();
-  Object.assign($('answer'), { className: result.toLowerCase(), textContent: message });
-}
+const tell = ({ result, message }) => Object.assign($('answer'), { className: result.toLowerCase(), textContent: message });
+
+// The answer to a click can come before the second half of a double click, which must not count as another order.
+addEventListener('click', click => {
+  if (click.detail < 2 || !click.target.matches('button, circle')) return;
+  click.preventDefault();
+  click.stopPropagation();
+}, { capture: true });
+
+// Each tab keeps its own buyer, and a new one begins with the latest.
+$('fan').value = sessionStorage.fan ??= localStorage.fan ?? $('fan').value;
+$('fan').oninput = () => sessionStorage.fan = localStorage.fan = $('fan').value;
 
 $('order').oninput = paint;
 $('order').onsubmit = event => {
   event.preventDefault();
-  Object.assign($('answer'), { className: '', textContent: 'Buying ...' });
-  $('buy').disabled = true;
-  buy().finally(() => $('buy').disabled = false);
+  place('orders');
 };
+$('hold').onclick = () => place('holds').then(held => held && holds.keep(held));
 $('rush').onclick = () => call(show + '/rush', {}).then(refresh, refresh);
 
 // ---- Starting
@@ -117,7 +149,7 @@ write('capacity', stadium.seats.length);
 write('code-limit', stadium.rules.usesPerPromo);
 write('fan-limit', stadium.rules.ticketsPerFan);
 
-startHolds({ call, show, orderOnForm, tell });
+const holds = startHolds({ call, show, submit, tell: answer => refresh().then(() => tell(answer)) });
 
 const poll = () => refresh().then(() => setTimeout(poll, POLL_MILLIS));
 poll();

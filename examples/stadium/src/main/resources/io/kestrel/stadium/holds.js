@@ -4,22 +4,17 @@ const POLL_MILLIS = 200;
 
 const $ = id => document.getElementById(id);
 
-/** `orderOnForm` gives the order that is typed in, and `tell` shows an answer. */
-export function startHolds({ call, show, orderOnForm, tell }) {
-  // It keeps its key from the first try of its hold until it is paid for or gone.
-  let order = null;
-  let isHeld = false;
+/** `tell` shows an answer. */
+export function startHolds({ call, show, submit, tell }) {
+  // The order that is held, with its key, until it is paid for or gone. It outlasts a reload.
+  let held = JSON.parse(sessionStorage.getItem('held ' + show));
   let steps = 0;
 
-  async function send(step) {
-    const { result = 'REFUSED', message } = await call(`${show}/${step}`, order)
-      .catch(() => ({ result: 'UNKNOWN', message: 'No answer came. Press it again: it cannot count twice.' }));
+  function keep(order) {
+    held = order;
+    sessionStorage.setItem('held ' + show, JSON.stringify(held));
+    $('pay').disabled = !held;
     steps++;
-    if (result !== 'UNKNOWN') isHeld = result === 'HELD';
-    if (result === 'BOUGHT' || result === 'REFUSED') order = null;
-    if (result === 'HELD') $('wanted').value = '';
-    await refresh();
-    await tell(result, message);
   }
 
   async function refresh() {
@@ -27,20 +22,20 @@ export function startHolds({ call, show, orderOnForm, tell }) {
     const millisLeft = await call(show + '/holds').catch(() => null);
     if (!millisLeft || steps !== stepsBefore) return;
     for (const circle of $('seats').children) circle.toggleAttribute('data-held', circle.id in millisLeft);
-    const left = isHeld ? millisLeft[order.seats[0]] : undefined;
-    $('pay').disabled = !isHeld;
+    const left = held ? millisLeft[held.seats[0]] : undefined;
+    $('pay').disabled = !held;
     $('pay').textContent = left === undefined ? 'Pay' : `Pay within ${Math.ceil(left / 1000)} s`;
   }
 
-  $('hold').onclick = () => {
-    const typed = orderOnForm();
-    const isResend = order && !isHeld && JSON.stringify({ ...typed, key: order.key }) === JSON.stringify(order);
-    if (!isResend) order = { ...typed, key: crypto.randomUUID() };
-    isHeld = false;
-    send('holds');
+  $('pay').onclick = async () => {
+    const order = held;
+    const answer = await submit('payments', order);
+    if (answer.result !== 'UNKNOWN' && held === order) keep(null);
+    await refresh();
+    await tell(answer);
   };
-  $('pay').onclick = () => send('payments');
 
   const poll = () => refresh().then(() => setTimeout(poll, POLL_MILLIS));
   poll();
+  return { keep, refresh };
 }

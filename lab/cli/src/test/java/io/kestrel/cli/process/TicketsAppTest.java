@@ -118,6 +118,68 @@ class TicketsAppTest extends RealProcessTest {
     }
 
     @Test
+    void aBuyerMayReloadDoubleClickAndGoOnAfterARefusal() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        start(1);
+        String url = startApp("--connect " + cluster.grpcAddresses().getFirst()).url();
+        browser.open(url);
+        browser.awaitText("#health", "up to date");
+        String name = "Siobh\u00e1n O’Brien-Featherstonehaugh, Jr.";
+        browser.type("#fan", name.replace("\u00e1", "a\u0301"));
+        List.of("#J3-5", "#hold").forEach(browser::click);
+        browser.awaitText("#answer", "You hold J3-5");
+        browser.click("#hold");
+
+        browser.reload();
+        browser.awaitText("#pay", "Pay within");
+        browser.click("#pay");
+        browser.awaitText("#answer", "You bought J3-5");
+        List.of("#J3-5", "#J3-6").forEach(browser::click);
+        assertThat(buy(browser)).contains("already taken");
+        assertThat(browser.texts("circle.chosen")).hasSize(1);
+        assertThat(buy(browser)).isEqualTo("You bought J3-6.");
+        assertThat(buy(browser)).isEqualTo("You bought J3-6.");
+
+        browser.click("#load");
+        browser.awaitText("#standing-answer", "You loaded");
+        browser.clickAgain("#load");
+        browser.click("#stand");
+        browser.awaitText("#standing-answer", "You bought 2");
+        browser.clickAgain("#stand");
+
+        browser.open(url + "?saturday");
+        browser.awaitText("#health", "up to date");
+        browser.click("#J3-5");
+        assertThat(buy(browser)).isEqualTo("You bought J3-5.");
+        assertThat(client().count(Query.tagged("fan:" + name))).isEqualTo(4);
+        assertThat(client().count(Query.tagged("card:" + name))).isEqualTo(3);
+        assertThat(browser.errors()).isEmpty();
+        browser.resize(360);
+        browser.saveScreenshot("tickets-360");
+        assertThat(browser.cutOff("html, .card")).isEmpty();
+    }
+
+    @Test
+    void aBuyerIsShownNoException() throws Exception {
+        Browser browser = closedAfterwards(new Browser());
+        String database = newPostgresDatabase();
+        start(1);
+        App app = startApp("--database '%s' --connect %s"
+                .formatted(database, cluster.grpcAddresses().getFirst()));
+        browser.open(app.url());
+        browser.awaitText("#health", "up to date");
+
+        committed(client().append(Append.of(Event.of("SeatSold", "show:friday"))));
+        browser.awaitTexts("#health", "The seat map is not being updated. You can still buy.");
+
+        try (Connection connection = DriverManager.getConnection(database);
+                Statement statement = connection.createStatement()) {
+            statement.execute("ALTER TABLE " + app.said("table is (\\w+\\.tickets)") + " RENAME TO gone");
+        }
+        browser.awaitTexts("#health", "Something went wrong on our side. Try again in a moment.");
+    }
+
+    @Test
     void thePageWouldShowASeatThatWasSoldTwice() throws IOException {
         Browser browser = closedAfterwards(new Browser());
         start(1);
