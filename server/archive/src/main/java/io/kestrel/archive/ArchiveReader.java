@@ -105,15 +105,7 @@ public final class ArchiveReader {
             records = in;
             offset = 0;
         }
-        byte[] start = readFully(in, RecordHeader.BYTES);
-        byte[] rest = readFully(in, RecordHeader.bytesOf(start) - start.length);
-        RecordHeader header = RecordHeader.decode(
-                ByteBuffer.allocate(start.length + rest.length)
-                        .put(start)
-                        .put(rest)
-                        .array(),
-                0,
-                offset);
+        RecordHeader header = readHeader(in, offset);
         if (header == null || header.index() > reached.index() + 1 || offset + header.recordBytes() > segment.bytes())
             throw new MalformedBatchException("a record's header is not in its place");
         byte[] payload = readFully(in, header.payloadBytes());
@@ -134,7 +126,20 @@ public final class ArchiveReader {
         return record;
     }
 
-    private static byte[] readFully(InputStream in, int length) throws IOException {
+    /** Null unless it is intact. */
+    static @Nullable RecordHeader readHeader(InputStream in, long offset) throws IOException {
+        byte[] start = readFully(in, RecordHeader.BYTES);
+        byte[] rest = readFully(in, RecordHeader.bytesOf(start) - start.length);
+        return RecordHeader.decode(
+                ByteBuffer.allocate(start.length + rest.length)
+                        .put(start)
+                        .put(rest)
+                        .array(),
+                0,
+                offset);
+    }
+
+    static byte[] readFully(InputStream in, int length) throws IOException {
         byte[] bytes = new byte[length];
         if (in.readNBytes(bytes, 0, length) < length) throw new EOFException("it is cut short");
         return bytes;

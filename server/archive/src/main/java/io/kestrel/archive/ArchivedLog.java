@@ -59,7 +59,9 @@ public final class ArchivedLog {
         boolean hasGap = !found.isEmpty() && found.getLast().last().index() > reached;
         boolean isCutShort = full.get() == MOST_FULL_SEGMENTS;
         // A gap may have been filled by a segment that reaches much further, and so sorts after all of these.
-        if (hasGap && isCutShort && firstHolding(reached + 1, found.getLast()) instanceof ArchivedSegment bridge) {
+        if (hasGap
+                && isCutShort
+                && firstHolding(reached + 1, found.getLast().name()) instanceof ArchivedSegment bridge) {
             chain.add(bridge);
             found.add(bridge);
             hasGap = false;
@@ -83,10 +85,16 @@ public final class ArchivedLog {
         return Objects.requireNonNull(last.get());
     }
 
-    private @Nullable ArchivedSegment firstHolding(long index, ArchivedSegment after) throws IOException {
+    /** Null if none does. */
+    @Nullable
+    ArchivedSegment anyHolding(long index) throws IOException {
+        return firstHolding(index, CheckedName.padded(index));
+    }
+
+    private @Nullable ArchivedSegment firstHolding(long index, String afterName) throws IOException {
         var found = new AtomicReference<@Nullable ArchivedSegment>();
         segments.walk(
-                after.name(),
+                afterName,
                 ArchivedSegment::parse,
                 segment -> segment.holds(index) && found.compareAndSet(null, segment));
         return found.get();

@@ -10,6 +10,7 @@ import io.kestrel.log.compress.ZstdFrames;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.PendingReads;
 import io.kestrel.log.read.BatchCursor;
+import io.kestrel.log.read.DroppedLogException;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.read.SequentialReadDetector;
 import io.kestrel.log.repair.LogRepair;
@@ -45,7 +46,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The Raft log and the event store in one: segment files that are written once and kept for good. Finished ones
- * may be {@linkplain SegmentCompressor compressed}, which no caller notices.
+ * may be {@linkplain SegmentCompressor compressed}, which no caller notices. A read replica may {@linkplain LogPrefix drop}
+ * the oldest, and reads of those then wait for the network.
  *
  * <p>One thread writes, any number read, and reads see only what has been synced. Damage is a {@link
  * DamagedLogException}, and is never returned as data. Asking beyond the end is a {@code NoSuchElementException}. An
@@ -63,6 +65,7 @@ public final class SegmentLog implements AutoCloseable {
     private final LogWriter writer;
     private final LogRepair repair;
     private final LogAnchor anchor;
+    private final LogPrefix prefix;
     private final SegmentCompressor compressor;
     private final DiskReserve reserve;
     private final SyncMark mark;
@@ -86,13 +89,19 @@ public final class SegmentLog implements AutoCloseable {
         damage.noteBreak(tail.brokenAtIndex);
         int readersInOrder = Math.clamp(options.openFiles() / 8, 1, MOST_READERS_IN_ORDER);
         catalog = new SegmentCatalog(
-                directory, Math.max(2, options.openFiles() - readersInOrder), tail.segments, tail.table, tail.tip);
+                directory,
+                Math.max(2, options.openFiles() - readersInOrder),
+                tail.start,
+                tail.segments,
+                tail.table,
+                tail.tip);
 
         sequentialReads = new SequentialReadDetector(catalog, readersInOrder);
         reader = new LogReader(catalog, sequentialReads, damage, options.origin());
         reader.digestResolver.confirmTheFile();
         anchor = new LogAnchor(catalog, reader);
         writer = new LogWriter(catalog, reader, options, mark, reserve, hiddenEnd, tail.endOffset, tail.leavesItsEnd);
+        prefix = new LogPrefix(catalog, reader, writer, damage, options.origin());
         repair = new LogRepair(catalog, reader, writer, damage, options);
 
         compressor = new SegmentCompressor(catalog, reader, damage, repair);
@@ -167,13 +176,33 @@ public final class SegmentLog implements AutoCloseable {
         writer.truncateAfter(index, false);
     }
 
-    /** Drops entries that may have been acknowledged: their bytes are kept aside, and they count as a loss. */
+    /** Drops entries that may have been acknowledged: their bytes are kept aside, and they count as a loss. If that entry is from before the {@link #start}, the log begins again at its origin. */
     public void setAsideAfter(long index) {
         if (index >= lastIndex()) return;
-        writer.truncateAfter(index, true);
+        writer.truncateAfter(Math.max(index, start().index()), true);
+        if (index < start().index()) prefix.restartAfter(fingerprintAt(0));
         damage.forgetBreakAfter(index);
 
         recovery = new RecoveryResult(new DataLossMarker(catalog.directory).read(), recovery.tornBytes());
+    }
+
+    /** The entry before the first on this disk. For a whole log that is the origin, with index 0. */
+    public Fingerprint start() {
+        return catalog.start();
+    }
+
+    /** Whether reading that event may wait for the network. */
+    public boolean isDropped(long position) {
+        Fingerprint start = start();
+        return position <= start.chain().position() && position > 0 && start.index() > 0;
+    }
+
+    private boolean isEntryDropped(long index) {
+        return index <= start().index() && index > 0;
+    }
+
+    public LogPrefix prefix() {
+        return prefix;
     }
 
     /** The last synced entry, or 0. */
@@ -183,7 +212,7 @@ public final class SegmentLog implements AutoCloseable {
 
     /** 0 if there is no such entry. Near the tail this touches no file. */
     public long termAt(long index) {
-        return reader.term(index);
+        return index > 0 && index < start().index() ? fingerprintAt(index).term() : reader.term(index);
     }
 
     /** Whether {@link #termAt} would read no file. */
@@ -192,19 +221,41 @@ public final class SegmentLog implements AutoCloseable {
     }
 
     public LogEntry entry(long index) {
-        return reader.recordInOrder(index, LogReader.Proof.IF_POSSIBLE).entry();
+        try {
+            if (!isEntryDropped(index))
+                return reader.recordInOrder(index, LogReader.Proof.IF_POSSIBLE).entry();
+        } catch (DroppedLogException _) {
+            // It was dropped just now.
+        }
+        return droppedEntry(index);
     }
 
     /** Null if it holds a batch that is larger than {@code mostBytes}. That can be read with {@link #piece}. */
     public @Nullable LogEntry entry(long index, long mostBytes) {
-        return reader.recordInOrder(index, LogReader.Proof.IF_POSSIBLE, mostBytes)
-                .map(LogRecord::entry)
-                .orElse(null);
+        try {
+            if (!isEntryDropped(index))
+                return reader.recordInOrder(index, LogReader.Proof.IF_POSSIBLE, mostBytes)
+                        .map(LogRecord::entry)
+                        .orElse(null);
+        } catch (DroppedLogException _) {
+            // It was dropped just now.
+        }
+        LogEntry entry = droppedEntry(index);
+        return entry.kind() == LogEntry.Kind.BATCH && entry.payload().length > mostBytes ? null : entry;
     }
 
     /** Only the piece at offset 0 finds damage, so whoever joins them must check the batch's hash. */
     public EntryPiece piece(long index, int offset, int mostBytes) {
-        return reader.piece(index, LogReader.Proof.IF_POSSIBLE, offset, mostBytes);
+        try {
+            if (!isEntryDropped(index)) return reader.piece(index, LogReader.Proof.IF_POSSIBLE, offset, mostBytes);
+        } catch (DroppedLogException _) {
+            // It was dropped just now.
+        }
+        return EntryPiece.of(droppedEntry(index), offset, mostBytes);
+    }
+
+    private LogEntry droppedEntry(long index) {
+        return prefix.entries().stretchOf(index).record(index).entry();
     }
 
     /** Like {@link #entry}, but only if its segment is known to be this log's. For what is to be kept elsewhere. */
@@ -214,11 +265,16 @@ public final class SegmentLog implements AutoCloseable {
 
     /** The chain after that entry; the origin for index 0. */
     public ChainHead chainAt(long index) {
-        return reader.fingerprint(index).chain();
+        return fingerprintAt(index).chain();
     }
 
     public Fingerprint fingerprintAt(long index) {
-        return reader.fingerprint(index);
+        try {
+            if (index <= 0 || index >= start().index()) return reader.fingerprint(index);
+        } catch (DroppedLogException _) {
+            // It was dropped just now.
+        }
+        return prefix.entries().fingerprintAt(index);
     }
 
     /** The chain after the last synced entry, committed or not. */
@@ -233,7 +289,12 @@ public final class SegmentLog implements AutoCloseable {
 
     /** The plain events around {@code position}, for the same cost. */
     public EventBlock blockAt(long position) {
-        return reader.blockAt(position);
+        try {
+            if (!isDropped(position)) return reader.blockAt(position);
+        } catch (DroppedLogException _) {
+            // It was dropped just now.
+        }
+        return prefix.entries().batchAt(position).blockAt(position);
     }
 
     /** The same, or null if that might mean waiting for the disk. */
@@ -243,20 +304,27 @@ public final class SegmentLog implements AutoCloseable {
 
     /** The chained batch that holds {@code position}. */
     public Batch batchAt(long position) {
-        return Objects.requireNonNull(reader.recordHolding(position).batch());
+        return Objects.requireNonNull(batchAt(position, Long.MAX_VALUE));
     }
 
     /** The same, or null if it is larger than {@code mostBytes} once unpacked. Its events can still be read one by one. */
     public @Nullable Batch batchAt(long position, long mostBytes) {
-        return reader.recordHolding(position, mostBytes)
-                .map(LogRecord::batch)
-                .filter(batch -> batch.plainBytes() <= mostBytes)
-                .orElse(null);
+        try {
+            if (!isDropped(position))
+                return reader.recordHolding(position, mostBytes)
+                        .map(LogRecord::batch)
+                        .filter(batch -> batch.plainBytes() <= mostBytes)
+                        .orElse(null);
+        } catch (DroppedLogException _) {
+            // It was dropped just now.
+        }
+        Batch batch = prefix.entries().batchAt(position);
+        return batch.plainBytes() <= mostBytes ? batch : null;
     }
 
     /** Starts with the first batch that ends beyond {@code head}. If that is a head of this log, the batch follows it. */
     public BatchCursor batchesAfter(ChainHead head) {
-        return new BatchCursor(catalog, reader, head);
+        return new BatchCursor(catalog, reader, prefix.entries(), head);
     }
 
     /** The first few segments that hold an entry after {@code afterIndex}, take no more, and end by {@code throughIndex}. */

@@ -17,6 +17,7 @@ import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.copy.IncomingIndex;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
+import io.kestrel.node.oldlog.LogKeeper;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaFile;
 import io.kestrel.node.work.CarrierWatchdog;
@@ -69,6 +70,7 @@ public final class KestrelNode implements AutoCloseable {
             throw new StartupException(config.folder()
                     + " holds an import, which only voters can start from. Give a read replica an empty folder.");
         }
+        LogKeeper.requireWholeLogOfAVoter(config);
         FolderLock.requireFree(config.folder());
         requireOwnHistory(config);
         lock = DiskFullRetry.awaitFor(config.folder(), () -> FolderLock.acquire(config.folder()));

@@ -33,6 +33,8 @@ import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.heal.OwnerlessLog;
 import io.kestrel.node.heal.Resync;
+import io.kestrel.node.oldlog.LogKeeper;
+import io.kestrel.node.oldlog.OldLogService;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.read.Reads;
 import io.kestrel.node.read.Subscriptions;
@@ -114,6 +116,7 @@ final class NodeRuntime implements AutoCloseable {
         if (cause instanceof Restart.None && !follows) OwnerlessLog.requireToFitIndex(config, log);
         CutSuffixes cuts = own(new CutSuffixes(config.folder(), log, config.onFatal()));
         if (cause instanceof Restart.SetAside suffix) setAside(config, log, cuts, suffix);
+        if (cause instanceof Restart.SkipTo skip) LogKeeper.skip(config, log, skip.start());
         boolean trusted =
                 cause instanceof Restart.NewHistory(HistoryChange change) && enter(change, config, log, cuts, network);
         Resync resync = resyncBy(restart);
@@ -151,7 +154,19 @@ final class NodeRuntime implements AutoCloseable {
                 () -> Indexer.flushPhase(config.id(), consensus.members()),
                 workers.failures(),
                 config.onFatal()));
-        BooleanSupplier isUndisputed = () -> healing.isAgreed() && verdict.allowsServing();
+        LogKeeper keeper = consensus instanceof ReadReplica replica && LogKeeper.isNeeded(config, log)
+                ? own(new LogKeeper(
+                        config,
+                        log,
+                        replica,
+                        network,
+                        archive,
+                        indexer::reached,
+                        cause instanceof Restart.SkipTo,
+                        start -> restart.accept(new Restart.SkipTo(start))))
+                : null;
+        BooleanSupplier isUndisputed =
+                () -> healing.isAgreed() && verdict.allowsServing() && (keeper == null || keeper.allowsServing());
         Readiness readiness =
                 new Readiness(consensus::confirmed, isUndisputed, consensus::entriesBehind, applied, indexed);
         state = new LocalState(log, applied, indexer, indexed, readiness);
@@ -172,6 +187,7 @@ final class NodeRuntime implements AutoCloseable {
                 config.onFatal()));
         ReplicaTree tree = own(new ReplicaTree(
                 config, network, state, consensus, readIndex, isUndisputed, () -> verdict.lostEnd() != null));
+        own(new OldLogService(log, consensus, readiness::hasSoundLog, network));
         CallCounters traffic = new CallCounters();
         BooleanSupplier beingCopied = follows
                 ? () -> false
@@ -233,6 +249,7 @@ final class NodeRuntime implements AutoCloseable {
                         guard,
                         cuts,
                         disk,
+                        keeper,
                         serving,
                         clock,
                         clockSkew),
@@ -258,6 +275,7 @@ final class NodeRuntime implements AutoCloseable {
         if (guard != null) guard.start();
         if (archiver != null) archiver.start();
         disk.start();
+        if (keeper != null) keeper.start();
         serving.start();
     }
 
@@ -305,7 +323,7 @@ final class NodeRuntime implements AutoCloseable {
     }
 
     private static void setAside(NodeConfig config, SegmentLog log, CutSuffixes cuts, Restart.SetAside suffix) {
-        cuts.keepAfter(suffix.afterIndex(), suffix.committedIndex());
+        cuts.keepAfter(Math.max(suffix.afterIndex(), log.start().index()), suffix.committedIndex());
         // Or it would prove the disk old, and bind the node to the very entries that are given up.
         config.consensus().seals().removeSealsOf(config.folder());
         boolean lostBefore = log.recovery().mayHaveLostAcknowledgedData();

@@ -3,6 +3,7 @@ package io.kestrel.node;
 import io.kestrel.consensus.CatchUpPromise;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.node.copy.VerifiedSegments;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ sealed interface Restart {
 
     /** The archive has proved a loss, or that loss has been made good. Whether a voter counts is settled as it starts. */
     record NewVerdict() implements Restart {}
+
+    /** A small replica lacks so much that it would drop at once, that its log is to begin after this entry. */
+    record SkipTo(Fingerprint start) implements Restart {}
 
     record NewHistory(HistoryChange change) implements Restart {}
 

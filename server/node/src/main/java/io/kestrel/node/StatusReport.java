@@ -19,6 +19,7 @@ import io.kestrel.node.consumer.ConsumerMonitor;
 import io.kestrel.node.copy.FileCatchUp;
 import io.kestrel.node.disk.DiskUpkeep;
 import io.kestrel.node.heal.Healing;
+import io.kestrel.node.oldlog.LogKeeper;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.salvage.CutSuffixes;
 import io.kestrel.node.state.LocalState;
@@ -51,6 +52,7 @@ record StatusReport(
         @Nullable LossGuard guard,
         CutSuffixes cuts,
         DiskUpkeep disk,
+        @Nullable LogKeeper keeper,
         ServingWatch serving,
         ClusterClock clock,
         ClockSkewMonitor clockSkew) {
@@ -88,6 +90,7 @@ record StatusReport(
         if (verdict.provesALoss()) return verdict.waitingFor();
         if (healing.whyItKeepsItsLog() instanceof String reason) return reason;
         if (state.readiness().diskFault() instanceof String fault && consensus.leader() != null) return fault;
+        if (keeper != null && keeper.waitingFor() instanceof String reason) return reason;
         if (consensus.waitingFor() instanceof String reason)
             return guard != null && guard.whyOthersMayWait() instanceof String more ? reason + ' ' + more : reason;
         if (healing.waitingFor() instanceof String reason) return reason;
@@ -113,6 +116,10 @@ record StatusReport(
         clock.warning().ifPresent(warnings::add);
         clockSkew.warning().ifPresent(warnings::add);
         warnings.addAll(disk.warnings());
+        if (keeper != null) {
+            warnings.addAll(keeper.warnings());
+            details.put("localLog", keeper.details());
+        }
         // Until then a node does not look at the archive.
         if (archive != null && state.readiness().hasSoundLog()) {
             warnings.addAll(archive.warnings());

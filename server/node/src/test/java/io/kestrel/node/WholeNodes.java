@@ -15,6 +15,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.config.KeepLocal;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.config.TreeOptions;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Three voters and perhaps a read replica, whole and with real consensus, in this process. */
 final class WholeNodes implements AutoCloseable {
@@ -110,11 +112,15 @@ final class WholeNodes implements AutoCloseable {
     }
 
     void startReplica(String id) {
+        startReplica(id, null);
+    }
+
+    void startReplica(String id, @Nullable KeepLocal keep) {
         Path folder = folders.computeIfAbsent(id, _ -> newFolder());
         running.put(
                 id,
                 KestrelNode.start(config(id, ports.freeAddress(), false, folder, Map.of())
-                        .withTree(new TreeOptions(List.copyOf(addresses.values()), 8, Duration.ZERO))));
+                        .withTree(new TreeOptions(List.copyOf(addresses.values()), 8, Duration.ZERO, keep))));
     }
 
     /** At this voter's address, with its id and the cluster's name. */

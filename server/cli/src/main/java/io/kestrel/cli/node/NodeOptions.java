@@ -9,6 +9,7 @@ import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.gateway.GatewayOptions;
 import io.kestrel.model.Member;
+import io.kestrel.node.config.KeepLocal;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.TreeOptions;
 import java.nio.file.Path;
@@ -100,6 +101,17 @@ final class NodeOptions {
                     "Makes this a read replica. Give the peer address of any member, or of several; it finds its own parent.")
     @Nullable
     List<Address> replicaOf;
+
+    // Spares a read replica the disk for the old log. Off because a read of an older event then takes a fetch, and
+    // fails
+    // while the archive and the voters are all away. Turn it on for a fleet. See journal/small-replicas.md.
+    @Option(
+            names = "--keep-local",
+            paramLabel = "AGE|SIZE",
+            description =
+                    "A read replica keeps only so much of the log, such as 7d or 500GB, and reads older events from the archive or its parent. Default: all of it.")
+    @Nullable
+    String keepLocal;
 
     @Option(
             names = "--fan-out",
@@ -236,7 +248,19 @@ final class NodeOptions {
                         ? List.of()
                         : replicaOf.stream().map(Address::toString).toList(),
                 atLeast(1, "--fan-out", fanOut),
-                Duration.ofMillis(atLeast(0, "--feed-pace-ms", feedPaceMillis)));
+                Duration.ofMillis(atLeast(0, "--feed-pace-ms", feedPaceMillis)),
+                keptLog());
+    }
+
+    private @Nullable KeepLocal keptLog() {
+        if (keepLocal == null) return null;
+        if (replicaOf == null)
+            throw CommandFailure.invalid(
+                    "A voter keeps the whole log. Leave out --keep-local, or make this a read replica with --replica-of.");
+        if (KeepLocal.parse(keepLocal) instanceof KeepLocal kept) return kept;
+        throw CommandFailure.invalid(
+                "--keep-local must be an age (90s, 30m, 12h, 7d) or a size (500MB, 20GiB, 1.5TB), not '" + keepLocal
+                        + "'.");
     }
 
     private ConsensusOptions consensus(Address self) {

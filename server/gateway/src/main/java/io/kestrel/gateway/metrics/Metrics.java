@@ -46,6 +46,7 @@ public final class Metrics {
         addReplication();
         addDiskAndHealing();
         addArchive();
+        if (figures.find("localLog") != null) addLocalLog();
         addFollowUps();
         addJvm();
         ConsumerGauge.all(() -> figures).forEach(registry.getPrometheusRegistry()::register);
@@ -163,6 +164,20 @@ public final class Metrics {
 
     private void archiveGauge(String name, String help, Supplier<Number> value) {
         gauge(name, help, () -> figures.find("archive") == null ? Double.NaN : value.get());
+    }
+
+    private void addLocalLog() {
+        gauge("local_log_bytes", "What a small replica's segments take on its disk", detail("localLog.bytes"));
+        gauge("local_log_first_position", "Its oldest event that is on its disk", detail("localLog.firstPosition"));
+        gauge("old_log_cached_bytes", "Older entries that it holds in memory", detail("localLog.cachedBytes"));
+        for (String source : List.of("archive", "peer"))
+            counter(
+                    "old_log_fetched_bytes",
+                    "Older entries that it has fetched, by source",
+                    detail("localLog." + source + "Bytes"),
+                    "source",
+                    source);
+        counter("old_log_failed_fetches", "Fetches that no source answered", detail("localLog.failedFetches"));
     }
 
     private void addFollowUps() {

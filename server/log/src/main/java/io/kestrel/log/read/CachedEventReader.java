@@ -21,6 +21,7 @@ final class CachedEventReader {
 
     static @Nullable EventBlock read(SegmentCatalog catalog, long position) {
         SegmentCatalog.Span span = catalog.ofPosition(position);
+        if (position < span.segment().firstPosition()) return null;
         NonBlockingFile records = catalog.files.nonBlocking.records(span.segment());
         if (records == null || !(extentOf(catalog, span, position) instanceof Offsets.Extent extent)) return null;
         long gap = (long) extent.nextOffset() - extent.offset();

@@ -22,6 +22,7 @@ import io.kestrel.log.segment.SegmentDigests;
 import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.segment.SegmentTable;
+import io.kestrel.log.segment.Waypoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
@@ -87,6 +88,8 @@ public final class LogReader {
         if (index == 0) return new Fingerprint(0, 0, origin);
         Fingerprint tip = catalog.tip();
         if (index == tip.index()) return tip;
+        Fingerprint start = catalog.start();
+        if (index == start.index()) return start;
         return header(index, proof).fingerprint();
     }
 
@@ -170,6 +173,29 @@ public final class LogReader {
                 ? SegmentDigests.of(
                         Batch.firstPositionIn(start) - 1, Batch.previousHashIn(start), header.previousLink())
                 : SegmentDigests.of(header.chain().position(), header.chain().hash(), header.previousLink());
+    }
+
+    /** The next waypoint, by {@code throughIndex} at the latest. Each segment ends with one, and a large entry lies between two. */
+    public Waypoint waypointAfter(Waypoint from, long throughIndex) {
+        long first = from.index() + 1;
+        return read(By.INDEX, first, Proof.REQUIRED, (records, offsets) -> {
+            int begin = offsets.entry(first);
+            if (headerAt(records, begin, first) == null) return null;
+            long last = first;
+            for (long high = Math.min(throughIndex, catalog.lastIndexOf(catalog.ofIndex(first))); last < high; ) {
+                long middle = (last + high + 1) >>> 1;
+                if ((long) offsets.entry(middle) - begin < Waypoint.SPACING_BYTES) last = middle;
+                else high = middle - 1;
+            }
+            RecordHeader header = headerAt(records, offsets.entry(last), last);
+            if (header != null && last > first && header.recordBytes() > Waypoint.SPACING_BYTES) {
+                last--;
+                header = headerAt(records, offsets.entry(last), last);
+            }
+            if (header == null || !isAsWritten(header, offsets)) return null;
+            return new Waypoint(
+                    header.fingerprint(), from.bytesThrough() + offsets.entry(last) - begin + header.recordBytes());
+        });
     }
 
     /** The record of the chained batch that holds {@code position}. */
@@ -271,7 +297,8 @@ public final class LogReader {
     private boolean isOwn(RecordHeader header) {
         try {
             Attempt<RecordHeader> check = (_, offsets) -> isAsWritten(header, offsets) ? header : null;
-            return tryOnce(catalog.ofIndex(header.index()), true, check) != null;
+            SegmentCatalog.Span span = catalog.ofIndex(header.index());
+            return header.index() >= span.segment().firstIndex() && tryOnce(span, true, check) != null;
         } catch (IOException leftToTheOrdinaryRead) {
             return false;
         }
@@ -391,6 +418,10 @@ public final class LogReader {
         if (wanted < first || wanted > last) {
             throw new NoSuchElementException("%s %d is not within the log's %d..%d".formatted(by, wanted, first, last));
         }
-        return by == By.INDEX ? catalog.ofIndex(wanted) : catalog.ofPosition(wanted);
+        SegmentCatalog.Span span = by == By.INDEX ? catalog.ofIndex(wanted) : catalog.ofPosition(wanted);
+        if (wanted
+                < (by == By.INDEX ? span.segment().firstIndex() : span.segment().firstPosition()))
+            throw new DroppedLogException("this read takes only what is on its disk");
+        return span;
     }
 }

@@ -27,7 +27,9 @@ public final class SegmentDigestResolver {
     public void confirmTheFile() {
         long next = catalog.tail().segment().firstIndex();
         for (int steps = 0;
-                steps < MOST_STEPS_AT_START && next > 1 && catalog.segmentDigests.awaitConfirmation();
+                steps < MOST_STEPS_AT_START
+                        && next > catalog.start().index() + 1
+                        && catalog.segmentDigests.awaitConfirmation();
                 steps++) {
             SegmentCatalog.Span span = catalog.ofIndex(next - 1);
             if (!reach(span)) {

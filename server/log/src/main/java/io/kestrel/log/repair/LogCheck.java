@@ -7,6 +7,7 @@ import io.kestrel.log.segment.Hole;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentScan;
 import io.kestrel.log.segment.UnlinkedEntries;
+import io.kestrel.log.segment.Waypoints;
 import io.kestrel.log.write.DataLossMarker;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,7 +41,12 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
         if (unlinked.outline() == null && !tail.digestsMayBeStale())
             unlinked.digests.inspect(tail.tip.index(), stored::header);
         var lastTerm = new AtomicLong();
-        Fingerprint reached = new Fingerprint(0, 0, origin);
+        Fingerprint reached = tail.start.entry();
+        var waypoints = new Waypoints(directory, origin);
+        waypoints.fitTo(reached);
+        if (!waypoints.isIntact(onBytesRead)) problems.add(directory + ": its waypoints are damaged");
+        else if (waypoints.last().index() < reached.index())
+            notes.add(directory + " lacks some of its waypoints, which will be fetched");
         for (int i = 0; i < tail.segments.size(); i++) {
             Segment segment = tail.segments.get(i);
             boolean finished = i + 1 < tail.segments.size();

@@ -205,7 +205,7 @@ public final class LogRepair {
         Segment segment = inspection.segment();
         catalog.rewriting.lock();
         try {
-            if (catalog.truncations() != inspection.truncations()) return;
+            if (isOutOfDate(inspection)) return;
             SegmentRewrite.decompress(catalog.directory, segment);
             catalog.files.forget(segment);
             LOG.warn("The header of {} was damaged, and the file has been rewritten", segment.file(catalog.directory));
@@ -231,6 +231,10 @@ public final class LogRepair {
         }
     }
 
+    private boolean isOutOfDate(Inspection inspection) {
+        return catalog.truncations() != inspection.truncations() || catalog.isDropped(inspection.segment());
+    }
+
     private Inspection inspect(long index) {
         return inspect(index, _ -> {});
     }
@@ -251,7 +255,7 @@ public final class LogRepair {
                 var scan = SegmentScan.of(catalog, segment, lastIndex, proven, onBytesRead);
                 catalog.rewriting.lock();
                 try {
-                    if (catalog.truncations() != truncations) continue;
+                    if (catalog.truncations() != truncations || catalog.isDropped(segment)) continue;
                     damage.note(scan);
                     if (span.next() != null && span.equals(catalog.ofIndex(index))) adoptOffsets(scan);
                     else if (span.next() == null) fillInTheTail(scan);
@@ -367,7 +371,7 @@ public final class LogRepair {
     private boolean write(HolePatch patch, List<LogEntry> entries, Inspection inspection) throws IOException {
         catalog.rewriting.lock();
         try {
-            if (catalog.truncations() != inspection.truncations() || entries.isEmpty()) return false;
+            if (isOutOfDate(inspection) || entries.isEmpty()) return false;
             writer.beforeRepairOf(inspection.segment());
             if (!patch.write(entries)) return false;
 

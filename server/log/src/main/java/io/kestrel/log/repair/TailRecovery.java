@@ -9,6 +9,7 @@ import io.kestrel.log.io.DyingDiskException;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.segment.Hole;
+import io.kestrel.log.segment.LogStart;
 import io.kestrel.log.segment.Offsets;
 import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
@@ -51,6 +52,7 @@ public final class TailRecovery {
 
     private final Path directory;
     private final SyncMark.@Nullable Reading marked;
+    public final LogStart start;
     public final List<Segment> segments;
     final List<Segment> dropped = new ArrayList<>();
     final StrayEnd strayEnd;
@@ -79,7 +81,8 @@ public final class TailRecovery {
     /** Only looks; {@link #carryOut} changes the files. */
     public TailRecovery(Path directory, ChainHead origin) throws IOException {
         this.directory = directory;
-        segments = SegmentCatalog.list(directory, origin);
+        start = new LogStart(directory, origin);
+        segments = SegmentCatalog.listAfter(start.entry(), directory);
         marked = SyncMark.read(directory);
         long synced = marked == null ? 0 : marked.index();
         strayEnd = StrayEnd.among(segments, directory, marked);
@@ -115,7 +118,7 @@ public final class TailRecovery {
         boolean endIsReadable = isReadableFrom(endOffset, scan);
         boolean hidesTheTip = !endIsReadable && keep < synced;
         if (hidesTheTip && !contradictsTheMark) tip = markedTip();
-        else tip = header == null ? new Fingerprint(0, 0, origin) : header.fingerprint();
+        else tip = header == null ? start.entry() : header.fingerprint();
         table.extendTo(tip);
         // Real records beyond damage and forged ones in a torn write can be the same bytes. Only a binding mark rules
         // out the first.

@@ -1,5 +1,7 @@
 package io.kestrel.log.segment;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,6 +45,7 @@ public final class SegmentCatalog {
     public final SegmentDigests segmentDigests;
     public final UnlinkedEntries unlinked;
 
+    private final LogStart start;
     private volatile List<Segment> segments;
     private volatile SegmentTable tail;
     private volatile List<SegmentTable> recent = List.of();
@@ -52,25 +56,75 @@ public final class SegmentCatalog {
     private final Queue<Segment> notWorthCaching = new ConcurrentLinkedQueue<>();
     private final AtomicLong truncations = new AtomicLong();
 
-    public SegmentCatalog(Path directory, int openFiles, List<Segment> segments, SegmentTable tail, Fingerprint tip) {
+    public SegmentCatalog(
+            Path directory, int openFiles, LogStart start, List<Segment> segments, SegmentTable tail, Fingerprint tip) {
+        this.start = start;
         this.directory = directory;
         this.files = new OpenFiles(directory, openFiles);
         this.segments = List.copyOf(segments);
         this.segmentDigests = new SegmentDigests(directory, tail.segment());
+        segmentDigests.dropThrough(start.entry().index());
         this.unlinked = new UnlinkedEntries(directory);
         this.tail = tail.proven();
         this.tip = tip;
     }
 
-    /** Always begins with the segment of entry 1, so that if its file is gone that shows as a hole. */
+    /** Always begins with the segment after the log's start, so that if its file is gone that shows as a hole. */
     public static List<Segment> list(Path directory, ChainHead origin) throws IOException {
+        return listAfter(new LogStart(directory, origin).entry(), directory);
+    }
+
+    public static List<Segment> listAfter(Fingerprint start, Path directory) throws IOException {
+        List<Segment> found = filesIn(directory);
+        found.removeIf(segment -> segment.firstIndex() <= start.index());
+        if (found.isEmpty() || found.getFirst().firstIndex() > start.index() + 1) found.addFirst(Segment.after(start));
+        return found;
+    }
+
+    /** In order, whether or not they are a part of the log. */
+    public static List<Segment> filesIn(Path directory) throws IOException {
         List<Segment> found = new ArrayList<>();
         try (Stream<Path> files = Files.list(directory)) {
             files.forEach(file -> Segment.named(file).ifPresent(found::add));
         }
         found.sort(Comparator.comparingLong(Segment::firstIndex));
-        if (found.isEmpty() || found.getFirst().firstIndex() > 1) found.addFirst(new Segment(1, origin.position() + 1));
         return found;
+    }
+
+    /** The entry before the first on this disk. */
+    public Fingerprint start() {
+        return start.entry();
+    }
+
+    public boolean isDropped(Segment segment) {
+        return segment.firstIndex() <= start().index();
+    }
+
+    public Optional<String> mendStart() {
+        return start.mend();
+    }
+
+    /** Returns the segments that have left the log, whose files stay. None have, unless one ends with that entry. */
+    public List<Segment> dropThrough(Fingerprint end) throws IOException {
+        check(rewriting.isHeldByCurrentThread(), "no repair adds or removes a segment meanwhile");
+        int kept = segments.indexOf(Segment.after(end));
+        if (kept <= 0) return List.of();
+        start.moveTo(end);
+        segmentDigests.dropThrough(end.index());
+        synchronized (this) {
+            List<Segment> dropped = segments.subList(0, kept);
+            segments = List.copyOf(segments.subList(kept, segments.size()));
+            return dropped;
+        }
+    }
+
+    /** For a log that holds no entry, and has no file. */
+    public synchronized void restartAfter(Fingerprint entry) throws IOException {
+        start.moveTo(entry);
+        retreatTo(entry);
+        segmentDigests.dropThrough(entry.index());
+        segments = List.of(Segment.after(entry));
+        endWith(new SegmentTable(Segment.after(entry)));
     }
 
     /** The last synced entry. */

@@ -118,6 +118,11 @@ public final class SegmentDigests {
         return !unconfirmed.isEmpty();
     }
 
+    synchronized void dropThrough(long index) {
+        trusted.headMap(index, true).clear();
+        unconfirmed.headMap(index, true).clear();
+    }
+
     synchronized void dropAfter(long index) {
         trusted.tailMap(index, false).clear();
         unconfirmed.tailMap(index, false).clear();

@@ -95,11 +95,32 @@ public final class LogWriter implements Closeable {
 
     /** With {@code setAside}, the entries are kept in quarantine and count as lost. */
     public synchronized void truncateAfter(long index, boolean setAside) {
-        check(index >= 0, "cannot truncate before the start of the log");
+        check(index >= catalog.start().index(), "cannot truncate before the start of the log");
         if (index >= catalog.tip().index()) return;
         catalog.rewriting.lock();
         try {
             guarded(() -> truncate(index, setAside));
+        } finally {
+            catalog.rewriting.unlock();
+        }
+    }
+
+    /** Drops every entry, and goes on after that one. A crash leaves a prefix of the log, or an empty log at either start. */
+    public synchronized void restartAfter(Fingerprint start) {
+        truncateAfter(catalog.start().index(), false);
+        catalog.rewriting.lock();
+        try {
+            guarded(() -> {
+                catalog.files.forget(catalog.tail().segment());
+                Files.deleteIfExists(tailPath());
+                Disk.syncDirectory(catalog.directory);
+                mark.lowerTo(reader.fingerprint(0));
+                catalog.unlinked.dropAfter(0);
+                catalog.restartAfter(start);
+                onceThereIsRoom(() -> tail.switchTo(tailPath(), 0));
+                Disk.syncDirectory(catalog.directory);
+                tailIsClosed = false;
+            });
         } finally {
             catalog.rewriting.unlock();
         }
@@ -206,7 +227,7 @@ public final class LogWriter implements Closeable {
     private void truncate(long index, boolean setAside) throws IOException {
         catalog.awaitOffsetIndex();
         Path directory = catalog.directory;
-        RecordHeader last = index == 0 ? null : reader.header(index, LogReader.Proof.IF_POSSIBLE);
+        RecordHeader last = index == catalog.start().index() ? null : reader.header(index, LogReader.Proof.IF_POSSIBLE);
         Segment keep = catalog.ofIndex(index).segment();
         SegmentTable table = catalog.tableInMemory(keep);
         if (table == null || !table.isProven())
@@ -219,7 +240,7 @@ public final class LogWriter implements Closeable {
 
         var quarantine = new Quarantine(directory);
         if (setAside) new DataLossMarker(directory).write(catalog.tip().index());
-        Fingerprint tip = last == null ? reader.fingerprint(0) : last.fingerprint();
+        Fingerprint tip = last == null ? catalog.start() : last.fingerprint();
         mark.lowerTo(tip);
         catalog.unlinked.dropAfter(index);
         catalog.retreatTo(tip);

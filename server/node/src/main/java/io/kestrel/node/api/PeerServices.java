@@ -28,6 +28,9 @@ public final class PeerServices {
     public static final int SUBTREE_SUMMARY = PeerNetwork.FIRST_NODE_SERVICE + 35;
     public static final int IS_BEHIND_ARCHIVE = PeerNetwork.FIRST_NODE_SERVICE + 38;
     public static final int FIRST_BATCH = PeerNetwork.FIRST_NODE_SERVICE + 39;
+    public static final int OLD_ENTRIES = PeerNetwork.FIRST_NODE_SERVICE + 41;
+    public static final int WAYPOINTS = PeerNetwork.FIRST_NODE_SERVICE + 42;
+    public static final int LOG_START = PeerNetwork.FIRST_NODE_SERVICE + 43;
     public static final int CLOCK = PeerNetwork.FIRST_NODE_SERVICE + 48;
     public static final int ARCHIVE_END = PeerNetwork.FIRST_NODE_SERVICE + 56;
     public static final int CHAIN_REPORT_OF_ANY_LOG = PeerNetwork.FIRST_NODE_SERVICE + 57;

@@ -3,6 +3,7 @@ package io.kestrel.node.config;
 import io.kestrel.model.NodeStatus;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's part in the tree of read replicas.
@@ -11,12 +12,22 @@ import java.util.List;
  * @param fanOut the most children of a read replica. A voter takes an eighth as many: each child costs it a copy
  *     of the log, read, compressed and sent, on the cores that buyers wait for.
  * @param pace the least time between two deliveries from a voter. Everything below moves in those waves.
+ * @param keepLocal null unless it is a small replica
  */
-public record TreeOptions(List<String> replicaOf, int fanOut, Duration pace) {
+public record TreeOptions(
+        List<String> replicaOf,
+        int fanOut,
+        Duration pace,
+        @Nullable KeepLocal keepLocal) {
     public static final TreeOptions VOTER = new TreeOptions(List.of(), 8, Duration.ofMillis(10));
 
     public TreeOptions {
+        if (keepLocal != null && replicaOf.isEmpty()) throw new IllegalArgumentException("a voter keeps the whole log");
         replicaOf = List.copyOf(replicaOf);
+    }
+
+    public TreeOptions(List<String> replicaOf, int fanOut, Duration pace) {
+        this(replicaOf, fanOut, pace, null);
     }
 
     public boolean isReadReplica() {

@@ -88,7 +88,8 @@ final class AnchorKeeper {
     }
 
     long turn() {
-        if (log.anchor().outline() != null) return ROUTINE_NANOS;
+        // The outline is made from the first entry on, which a small replica lacks.
+        if (log.anchor().outline() != null || log.start().index() > 0) return ROUTINE_NANOS;
         try {
             return step(System.nanoTime() + WORK_NANOS);
         } catch (DamagedLogException | NoSuchElementException | UncheckedIOException notNow) {

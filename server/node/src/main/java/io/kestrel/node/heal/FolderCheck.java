@@ -37,6 +37,7 @@ public record FolderCheck(int segments, Fingerprint last, List<String> problems,
             "log/owner",
             "log/seals",
             "log/redo",
+            "log/start",
             "log/lost");
 
     /**

@@ -218,7 +218,7 @@ public final class Healing implements AutoCloseable {
             details.put("agreedPosition", agreed.chain().position());
             details.put("agreedHash", agreed.chain().hash().toString());
         }
-        details.put("anchored", log.anchor().outline() != null);
+        details.put("anchored", log.anchor().outline() != null || log.start().isLinked());
         details.put("damagedSegments", log.repair().damagedSegments().size());
         details.put("repairedEntries", incidents.repairedEntries.get());
         details.put("rebuiltSidecars", log.repair().rebuiltOffsetIndexes());

@@ -116,7 +116,11 @@ final class IndexAudit implements AutoCloseable {
     }
 
     private long stepThroughLog(ContentScan contents) {
-        if (nextBatchThrough(contents.head()) instanceof Batch batch) {
+        // A small replica would fetch terabytes. The scan has held the files against the digest taken from the batches.
+        boolean isDropped =
+                contents.hasStoredDigest() && digested.isBefore(log.start().chain());
+        if (isDropped) passedThrough = contents.head().position();
+        else if (nextBatchThrough(contents.head()) instanceof Batch batch) {
             digest.add(batch);
             digested = batch.head();
             return batch.bytes().length;

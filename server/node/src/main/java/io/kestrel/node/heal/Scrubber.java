@@ -96,6 +96,7 @@ final class Scrubber {
         List<String> found = new ArrayList<>(consensus.mendFiles());
         log.repair().mendSegmentDigests().ifPresent(found::add);
         log.anchor().mend().ifPresent(found::add);
+        found.addAll(log.prefix().scrub(throttle));
         found.forEach(incidents::report);
         long lastIndex = log.lastIndex();
         // Starting anywhere, a node that restarts too often to keep a bookmark still covers it all.
@@ -159,7 +160,8 @@ final class Scrubber {
     private void compareWithLog(EventIndex index, long entry) {
         long flushed = index.flushedThrough();
         log.repair().readableFingerprint(entry).map(Fingerprint::chain).ifPresent(chain -> {
-            if (chain.position() > flushed || chain.position() == log.chainAt(0).position()) return;
+            if (chain.position() > flushed
+                    || chain.position() <= log.start().chain().position()) return;
             // The comparison would hold a large one for seconds. The audit covers it all the same.
             if (log.batchAt(chain.position(), LargeEntryLock.SMALL_ENTRY_BYTES) instanceof Batch batch)
                 index.verifyAgainst(batch);

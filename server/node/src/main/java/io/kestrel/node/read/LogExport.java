@@ -4,6 +4,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.read.DroppedLogException;
 import io.kestrel.model.BatchPage;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
@@ -40,6 +41,8 @@ public final class LogExport {
                 if (head.isBefore(next.head())) head = next.head();
             }
             return new BatchPage(page, head.hash().toString());
+        } catch (DroppedLogException dropped) {
+            throw Unavailable.outOfReach(dropped);
         } catch (DamagedLogException e) {
             throw new UnavailableException("this part of the node's log is being repaired", Duration.ofSeconds(1));
         }

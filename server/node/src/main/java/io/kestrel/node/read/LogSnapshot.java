@@ -3,6 +3,8 @@ package io.kestrel.node.read;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
+import io.kestrel.log.read.DroppedEntries;
+import io.kestrel.log.read.Stretch;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
@@ -13,6 +15,7 @@ import io.kestrel.node.api.Subscription;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -54,9 +57,7 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
             } catch (OutOfTimeException _) {
                 BackgroundScan walk = new BackgroundScan(view, rest, pool, gate::requireOpen);
                 long[] positions = walk.positionsUntil(dueNanos);
-                return delivery(
-                        gate.read(() -> reader(SEARCHED_PAGE_NANOS).page(rest, positions, false)),
-                        walk.searchedThrough());
+                return delivery(searchedPage(rest, positions, false, gate), walk.searchedThrough());
             }
         } catch (RuntimeException failure) {
             throw failures.explain(failure);
@@ -68,8 +69,27 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
                 page.events(), page.truncated() ? page.events().getLast().position() : Position.of(searchedThrough));
     }
 
-    /** Gives up as soon as the walk turns out long, since it is on a thread that every stream shares. */
+    /** It does not end where a small replica has to fetch, since that would waste the search. */
+    private Matches searchedPage(
+            Selection selection, long[] positions, boolean lastIsBeyond, Subscription.PageGate gate) {
+        if (positions.length > 0
+                && applied.fetch(positions, 0, positions.length) instanceof CompletableFuture<Stretch> fetch)
+            DroppedEntries.await(fetch);
+        return gate.read(() -> reader(SEARCHED_PAGE_NANOS).page(selection, positions, lastIsBeyond));
+    }
+
+    /** A small replica waits for a fetch outside the gate, where it holds up no other stream. */
     private Matches quickly(Selection selection, Subscription.PageGate gate) {
+        try {
+            return quickly(selection, gate, PageReader.OnFetch.NEVER_WAIT);
+        } catch (FetchPendingException pending) {
+            pending.await();
+            return quickly(selection, gate, PageReader.OnFetch.END_PAGE);
+        }
+    }
+
+    /** Gives up as soon as the walk turns out long, since it is on a thread that every stream shares. */
+    private Matches quickly(Selection selection, Subscription.PageGate gate, PageReader.OnFetch onFetch) {
         Runnable giveUp = () -> {
             throw new OutOfTimeException();
         };
@@ -77,8 +97,8 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
                 System.nanoTime() + QUICK_NANOS,
                 giveUp,
                 () -> gate.takesBlocks()
-                        ? reader(PAGE_NANOS).selectBlocks(selection)
-                        : reader(PAGE_NANOS).select(selection)));
+                        ? reader(PAGE_NANOS).with(onFetch).selectBlocks(selection)
+                        : reader(PAGE_NANOS).with(onFetch).select(selection)));
     }
 
     private Page search(Selection selection, Subscription.PageGate gate, long mostNanos) {
@@ -89,7 +109,7 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
                 BackgroundScan walk = new BackgroundScan(view, selection, pool, gate::requireOpen);
                 if (selection.mode() == Selection.Mode.COUNT) return new Page(Matches.counted(walk.count()), null);
                 long[] positions = walk.positionsUntil(System.nanoTime() + mostNanos);
-                Matches page = gate.read(() -> reader(SEARCHED_PAGE_NANOS).page(selection, positions, walk.isFull()));
+                Matches page = searchedPage(selection, positions, walk.isFull(), gate);
                 return new Page(page, page.truncated() ? null : walk.pausedAt());
             }
         } catch (RuntimeException failure) {

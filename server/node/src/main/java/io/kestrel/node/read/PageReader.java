@@ -6,6 +6,8 @@ import io.kestrel.log.EventPack;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.BlockRange;
 import io.kestrel.log.batch.EventBlock;
+import io.kestrel.log.read.DroppedEntries;
+import io.kestrel.log.read.Stretch;
 import io.kestrel.model.Amounts;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
@@ -20,6 +22,7 @@ import io.kestrel.node.state.AppliedLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,15 @@ public final class PageReader {
 
     private static final int SMALL_ANSWER_BYTES = 16 << 10;
 
+    /** What a small replica does about an event that it has to fetch. */
+    enum OnFetch {
+        WAIT,
+        /** It waits only for the first event, since a page is never empty. */
+        END_PAGE,
+        /** For the first event it throws {@link FetchPendingException}. */
+        NEVER_WAIT
+    }
+
     private final IndexView view;
     private final AppliedLog applied;
     private final boolean memoryOnly;
@@ -47,6 +59,7 @@ public final class PageReader {
     private @Nullable Batch batch;
     private @Nullable EventBlock block;
     private BooleanSupplier timeIsUp = () -> false;
+    private OnFetch onFetch = OnFetch.WAIT;
     private boolean metLargeBatch;
     private @Nullable Newest fetched;
     private @Nullable AppendEnds appendEnds;
@@ -73,6 +86,11 @@ public final class PageReader {
         this.view = view;
         this.applied = applied;
         this.bytesLeft = budgetBytes;
+    }
+
+    PageReader with(OnFetch choice) {
+        onFetch = choice;
+        return this;
     }
 
     public Matches select(Selection selection) {
@@ -108,7 +126,8 @@ public final class PageReader {
         if (selection.mode() != Selection.Mode.FORWARDS || !selection.query().matchesEverything() || after >= through)
             return select(selection);
         BlockRange blocks = BlockRange.gather(
-                position -> position > after + 1 && timeIsUp.getAsBoolean()
+                position -> (position > after + 1 && timeIsUp.getAsBoolean())
+                                || endsPage(new long[] {position}, 0, 1, position == after + 1)
                         ? null
                         : applied.batchAt(position, MOST_BATCH_BYTES),
                 after,
@@ -156,6 +175,8 @@ public final class PageReader {
             int before = events.sizeBytes();
             if (done > 0 && block != null && !block.holds(positions[done]) && timeIsUp.getAsBoolean()) break;
             long position = positions[done];
+            if ((block == null || !block.holds(position)) && endsPage(positions, done, wanted, events.size() == 0))
+                break;
             EventBlock holding = blockFor(positions, done);
             int next = selection.mode() == Selection.Mode.BACKWARDS ? done - 1 : done + 1;
             boolean continues = next >= 0 && next < positions.length
@@ -200,6 +221,16 @@ public final class PageReader {
                 events.add(blockFor(positions, events.size()), own[i], i == own.length - 1);
         }
         return events.build();
+    }
+
+    /** Sends for that event if a small replica has dropped it, and says whether the page is to end before it. */
+    private boolean endsPage(long[] positions, int i, int wanted, boolean isFirst) {
+        if (memoryOnly || !(applied.fetch(positions, i, wanted) instanceof CompletableFuture<Stretch> fetch))
+            return false;
+        if (isFirst && onFetch == OnFetch.NEVER_WAIT) throw new FetchPendingException(fetch);
+        if (!isFirst && onFetch != OnFetch.WAIT) return true;
+        DroppedEntries.await(fetch);
+        return false;
     }
 
     private boolean matchesLaterInAppend(Query query, EventBlock holding, long position, long searchedThrough) {

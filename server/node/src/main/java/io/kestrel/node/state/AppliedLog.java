@@ -8,11 +8,14 @@ import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EventBlock;
 import io.kestrel.log.read.BatchCursor;
+import io.kestrel.log.read.Stretch;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +141,13 @@ public final class AppliedLog {
     /** The same if the page cache has the block, and otherwise null. */
     public @Nullable EventBlock cachedBlockAt(long position) {
         return log.cachedBlockAt(position);
+    }
+
+    /** Null if the event at {@code positions[from]} needs no fetch. Otherwise it is sent for, with the next few before {@code to}. */
+    public @Nullable CompletableFuture<Stretch> fetch(long[] positions, int from, int to) {
+        if (!log.isDropped(positions[from]) || recentBatchAt(positions[from]) != null) return null;
+        CompletableFuture<Stretch> fetch = log.prefix().entries().fetchEvents(positions, from, to);
+        return fetch.state() == Future.State.SUCCESS ? null : fetch;
     }
 
     /** Only for batches through {@link #durableHead()}. */

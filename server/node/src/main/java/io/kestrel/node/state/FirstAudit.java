@@ -9,6 +9,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.read.DroppedLogException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +100,7 @@ final class FirstAudit implements AutoCloseable {
             }
             return false;
         } catch (DamagedLogException damage) {
-            if (isDisputed) throw damage;
+            if (isDisputed || damage instanceof DroppedLogException) throw damage;
             // Nobody may have a copy, and then no other index could be made either.
             LOG.warn("The index is used without an audit, since the log is damaged: {}", damage.getMessage());
             return true;

@@ -36,7 +36,8 @@ final class DivergenceResolver {
         Collections.shuffle(judges);
         for (Member judge : judges) {
             try {
-                if (settleWith(judge.peerAddress(), treePosition.disputedIndex())) return;
+                if (settleWith(judge.peerAddress(), Math.max(treePosition.disputedIndex(), treePosition.startIndex())))
+                    return;
             } finally {
                 network.hangUp(judge.peerAddress(), PeerNetwork.Lane.BULK);
             }
@@ -47,7 +48,8 @@ final class DivergenceResolver {
         Verdict verdict = compare(judge, index);
         if (verdict == Verdict.SAME) treePosition.dispute(TreePosition.UNDISPUTED);
         if (verdict != Verdict.DIFFERENT) return verdict == Verdict.SAME;
-        long same = 0;
+        // If even a small replica's start differs, it is left with no entry at all.
+        long same = Math.max(0, treePosition.startIndex() - 1);
         for (long different = index; different - same > 1; ) {
             long middle = (same + different) >>> 1;
             switch (compare(judge, middle)) {

@@ -3,6 +3,7 @@ package io.kestrel.node.tree;
 import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What a node has to offer its children. A voter draws on consensus for it, and a read replica on its parent. */
@@ -20,6 +21,11 @@ interface FeedSource {
     LogEntry entry(long index, long mostBytes);
 
     EntryPiece piece(long index, int offset, int mostBytes);
+
+    /** Null if that entry, and the fingerprint before it, can be had without the network. Otherwise they are sent for. */
+    default @Nullable CompletableFuture<?> fetch(long index) {
+        return null;
+    }
 
     long stalenessMillis();
 

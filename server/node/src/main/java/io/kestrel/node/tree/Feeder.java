@@ -5,6 +5,7 @@ import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.read.DroppedLogException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.config.TreeOptions;
@@ -81,9 +82,13 @@ final class Feeder implements AutoCloseable {
 
     CompletableFuture<byte[]> answer(FeedRequest request) {
         Call call = new Call(request, new CompletableFuture<>());
-        if (!arrivals.offer(call)) return CompletableFuture.failedFuture(Unavailable.overloaded());
-        loop.wake();
+        enqueue(call);
         return call.answer;
+    }
+
+    private void enqueue(Call call) {
+        if (arrivals.offer(call)) loop.wake();
+        else call.answer.completeExceptionally(Unavailable.overloaded());
     }
 
     /** There are new entries through this index, or there is other news. */
@@ -163,6 +168,14 @@ final class Feeder implements AutoCloseable {
             reply(call, Verdict.UNFIT);
             return;
         }
+        // The other children do not wait while a small replica fetches what this one needs.
+        if (source.fetch(request.last().index() + 1) instanceof CompletableFuture<?> fetch) {
+            fetch.whenComplete((_, failure) -> {
+                if (failure == null) enqueue(call);
+                else call.answer.completeExceptionally(failure);
+            });
+            return;
+        }
         Verdict verdict = request.wish() == FeedRequest.Wish.ENTRIES ? Verdict.SAME : compare(request.last());
         if (request.wish() == FeedRequest.Wish.COMPARISON || verdict == Verdict.DIFFERENT) {
             reply(call, verdict);
@@ -185,6 +198,7 @@ final class Feeder implements AutoCloseable {
         Fingerprint last = call.request.last();
         boolean entriesAreDue = tip.index() > last.index() && children.underWayBytes() < mostBytesUnderWay;
         if (!entriesAreDue && child.told == clusterView) return;
+        if (source.fetch(last.index() + 1) != null) throw new DroppedLogException("they have left its cache again");
         byte[] answer = answerFor(child, call.request, entriesAreDue, tip, stalenessMillis);
         child.underWayBytes = answer.length;
         call.answer.complete(answer);
@@ -212,6 +226,7 @@ final class Feeder implements AutoCloseable {
     private List<LogEntry> wholeEntries(FeedRequest request, Fingerprint tip, int answerBytes) {
         List<LogEntry> entries = new ArrayList<>();
         for (long index = request.last().index() + 1, bytes = 0; index <= tip.index() && bytes < answerBytes; index++) {
+            if (!entries.isEmpty() && source.fetch(index) != null) break;
             if (!(source.entry(index, request.mostWholeBytes()) instanceof LogEntry entry)) break;
             entries.add(entry);
             bytes += Fingerprint.MOST_BYTES + entry.payload().length;

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class ReadReplica implements Consensus {
     private @Nullable Feeder feeder;
     private volatile @Nullable Running running;
     private volatile boolean closed;
+    private volatile BooleanSupplier mayFetch = () -> true;
 
     public ReadReplica(NodeConfig config, SegmentLog log, PeerNetwork network, Incidents incidents, Resync resync) {
         this.config = config;
@@ -68,6 +70,25 @@ public final class ReadReplica implements Consensus {
         feeder = below;
     }
 
+    /** Otherwise it takes neither entries nor files. */
+    public void fetchOnlyWhile(BooleanSupplier condition) {
+        mayFetch = condition;
+    }
+
+    /** Whether a parent that is up to date has this very log. */
+    public boolean isFollowing() {
+        return running instanceof Running parts
+                && treePosition.parent() != null
+                && treePosition.parentStalenessMillis() < FeedSource.STALE_MILLIS
+                && parts.search.whySuperseded() == null
+                && treePosition.disputedIndex() == TreePosition.UNDISPUTED;
+    }
+
+    /** Whether the folder shuts out the releases from before that format. */
+    public boolean hasSavedFormat(int least) {
+        return format.current() >= least && format.isSaved();
+    }
+
     @Override
     public long bootIndex() {
         return bootIndex;
@@ -76,7 +97,7 @@ public final class ReadReplica implements Consensus {
     @Override
     public void start(CommitListener listener) {
         Feeder below = Objects.requireNonNull(feeder, "a read replica starts after its tree");
-        var fetcher = new ReplicaFetcher(network, tail, treePosition, below, listener, config);
+        var fetcher = new ReplicaFetcher(network, tail, treePosition, below, listener, mayFetch, config);
         var search = new ParentSearch(
                 network,
                 file,
@@ -136,9 +157,11 @@ public final class ReadReplica implements Consensus {
         return treePosition.above() instanceof ClusterView clusterView && !isStale() ? clusterView.leader() : null;
     }
 
-    /** As its parent last told of it, even while this node is out of date. */
+    /** As its parent last told of it, even while this node is out of date. Null while it may not fetch. */
     public @Nullable Member leaderHeardOf() {
-        return treePosition.above() instanceof ClusterView clusterView ? clusterView.leader() : null;
+        return treePosition.above() instanceof ClusterView clusterView && mayFetch.getAsBoolean()
+                ? clusterView.leader()
+                : null;
     }
 
     @Override

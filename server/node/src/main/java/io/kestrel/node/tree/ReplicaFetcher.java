@@ -30,6 +30,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ final class ReplicaFetcher implements AutoCloseable {
     private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long AWAIT_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    private static final long AWAIT_LEAVE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long RETRY_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Often enough to keep its place in the tree. */
@@ -56,6 +58,7 @@ final class ReplicaFetcher implements AutoCloseable {
     private final TreePosition treePosition;
     private final Feeder feeder;
     private final CommitListener listener;
+    private final BooleanSupplier mayFetch;
     private final long paceNanos;
     private final Path folder;
     private final Loop loop;
@@ -75,7 +78,9 @@ final class ReplicaFetcher implements AutoCloseable {
             TreePosition treePosition,
             Feeder feeder,
             CommitListener listener,
+            BooleanSupplier mayFetch,
             NodeConfig config) {
+        this.mayFetch = mayFetch;
         this.network = network;
         this.tail = tail;
         this.treePosition = treePosition;
@@ -109,6 +114,7 @@ final class ReplicaFetcher implements AutoCloseable {
     private long turn() {
         Member parent = treePosition.parent();
         if (parent == null || treePosition.disputedIndex() != TreePosition.UNDISPUTED) return Loop.UNTIL_SIGNALLED;
+        if (!mayFetch.getAsBoolean()) return AWAIT_LEAVE_NANOS;
         if (tail.isFull()) return AWAIT_DISK_NANOS;
         // A small heap cannot hold the last large entry beside the next.
         listener.onDurable();
@@ -188,6 +194,7 @@ final class ReplicaFetcher implements AutoCloseable {
     private boolean holds(Fingerprint theirs) {
         try {
             return theirs.index() > tail.tip().index()
+                    || theirs.index() < tail.startIndex()
                     || tail.fingerprintAt(theirs.index()).equals(theirs);
         } catch (DamagedLogException beingRepaired) {
             return true;

@@ -11,6 +11,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,19 @@ final class ReplicaLog implements AutoCloseable {
 
     Fingerprint tip() {
         return tip;
+    }
+
+    /** The last entry that it has dropped, or 0. */
+    long startIndex() {
+        return log.start().index();
+    }
+
+    /** See {@link FeedSource#fetch}. */
+    @Nullable
+    CompletableFuture<?> fetch(long index) {
+        if (index > startIndex()) return null;
+        CompletableFuture<?> fetch = log.prefix().entries().fetchEntry(index);
+        return fetch.state() == Future.State.SUCCESS ? null : fetch;
     }
 
     boolean isFull() {

@@ -4,6 +4,7 @@ import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,15 @@ final class TreePosition implements FeedSource {
     @Override
     public @Nullable LogEntry entry(long index, long mostBytes) {
         return tail.entry(index, mostBytes);
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> fetch(long index) {
+        return tail.fetch(index);
+    }
+
+    long startIndex() {
+        return tail.startIndex();
     }
 
     @Override

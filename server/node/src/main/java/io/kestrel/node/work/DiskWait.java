@@ -1,6 +1,7 @@
 package io.kestrel.node.work;
 
 import io.kestrel.log.io.ReadSlots;
+import io.kestrel.log.read.DroppedEntries;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -11,15 +12,19 @@ import java.nio.file.Path;
 interface DiskWait {
     boolean isOn();
 
-    /** Linux shows that as the state D. A wait for one of the {@link ReadSlots} counts too. */
+    /** Linux shows that as the state D. A wait for one of the {@link ReadSlots} counts too, as does one for a dropped entry. */
     static DiskWait ofThisThread() {
         Thread thread = Thread.currentThread();
         try {
             Path stat = Path.of("/proc/thread-self").toRealPath().resolve("stat");
-            return () -> ReadSlots.isWaiting(thread) || stateIn(stat) == 'D';
+            return () -> isParked(thread) || stateIn(stat) == 'D';
         } catch (IOException notLinux) {
-            return () -> ReadSlots.isWaiting(thread);
+            return () -> isParked(thread);
         }
+    }
+
+    private static boolean isParked(Thread thread) {
+        return ReadSlots.isWaiting(thread) || DroppedEntries.isWaiting(thread);
     }
 
     /** The file begins {@code 4711 (name) D}, and a name has at most 15 bytes. */

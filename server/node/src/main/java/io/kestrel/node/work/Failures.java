@@ -4,6 +4,7 @@ import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.read.DroppedLogException;
 import io.kestrel.model.UnavailableException;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ public final class Failures {
             case CompletionException wrapper when wrapper.getCause() != null -> explain(wrapper.getCause());
             case UnavailableException unavailable -> unavailable;
 
+            case DroppedLogException dropped -> Unavailable.outOfReach(dropped);
             case DamagedLogException _, DamagedIndexException _ -> {
                 onDamage.accept((RuntimeException) failure);
                 yield Unavailable.damaged();

@@ -1,5 +1,6 @@
 package io.kestrel.node.work;
 
+import io.kestrel.log.read.DroppedLogException;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 
@@ -61,6 +62,10 @@ public final class Unavailable {
 
     public static UnavailableException garbled() {
         return new UnavailableException("the leader could not read the request as this node passed it on", LATER);
+    }
+
+    public static UnavailableException outOfReach(DroppedLogException dropped) {
+        return new UnavailableException(dropped.getMessage() + "; ask another node", LATER);
     }
 
     static UnavailableException damaged() {
