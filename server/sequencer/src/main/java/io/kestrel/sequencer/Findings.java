@@ -251,6 +251,13 @@ public final class Findings {
         }
     }
 
+    long touch() {
+        long sum = 0;
+        for (Tally tally : own[0]) sum += tally.decidedAt;
+        for (int i = 0; balances != null && i < balances[0].size(); i++) sum += balances[0].get(i).value;
+        return sum;
+    }
+
     public FlatGroup group() {
         return group;
     }

@@ -73,6 +73,10 @@ final class NameChains {
         return (int) slots[slotOf(hash & hashMask)] - 1;
     }
 
+    long touch(int hash) {
+        return slots[hash & hashMask & (slots.length - 1)];
+    }
+
     int previous(int entry) {
         return previous[entry];
     }

@@ -89,6 +89,11 @@ public final class Sequencer {
         return findings.isRepeat() || recentAnswer(findings, 0) != null;
     }
 
+    /** Loads most of what judging them will read into the processor's cache. The caller must use the result. */
+    public long touch(Findings findings) {
+        return findings.touch() + window.touch(findings.group(), findings.asOf());
+    }
+
     public Verdict admit(Findings findings) {
         return admit(findings, ReceiptJudge.NONE);
     }

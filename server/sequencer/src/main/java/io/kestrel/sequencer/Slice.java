@@ -38,6 +38,7 @@ final class Slice {
     private static final int SUMS_WEIGHT = 5;
 
     private static final int BYTES_A_NAME = 64;
+    private static final int CLOSED_HASH_MASK = (1 << 13) - 1;
 
     /** A balance of up to this many events is found by looking at them. */
     private static final int MOST_WALKED = 4;
@@ -45,6 +46,9 @@ final class Slice {
     private final long first;
     private final long closedBefore;
     private final Map<String, Declined> closed = new HashMap<>();
+
+    /** Rules out nearly every other key without decoding it. */
+    private final BitSet closedHashes = new BitSet(0);
 
     /** A tag's value is its event's offset. A key's is the complement of its append's last offset. */
     private final NameChains chains;
@@ -86,6 +90,7 @@ final class Slice {
 
     void close(String key, Declined answer) {
         closed.put(key, answer);
+        closedHashes.set(NameHash.of(key) & CLOSED_HASH_MASK);
         names += CLOSED_KEY_WEIGHT
                 + weightOf(key.length())
                 + weightOf(answer.tag().length());
@@ -152,7 +157,16 @@ final class Slice {
                     Position.of(first + lastOffset),
                     true);
         }
-        return closed.isEmpty() ? null : closed.get(group.text(key));
+        return closedHashes.get(group.hash(key) & CLOSED_HASH_MASK) ? closed.get(group.text(key)) : null;
+    }
+
+    long touch(FlatGroup group) {
+        long sum = chains.touch(group.hash(group.key(0)));
+        for (int event = group.firstEvent(0); event < group.endOfEvents(0); event = group.next(event)) {
+            for (int number = 0; number < group.tags(event); number++)
+                sum += chains.touch(group.hash(group.tag(event, number)));
+        }
+        return sum;
     }
 
     /** False only if no event after position {@code after} has a tag with this hash. */

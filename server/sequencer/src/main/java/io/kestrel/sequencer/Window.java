@@ -147,6 +147,14 @@ final class Window implements EventCounts {
         return !group.hasItems(query);
     }
 
+    /** The slots of the first member's key and tags, which are nearly always those that it asks about too. */
+    long touch(FlatGroup group, long after) {
+        long sum = 0;
+        for (int i = slices.size() - 1; i >= 0 && slices.get(i).last() >= after; i--)
+            sum += slices.get(i).touch(group);
+        return sum;
+    }
+
     boolean mayHaveTag(int hash, long after) {
         for (int i = slices.size() - 1; i >= 0 && slices.get(i).last() > after; i--) {
             if (slices.get(i).mayHaveTag(hash, after)) return true;

@@ -86,11 +86,13 @@ public final class BatchWriter {
             in.take(left == 1 ? at + length - from : in.lengthOf(EventMessage.EVENT));
             events.raw(source, from, in.take(0) - from);
             eventCount++;
-            if (events.size() < BlockPacker.PART_BYTES) continue;
-
-            cut(true);
-            if (packsAhead) packers.getLast().start();
+            if (events.size() >= BlockPacker.PART_BYTES) cut(true);
         }
+    }
+
+    /** Has other threads compress what has gathered. Waking one can cost this thread its core, so it is for when there is nothing to add. */
+    public void packAhead() {
+        if (packsAhead) packers.forEach(BlockPacker::start);
     }
 
     private void addWriter() {

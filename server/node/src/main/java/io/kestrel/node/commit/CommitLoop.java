@@ -28,22 +28,17 @@ import io.kestrel.sequencer.Verdict;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's one serial step: it takes resolved appends, has the sequencer judge them, and proposes the batch. */
 final class CommitLoop implements AutoCloseable {
     /** While stalled, only a look for appends whose deadline has passed is due. Whatever ends the stall wakes it. */
     private static final long STALLED_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-    /** A longer queue is let in for this long, as during a slow sync. Passing it through the fair queue would cost more than it does. */
-    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** After a batch of this many events the next one gathers for twice as long. */
     private static final int BUSY_EVENTS = 160;
@@ -74,10 +69,7 @@ final class CommitLoop implements AutoCloseable {
             false,
             Verdict.EVERYTHING);
 
-    /** See {@link #isBacklogged()} for its bound. */
-    private final Queue<PendingAppend> inbox = new MpscUnboundedArrayQueue<>(4096);
-
-    private final AtomicLong inboxBytes = new AtomicLong();
+    private final Inbox inbox;
     private final CommitTuning tuning;
     private final Consensus consensus;
     private final AppliedLog applied;
@@ -86,8 +78,6 @@ final class CommitLoop implements AutoCloseable {
     private final Answers answers;
     private final Predicate<PendingAppend> tryToCatchUp;
     private final Consumer<PendingAppend> resolveAgain;
-    private final long mostInboxBytes;
-    private final long mostBurstBytes;
     private final Epochs epochs;
     private final BatchWriter draft = new BatchWriter();
     private final Proposer proposer;
@@ -97,7 +87,6 @@ final class CommitLoop implements AutoCloseable {
     private long dueNanos = System.nanoTime();
     private long draftMillis = NOT_FIXED;
 
-    private volatile long filledNanos;
     private volatile boolean pipelineFull;
     private volatile boolean sequencingHugeAppend;
     private volatile @Nullable RuleSet sequencerRules;
@@ -121,11 +110,7 @@ final class CommitLoop implements AutoCloseable {
         this.answers = answers;
         this.tryToCatchUp = tryToCatchUp;
         this.resolveAgain = resolveAgain;
-        // A small window makes small batches, and what waits for many of them goes stale.
-        this.mostInboxBytes =
-                Math.min(tuning.batchBytes(), (long) tuning.window().most() * PendingAppend.OVERHEAD_BYTES);
-        // About a third of what the window keeps.
-        this.mostBurstBytes = 64L * tuning.window().keep();
+        this.inbox = new Inbox(tuning);
         this.proposer = new Proposer(consensus, onFatal);
         this.loop = new Loop("commit", this::turn, onFatal);
         this.epochs = new Epochs(consensus, applied, answers, deadlines, loop::wake);
@@ -136,17 +121,12 @@ final class CommitLoop implements AutoCloseable {
         return epochs;
     }
 
-    /**
-     * Whether appends should wait before they are resolved. Findings go stale in a long queue: the window would outrun
-     * them, they would be resolved again and rejoin the queue, and almost none would ever be sequenced.
-     */
     boolean isBacklogged() {
-        long bytes = inboxBytes.get();
-        return bytes >= mostInboxBytes && (bytes >= mostBurstBytes || System.nanoTime() - filledNanos > BURST_NANOS);
+        return inbox.isBacklogged();
     }
 
     boolean hasWaiting() {
-        return inboxBytes.get() > 0;
+        return inbox.hasWaiting();
     }
 
     boolean isSequencingHugeAppend() {
@@ -168,9 +148,7 @@ final class CommitLoop implements AutoCloseable {
     }
 
     void offer(PendingAppend resolved) {
-        long before = inboxBytes.getAndAdd(resolved.weightBytes);
-        if (before < mostInboxBytes && before + resolved.weightBytes >= mostInboxBytes) filledNanos = System.nanoTime();
-        inbox.add(resolved);
+        inbox.offer(resolved);
         loop.signal();
     }
 
@@ -190,7 +168,7 @@ final class CommitLoop implements AutoCloseable {
     }
 
     private long turn() {
-        while (inbox.peek() instanceof PendingAppend oldest && oldest.isAnswered()) take();
+        while (inbox.peek() instanceof PendingAppend oldest && oldest.isAnswered()) inbox.take();
         Epoch epoch = epochs.current();
         if (inbox.isEmpty() && (epoch == null || !epoch.hasWork())) return Loop.UNTIL_SIGNALLED;
 
@@ -224,7 +202,7 @@ final class CommitLoop implements AutoCloseable {
         int catchUps = 0;
         while (bytes < tuning.batchBytes()
                 && (bytes < SMALL_BATCH_BYTES || sequencer.hasRoom())
-                && takeUntilDue() instanceof PendingAppend pending) {
+                && takeUntilDue(sequencer) instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
             if (pending.weightBytes >= HUGE_APPEND_BYTES) sequencingHugeAppend = true;
             if (!sequencer.canAdmit(pending.findings())
@@ -349,24 +327,20 @@ final class CommitLoop implements AutoCloseable {
             proposer.propose(batch, plainBytes, () -> epochs.restart(epoch));
     }
 
-    private @Nullable PendingAppend takeUntilDue() {
+    private @Nullable PendingAppend takeUntilDue(Sequencer sequencer) {
         while (inbox.isEmpty()) {
             long leftNanos = dueNanos - System.nanoTime();
             if (leftNanos <= 0) return null;
+            draft.packAhead();
             LockSupport.parkNanos(Math.min(leftNanos, tuning.batchInterval().toNanos() / PASSES_AN_INTERVAL));
         }
-        return take();
-    }
-
-    private @Nullable PendingAppend take() {
-        PendingAppend pending = inbox.poll();
-        if (pending != null) inboxBytes.addAndGet(-pending.weightBytes);
-        return pending;
+        inbox.lookAhead(sequencer);
+        return inbox.take();
     }
 
     /** One at a time, since this node may lead again before the next. */
     private long refuseOldest() {
-        if (take() instanceof PendingAppend pending) pending.giveUp(Unavailable.leaderChanged());
+        if (inbox.take() instanceof PendingAppend pending) pending.giveUp(Unavailable.leaderChanged());
         return Loop.AGAIN;
     }
 

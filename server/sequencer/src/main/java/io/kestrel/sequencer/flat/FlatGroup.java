@@ -62,6 +62,8 @@ public final class FlatGroup {
     /** Up to this many names and numbers, a second copy of its queries is small beside the rest of a request. */
     private static final int MOST_DECODED_AFRESH = 256;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final byte[] bytes;
     private final int offset;
     private final int length;
@@ -125,6 +127,14 @@ public final class FlatGroup {
 
     public int length() {
         return length;
+    }
+
+    /** Loads it into the processor's cache. The caller must use the result. */
+    public long touch() {
+        long sum = layout[layout.length - 1];
+        for (int at = 0; at < layout.length; at += CACHE_LINE_BYTES / Integer.BYTES) sum += layout[at];
+        for (int at = offset; at < offset + length; at += CACHE_LINE_BYTES) sum += bytes[at];
+        return sum;
     }
 
     public boolean isLone() {
