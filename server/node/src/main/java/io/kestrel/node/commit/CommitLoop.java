@@ -110,7 +110,7 @@ final class CommitLoop implements AutoCloseable {
         this.answers = answers;
         this.tryToCatchUp = tryToCatchUp;
         this.resolveAgain = resolveAgain;
-        this.inbox = new Inbox(tuning);
+        this.inbox = new Inbox(tuning, System::nanoTime);
         this.proposer = new Proposer(consensus, onFatal);
         this.loop = new Loop("commit", this::turn, onFatal);
         this.epochs = new Epochs(consensus, applied, answers, deadlines, loop::wake);
@@ -121,8 +121,8 @@ final class CommitLoop implements AutoCloseable {
         return epochs;
     }
 
-    boolean isBacklogged() {
-        return inbox.isBacklogged();
+    boolean isFullFor(PendingAppend pending) {
+        return inbox.isFullFor(pending);
     }
 
     boolean hasWaiting() {
@@ -189,6 +189,7 @@ final class CommitLoop implements AutoCloseable {
 
         sequence(epoch, sequencer, view);
         rounds.incrementAndGet();
+        inbox.onRoundEnded();
         sequencingHugeAppend = false;
         return Loop.AGAIN;
     }

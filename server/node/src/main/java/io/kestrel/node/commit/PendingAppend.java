@@ -75,6 +75,9 @@ final class PendingAppend implements Deadlines.Watched {
     /** Whether the findings are a front's, and have not been found wanting. */
     boolean isResolved;
 
+    /** While it is in the {@link Inbox}. */
+    boolean countsTowardsShare;
+
     /** Whether it has waited in the fair queue already. */
     volatile boolean hadTurn;
 

@@ -74,7 +74,7 @@ final class Resolver {
     }
 
     private void resolveWithoutBlocking(PendingAppend pending) {
-        if (commitLoop.isBacklogged() || !pending.isSmall()) resolveInPool(pending, false);
+        if (commitLoop.isFullFor(pending) || !pending.isSmall()) resolveInPool(pending, false);
         else passOn(pending, pending.isResolved ? pending.findings() : advanceBriefly(pending), false);
     }
 
@@ -227,7 +227,7 @@ final class Resolver {
     /** So under overload the queue forms in the pool, where clients take turns. */
     private void awaitRoom(PendingAppend pending) {
         for (long napNanos = SHORTEST_NAP_NANOS;
-                commitLoop.isBacklogged() && !pending.isAnswered();
+                commitLoop.isFullFor(pending) && !pending.isAnswered();
                 napNanos = Math.min(2 * napNanos, LONGEST_NAP_NANOS)) LockSupport.parkNanos(napNanos);
     }
 
