@@ -156,6 +156,7 @@ final class ClusterRoute extends Route implements Store {
     void attemptFailed(Call<?> call, Node node) {
         // No node is to blame for an attempt that met a change of leader.
         if (call.attemptTick >= leaderSinceTick) avoid(node);
+        limit.onToldToWait(call.setback.retryAfter().toNanos());
         retry(call);
     }
 

@@ -27,6 +27,9 @@ public final class ConcurrencyLimit {
     static final long TOLERATED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long PERIOD_NANOS = 5 * TOLERATED_NANOS;
+    /** After a node has told it to wait, the limit grows by an eighth at most for so many reviews. */
+    private static final int CAUTIOUS_REVIEWS = 5;
+
     private static final int GROWING_PERIODS = 3;
     private static final int BEARABLE_PERIODS_OF_WORK = 4;
 
@@ -53,6 +56,8 @@ public final class ConcurrencyLimit {
     private int reviews;
     private int inFlight;
     private long queueNanos;
+    private long toldToWaitNanos;
+    private int cautiousReviews;
     private long reviewedNanos;
     private long periodBeganNanos;
     private boolean starting;
@@ -122,7 +127,12 @@ public final class ConcurrencyLimit {
     /** Not for a Conflict, which the leader may have held until its turn. */
     public void onAnswer(boolean toAppend, long tookNanos) {
         boolean prompt = (toAppend ? appends : reads).add(tookNanos);
-        if (prompt && !isCongested() && !waiting.isEmpty()) limit++;
+        if (prompt && cautiousReviews == 0 && !isCongested() && !waiting.isEmpty()) limit++;
+    }
+
+    /** A node has refused an attempt. Its call will have waited this long, and by the time that it is answered, that is old news. */
+    public void onToldToWait(long nanos) {
+        if (nanos > TOLERATED_NANOS) toldToWaitNanos = Math.min(nanos, 2 * TOLERATED_NANOS);
     }
 
     /** It is no excuse if the cluster was overloaded just before. */
@@ -136,6 +146,9 @@ public final class ConcurrencyLimit {
         if (nowNanos - reviewedNanos < TOLERATED_NANOS) return false;
         reviewedNanos = nowNanos;
         long meanNanos = Math.max(appends.takeMeanQueueNanos(), reads.takeMeanQueueNanos());
+        if (toldToWaitNanos > 0) meanNanos = Math.max(meanNanos, toldToWaitNanos);
+        cautiousReviews = toldToWaitNanos > 0 ? CAUTIOUS_REVIEWS : Math.max(0, cautiousReviews - 1);
+        toldToWaitNanos = 0;
         if (meanNanos >= 0 || inFlight == 0) queueNanos = Math.max(0, meanNanos);
         // Silence is an outage, or every place is taken by a loser that waits for its turn. Neither is congestion.
         else if (!overloaded) queueNanos -= queueNanos / 8;
@@ -150,7 +163,7 @@ public final class ConcurrencyLimit {
             // Those that have had their places since the last review wait for something else than a queue.
             int stuck = inFlight - startedLately;
             int more = isCongested() ? 0 : overloaded ? stuck : Math.max(inFlight / 2, 3 * stuck);
-            limit = Math.max(limit, inFlight + 1 + more);
+            limit = Math.max(limit, inFlight + 1 + (cautiousReviews > 0 ? Math.min(more, inFlight / 8) : more));
         } else {
             limit = Math.min(limit, Math.max(Math.max(INITIAL, 2 * mostInFlight), limit / 4 * 3));
         }

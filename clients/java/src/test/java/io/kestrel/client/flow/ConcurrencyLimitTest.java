@@ -63,6 +63,33 @@ class ConcurrencyLimitTest {
     }
 
     @Test
+    void refusalsForOverloadAreNotTakenForAnOutage() {
+        offer(5_000);
+
+        for (int review = 0; review < 8; review++) {
+            limit.onToldToWait(200 * MILLI);
+            pass(100);
+        }
+
+        assertThat(sent).hasSize(ConcurrencyLimit.INITIAL);
+    }
+
+    @Test
+    void promptReadsBetweenRefusedAppendsDoNotOpenTheLimit() {
+        offer(5_000);
+        limit.onToldToWait(200 * MILLI);
+        answerAll(100, 500);
+        int before = sent.size();
+
+        for (int review = 0; review < 3; review++) {
+            for (int read = 0; read < 50; read++) limit.onAnswer(false, MILLI);
+            pass(100);
+        }
+
+        assertThat(sent).hasSizeLessThan(before * 8 / 5);
+    }
+
+    @Test
     void anOutageSoonHoldsNoCallBack() {
         offer(5_000);
 
