@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -141,7 +142,8 @@ class KafkaRelayTest {
             reader.assign(partitions);
             reader.seekToBeginning(partitions);
             var ends = reader.endOffsets(partitions);
-            while (partitions.stream().anyMatch(partition -> reader.position(partition) < ends.get(partition))) {
+            while (partitions.stream()
+                    .anyMatch(partition -> reader.position(partition) < Objects.requireNonNull(ends.get(partition)))) {
                 for (var record : reader.poll(Duration.ofSeconds(1))) {
                     long position = Long.parseLong(new String(
                             record.headers().lastHeader("kestrel-position").value(), StandardCharsets.UTF_8));

@@ -156,7 +156,8 @@ class TagDirectoryTest {
                 for (String fan : asked) {
                     for (int tries = 0;
                             tries < 20 && summarize(index.view().withoutFileReads(), fan) == Outcome.NEEDS_DISK;
-                            tries++, finished++) summary.missing().finish();
+                            tries++, finished++)
+                        Objects.requireNonNull(summary.missing()).finish();
                     SummaryCheck.require(index.view(), history, fan, 0);
                 }
             }

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
@@ -49,7 +50,9 @@ class ColdIndexTest {
         sellThrough(nodes.getFirst(), "first");
         await(() -> nodes.stream()
                 .allMatch(node -> node.store().status().ready()
-                        && node.state().indexer().index().flushedThrough() == 1000));
+                        && Objects.requireNonNull(node.state().indexer().index())
+                                        .flushedThrough()
+                                == 1000));
     }
 
     @AfterEach
@@ -70,20 +73,21 @@ class ColdIndexTest {
                 .filter(node -> !node.store().ping().leads())
                 .findFirst()
                 .orElseThrow();
-        heldBuilds.remove(warm).unlock();
+        Objects.requireNonNull(heldBuilds.remove(warm)).unlock();
         await(() -> warm.store().ping().leads()
                 && heldBuilds.keySet().stream().allMatch(node -> node.store().defersToOthers()));
         assertThat(warm.store().defersToOthers()).isFalse();
 
         KestrelNode cold = heldBuilds.keySet().iterator().next();
         sellThrough(cold, "all the same");
-        heldBuilds.remove(cold).unlock();
+        Objects.requireNonNull(heldBuilds.remove(cold)).unlock();
         await(() -> !cold.store().defersToOthers());
     }
 
     /** A real build of so few keys would be over at once. */
     private void holdTheBuildOfItsFilter(KestrelNode node) throws ReflectiveOperationException {
-        KeyFilter filter = node.state().indexer().index().keyFilter();
+        KeyFilter filter =
+                Objects.requireNonNull(node.state().indexer().index()).keyFilter();
         var turns = (Lock) field("turns").get(filter);
         turns.lock();
         heldBuilds.put(node, turns);

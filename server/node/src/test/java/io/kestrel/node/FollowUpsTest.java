@@ -29,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -85,7 +86,8 @@ class FollowUpsTest {
         letAnHourPass();
 
         awaitTotals(0, 0, 1, 1);
-        assertThat(totals("n2").get("lastDeclined").toString()).contains("position 3", "one-a-fan", "fan:ada");
+        assertThat(Objects.requireNonNull(totals("n2").get("lastDeclined")).toString())
+                .contains("position 3", "one-a-fan", "fan:ada");
         assertThat(nodes.status(nodes.leader()).head().value()).isEqualTo(3);
     }
 
@@ -215,7 +217,7 @@ class FollowUpsTest {
     }
 
     private Map<?, ?> totals(String id) {
-        return (Map<?, ?>) nodes.status(id).details().get("followUps");
+        return (Map<?, ?>) Objects.requireNonNull(nodes.status(id).details().get("followUps"));
     }
 
     private String warnings(String id) {
@@ -236,7 +238,7 @@ class FollowUpsTest {
             answer.set(nodes.node(id).store().append(group, caller()).join().getFirst());
             return !(answer.get() instanceof AppendResult.Refused || answer.get() instanceof AppendResult.Unknown);
         });
-        return answer.get();
+        return Objects.requireNonNull(answer.get());
     }
 
     private List<StoredEvent> events(String tag) {
@@ -244,7 +246,7 @@ class FollowUpsTest {
         await(() -> succeeds(leader().store()
                 .read(Read.of(Selection.events(Query.tagged(tag))), caller())
                 .thenAccept(result::set)));
-        return result.get().first().events();
+        return Objects.requireNonNull(result.get()).first().events();
     }
 
     private KestrelNode leader() {

@@ -48,6 +48,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Consumers on real processes, through the Java client, HTTP and the command line. */
+@SuppressWarnings("NullAway.Init")
 class ConsumersTest extends RealProcessTest {
     private static final String MAIL = "mail";
     private static final ConsumerDefinition BY_FAN = ConsumerDefinition.of(MAIL, Query.ofTypes("SeatSold"))

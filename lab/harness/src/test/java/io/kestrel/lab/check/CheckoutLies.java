@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Histories of amounts, deadlines and follow-ups. */
 final class CheckoutLies {
@@ -95,7 +96,7 @@ final class CheckoutLies {
         return member.events()[0];
     }
 
-    private static void followUp(Script s, long carrier, long afterMillis, Filter unless, boolean commits) {
+    private static void followUp(Script s, long carrier, long afterMillis, @Nullable Filter unless, boolean commits) {
         long[] events = s.member("", 1).events();
         s.add(new Fact.Scheduled(carrier, 0, afterMillis, events, unless));
         if (commits) s.put(events[0]);
@@ -118,7 +119,8 @@ final class CheckoutLies {
         return card(s, "Charged", Map.of("card", amount), null, caps);
     }
 
-    private static Fact.Member card(Script s, String type, Map<String, Long> amounts, Long notAfter, Cap... caps) {
+    private static Fact.Member card(
+            Script s, String type, Map<String, Long> amounts, @Nullable Long notAfter, Cap... caps) {
         Fact.Member plain = s.member("card-" + s.now(), 1);
         List<Labels> labels = List.of(new Labels(type, List.of("card"), amounts));
         return new Fact.Member(plain.key(), plain.events(), List.of(), List.of(caps), labels, false, notAfter);

@@ -140,7 +140,8 @@ final class LineParser {
         UUID id = null;
         Map<String, String> metadata = Map.of();
         Map<String, Long> amounts = Map.of();
-        for (var fields = new LineFields(json, FIELDS); fields.next() instanceof String field; ) {
+        var fields = new LineFields(json, FIELDS);
+        for (String field = fields.next(); field != null; field = fields.next()) {
             if (misplaced.contains(field)) throw malformed(field, "is no field of a follow-up's event; leave it out");
             switch (field) {
                 case "position" -> envelope.position = positive(json, field);

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -68,7 +69,9 @@ final class DispatcherSimulation {
         newestLease.clear();
         acknowledged = new ArrayList<>();
         dispatcher = new Dispatcher(definition, progress, mostBytes, ++leaders << 32);
-        pages.values().forEach(page -> page.forEach(entry -> dispatcher.restore(log.get(entry.position()), entry)));
+        pages.values()
+                .forEach(page -> page.forEach(
+                        entry -> dispatcher.restore(Objects.requireNonNull(log.get(entry.position())), entry)));
         deferred.forEach(dispatcher::restoreDeferred);
     }
 
@@ -102,7 +105,7 @@ final class DispatcherSimulation {
                     .as("%d is dealt after its acknowledgement", position)
                     .isTrue();
             assertThat(one.attempt()).isBetween(1, definition.maxAttempts());
-            if (!mayBePassed(position)) requireItsTurn(log.get(position));
+            if (!mayBePassed(position)) requireItsTurn(Objects.requireNonNull(log.get(position)));
             newestLease.put(position, one.lease());
         }
         return dealt;
@@ -114,7 +117,7 @@ final class DispatcherSimulation {
 
     private void requireItsTurn(MessageOutline message) {
         for (String key : message.orderKeys())
-            assertThat(unacknowledgedByKey.get(key).headSet(message.first()))
+            assertThat(Objects.requireNonNull(unacknowledgedByKey.get(key)).headSet(message.first()))
                     .as("before %d on %s", message.first(), key)
                     .allMatch(this::mayBePassed);
         if (message.goesAlone())
@@ -177,9 +180,10 @@ final class DispatcherSimulation {
             assertThat(unacknowledged.remove(position))
                     .as("%d is acknowledged twice", position)
                     .isTrue();
-            log.get(position)
+            Objects.requireNonNull(log.get(position))
                     .orderKeys()
-                    .forEach(key -> unacknowledgedByKey.get(key).remove(position));
+                    .forEach(key ->
+                            Objects.requireNonNull(unacknowledgedByKey.get(key)).remove(position));
         }
         dispatcher.committed(commit.settled());
         assertThat(progress.parked()).isEqualTo(parked.size());
@@ -194,7 +198,7 @@ final class DispatcherSimulation {
         commitAll();
         if (parked.isEmpty() || !dispatcher.hasRoomToReplay()) return;
         if (replay) {
-            dispatcher.replay(log.get(parked.firstKey()));
+            dispatcher.replay(Objects.requireNonNull(log.get(parked.firstKey())));
         } else {
             dispatcher.discard(parked.firstKey());
             acknowledged.add(parked.firstKey());
@@ -207,7 +211,8 @@ final class DispatcherSimulation {
                 .toList();
         assertThat(progress.unsettledEvents())
                 .isEqualTo(left.stream()
-                        .mapToLong(position -> log.get(position).positions().length)
+                        .mapToLong(position ->
+                                Objects.requireNonNull(log.get(position)).positions().length)
                         .sum());
         assertThat(left).allMatch(position -> position > progress.settledThrough());
     }

@@ -10,6 +10,7 @@ import io.kestrel.node.api.Caller;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -140,7 +141,7 @@ class ColdLookUpsTest {
         }
 
         boolean offer() {
-            Charge charge = share.tryCharge(100);
+            Charge charge = Objects.requireNonNull(share.tryCharge(100));
             Caller caller = Caller.within(client, Duration.ofMinutes(1)).holding(charge);
             boolean taken = lookUps.offer(new OutOfTimeException(this), caller, this);
             charge.release();
