@@ -1,6 +1,7 @@
 package io.kestrel.cli;
 
 import io.kestrel.cli.local.JvmFlags;
+import io.kestrel.cli.local.OperatorFlags;
 import java.util.List;
 
 /** Prints the JVM flags for a long-running command, one a line, so that the launcher needs no copy of them. */
@@ -15,6 +16,6 @@ public final class LauncherFlags {
             case "import", "read", "backup", "restore" -> JvmFlags.forThroughput();
             default -> JvmFlags.forLoad();
         };
-        flags.forEach(System.out::println);
+        OperatorFlags.in(System.getenv()).fit(flags).forEach(System.out::println);
     }
 }

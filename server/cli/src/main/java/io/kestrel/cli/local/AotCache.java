@@ -1,6 +1,7 @@
 package io.kestrel.cli.local;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.kestrel.log.io.NativeFolder;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -69,7 +70,8 @@ public final class AotCache {
         if ("off".equals(System.getenv("KESTREL_AOT")) || !jars.stream().allMatch(Files::isRegularFile))
             return List.of();
         String name = nameFor(jars);
-        return List.of(jars.getFirst().resolveSibling(name), userFolder().resolve(name));
+        return List.of(
+                jars.getFirst().resolveSibling(name), NativeFolder.userCache().resolve(name));
     }
 
     private static String nameFor(List<Path> jars) {
@@ -82,14 +84,6 @@ public final class AotCache {
                     .append(jar.toFile().length())
                     .append(jar.toFile().lastModified() / 1000);
         return "kestrel-%08x.aot".formatted(fits.toString().hashCode());
-    }
-
-    private static Path userFolder() {
-        if (System.getenv("CACHE_DIRECTORY") instanceof String ofSystemd && ofSystemd.startsWith("/"))
-            return Path.of(ofSystemd.split(":", 2)[0]);
-        if (System.getenv("XDG_CACHE_HOME") instanceof String given && given.startsWith("/"))
-            return Path.of(given, "kestrel");
-        return Path.of(System.getProperty("user.home"), ".cache", "kestrel");
     }
 
     /** Whether this machine has room for a training, and for so much else. */

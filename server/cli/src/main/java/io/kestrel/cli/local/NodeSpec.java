@@ -98,7 +98,7 @@ public record NodeSpec(
     public List<String> command(String cluster, String voters) {
         List<String> command = new ArrayList<>(prefix);
         command.add(java());
-        command.addAll(jvmFlags);
+        command.addAll(OperatorFlags.inherited().withoutRivalCollector(jvmFlags));
         if (!jvmFlags.contains("-cp")) command.addAll(List.of("-cp", classPath()));
         command.addAll(List.of(mainClass, "node"));
         command.addAll(List.of("--id", id, "--cluster", cluster, "--data", dataDir.toString()));

@@ -1,8 +1,6 @@
 package io.kestrel.cli.local;
 
-import io.kestrel.log.compress.ZstdFrames;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,9 +53,8 @@ public final class TrainedClasses {
     public static void initialize() {
         if (!(System.getProperty(PROPERTY) instanceof String list)) return;
         try {
-            ZstdFrames.loadLibrary();
             initialize(Files.readAllLines(Path.of(list)));
-        } catch (IOException | UncheckedIOException e) {
+        } catch (IOException e) {
             LOG.debug("Classes are initialised as they are needed", e);
         }
     }

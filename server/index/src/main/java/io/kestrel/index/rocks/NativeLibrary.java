@@ -1,8 +1,9 @@
 package io.kestrel.index.rocks;
 
+import io.kestrel.log.io.NativeFolder;
+import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Loads RocksDB's native library. Its own loader leaves a 17 MB copy in the temporary folder until the process exits
  * politely, so every kill leaks one. Ours is deleted as soon as it is loaded.
  */
-final class NativeLibrary {
+public final class NativeLibrary {
     private static final Logger LOG = LoggerFactory.getLogger(NativeLibrary.class);
     private static final String FOLDER_PREFIX = "kestrel-rocksdb-";
     private static final Duration ABANDONED_AFTER = Duration.ofMinutes(10);
@@ -31,14 +32,14 @@ final class NativeLibrary {
 
     private NativeLibrary() {}
 
-    static synchronized void load() {
+    public static synchronized void load() {
         if (loaded) return;
         try {
             if (RocksDB.class.getResource(RESOURCE) == null || Environment.isWindows()) RocksDB.loadLibrary();
             else loadCopy(folder -> RocksDB.loadLibrary(List.of(folder.toString())));
-        } catch (IOException e) {
-            throw new UncheckedIOException(
-                    "cannot unpack RocksDB; point -Djava.io.tmpdir at a folder with 20 MB free", e);
+        } catch (IOException | UnsatisfiedLinkError e) {
+            throw new StartupException(
+                    "RocksDB's native library cannot be loaded: " + e + ". The data is not at fault.", e);
         }
         loaded = true;
     }
@@ -49,7 +50,7 @@ final class NativeLibrary {
      */
     static void loadCopy(Consumer<Path> loadFromFolder) throws IOException {
         for (int tries = 1; ; tries++) {
-            Path folder = Files.createTempDirectory(FOLDER_PREFIX);
+            Path folder = Files.createTempDirectory(NativeFolder.choose(), FOLDER_PREFIX);
             try (InputStream library = RocksDB.class.getResourceAsStream(RESOURCE)) {
                 Files.copy(library, copyIn(folder));
                 loadFromFolder.accept(folder);

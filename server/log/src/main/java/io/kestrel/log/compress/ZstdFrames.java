@@ -5,8 +5,8 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.kestrel.log.io.NativeFolder;
+import io.kestrel.model.StartupException;
 import java.util.Arrays;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -42,15 +42,16 @@ public final class ZstdFrames {
     private ZstdFrames() {}
 
     /**
-     * zstd is unpacked into the temporary folder when it is first used, and if that fails its classes are useless for good.
+     * zstd is unpacked when it is first used, and if that fails its classes are useless for good.
      * This does it ahead of time, and may be repeated.
      */
     public static void loadLibrary() {
+        NativeFolder.choose();
         try {
             Native.load();
         } catch (LinkageError e) {
-            throw new UncheckedIOException(
-                    "cannot unpack zstd; point -Djava.io.tmpdir at a folder with 20 MB free", new IOException(e));
+            throw new StartupException(
+                    "zstd's native library cannot be loaded: " + e.getMessage() + ". The data is not at fault.", e);
         }
     }
 
