@@ -148,6 +148,7 @@ export class Cluster {
       node.cancelAsking = undefined;
       node.untried = false;
       if (!this.#closed) this.#review();
+      if (!node.status?.ready && this.#nodes.get(node.address) === node) node.connection.redial();
     }
   }
 

@@ -1,6 +1,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import type { DescMessage, DescMethod, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import * as grpc from "@grpc/grpc-js";
+import { isIP } from "node:net";
 import * as decode from "./decode.js";
 import type { InvalidError } from "./errors.js";
 import { InvalidSchema, RefusedSchema, type Refused } from "./generated/kestrel/v1/store_pb.js";
@@ -21,12 +22,22 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.keepalive_timeout_ms": 10_000,
 };
 
+/** Not from the start, since an attempt to reach a machine that is off keeps the process alive until the kernel ends it. */
+const EVERY_ADDRESS: grpc.ChannelOptions = {
+  ...CHANNEL_OPTIONS,
+  "grpc.service_config": JSON.stringify({ loadBalancingConfig: [{ round_robin: {} }] }),
+};
+
+const REDIAL_MILLIS = 5_000;
+
 /** A node allows 4,096 calls on a connection. One more would wait for another to end, which a subscription never does. */
 const STREAMS_PER_CHANNEL = 1_000;
 
 /** One attempt at a time, on the gRPC channels to one node. It keeps the process alive only while a call is open. */
 export class Connection {
-  readonly #client: grpc.Client;
+  #options = CHANNEL_OPTIONS;
+  #redialedAt = -Infinity;
+  #client: grpc.Client;
   /** The first is that of all other calls. */
   readonly #channels: { client: grpc.Client; streams: number }[] = [];
 
@@ -68,12 +79,26 @@ export class Connection {
     return stream.once("status", () => channel.streams--);
   }
 
+  /**
+   * For a name that has led to no ready node. gRPC would stay with the first address that accepted, and would wait minutes for
+   * a machine that is off before it looked the name up again. Calls that have begun carry on.
+   */
+  redial(): void {
+    const host = this.address.replace(/^\[|\]?:\d+$/g, "");
+    if (isIP(host) || performance.now() - this.#redialedAt < REDIAL_MILLIS) return;
+    this.#redialedAt = performance.now();
+    this.close();
+    this.#channels.length = 0;
+    this.#options = EVERY_ADDRESS;
+    this.#client = this.#addChannel().client;
+  }
+
   close(): void {
     for (const { client } of this.#channels) client.close();
   }
 
   #addChannel() {
-    const channel = { client: new grpc.Client(this.address, this.credentials, CHANNEL_OPTIONS), streams: 0 };
+    const channel = { client: new grpc.Client(this.address, this.credentials, this.#options), streams: 0 };
     this.#channels.push(channel);
     return channel;
   }

@@ -24,6 +24,7 @@ export async function scripted(
   script: Script,
   options: KestrelOptions = {},
   serverOptions: grpc.ServerOptions = {},
+  listen = { host: "127.0.0.1", port: 0 },
 ) {
   const status: Record<string, unknown> = { ready: true, role: NodeStatus_Role.LEADER, history: HISTORY };
   const requests: { method: string; request: any; headers: grpc.Metadata }[] = [];
@@ -56,11 +57,11 @@ export async function scripted(
     });
   }
   const port = await new Promise((resolve, reject) =>
-    server.bindAsync("127.0.0.1:0", grpc.ServerCredentials.createInsecure(), (error, bound) =>
+    server.bindAsync(`${listen.host}:${listen.port}`, grpc.ServerCredentials.createInsecure(), (error, bound) =>
       error ? reject(error) : resolve(bound),
     ),
   );
-  const address = `127.0.0.1:${port}`;
+  const address = `${listen.host}:${port}`;
   const kestrel = new Kestrel(address, { timeout: 60_000, ...options });
   test.after(() => {
     kestrel.close();

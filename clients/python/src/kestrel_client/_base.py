@@ -26,6 +26,11 @@ CHANNEL_OPTIONS = (
     # By default gRPC would wait up to two minutes before it dials a restarted node again.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # By default it would wait 20 s for a machine that is off, and keep a moved node's old address for 30.
+    ("grpc.min_reconnect_backoff_ms", 5000),
+    ("grpc.dns_min_time_between_resolutions_ms", 1000),
+    # A name may stand for several nodes, and the first that accepts a connection need not be ready.
+    ("grpc.lb_policy_name", "round_robin"),
     # A connection that has gone silent is replaced.
     ("grpc.keepalive_time_ms", 5000),
     ("grpc.keepalive_timeout_ms", 5000),

@@ -103,6 +103,7 @@ final class Discovery {
                 heard(node, status);
                 return;
             }
+            node.tryAnotherHost();
             answers.remove(node.address);
             failures.put(node.address, Causes.unwrap(failure));
             judge();
@@ -113,6 +114,7 @@ final class Discovery {
         failures.remove(node.address);
         answers.put(node.address, status);
         judge();
+        if (!done && !(status.ready() && isOwn(status))) node.tryAnotherHost();
     }
 
     private void judge() {

@@ -265,7 +265,10 @@ final class Members {
         Node source = home();
         if (source == null) return;
         ping(source);
-        Unary.status(route, source, Discovery.STATUS_TIMEOUT).thenAccept(this::adopt);
+        Unary.status(route, source, Discovery.STATUS_TIMEOUT).thenAccept(status -> {
+            if (!status.ready()) source.tryAnotherHost();
+            adopt(status);
+        });
     }
 
     /** The client has moved to a later history, whose terms and positions say nothing of the one before. */

@@ -19,6 +19,7 @@ final class Node {
 
     final String address;
     private final Route route;
+    private @Nullable Dialer dialer;
     private final List<Connection> retired = new ArrayList<>();
     private @Nullable Connection connection;
     private @Nullable Exchange exchange;
@@ -52,9 +53,15 @@ final class Node {
             @Nullable Duration timeout,
             Stream.Listener listener) {
         if (connection != null && (!connection.takesCalls() || connection.isFull())) retireConnection();
-        if (connection == null)
-            connection = new Dialer(route.loop.eventLoop, route.loop.socketType, route.credentials.tls, address).dial();
+        if (dialer == null)
+            dialer = new Dialer(route.loop.eventLoop, route.loop.socketType, route.credentials.tls, address);
+        if (connection == null) connection = dialer.dial();
         return connection.call(method.getFullMethodName(), route.credentials.token, history, timeout, listener);
+    }
+
+    /** If its name stands for several hosts, the next call goes to another of them. */
+    void tryAnotherHost() {
+        if (dialer != null && dialer.hasSeveralHosts()) retireConnection();
     }
 
     /** The calls that it has carry on, and the next gets a new one. */

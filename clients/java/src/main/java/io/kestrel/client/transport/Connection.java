@@ -2,7 +2,6 @@ package io.kestrel.client.transport;
 
 import io.grpc.Status;
 import io.kestrel.protocol.direct.PageCodec;
-import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -30,7 +29,7 @@ public final class Connection {
     private final String authority;
     private final Queue<Stream> waiting = new ArrayDeque<>();
     private final IntObjectMap<Stream> open = new IntObjectHashMap<>();
-    private @Nullable Channel channel;
+    private Runnable closeSockets = () -> {};
     private @Nullable FrameWriter writer;
 
     /** None until the node has sent its settings, which shows that it is there and speaks HTTP/2. */
@@ -114,16 +113,19 @@ public final class Connection {
         if (closed) return;
         closed = true;
         retired = true;
-        if (channel != null) channel.close();
+        closeSockets.run();
         for (Stream stream : streams()) stream.onLost(why);
     }
 
-    void dialing(Channel attempt) {
-        channel = attempt;
+    void closesWith(Runnable action) {
+        closeSockets = action;
     }
 
     void connected(FrameWriter frames) {
         writer = frames;
+    }
+
+    static void greet(FrameWriter frames) {
         frames.preface(new Http2Settings().pushEnabled(false).initialWindowSize(Stream.WINDOW_BYTES));
         frames.windowUpdate(0, WINDOW_BYTES - Http2CodecUtil.DEFAULT_WINDOW_SIZE);
     }

@@ -16,17 +16,25 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
-/** Makes connections to one address. Its name is looked up anew for each, and its hosts are tried in turn. */
+/**
+ * Makes connections to one address, on one event loop. Its name is looked up anew for each. A connection is seldom replaced unless it
+ * has failed, so the host of the last one is tried last.
+ */
 public final class Dialer {
     /** Looking up a name blocks. */
     private static final Executor LOOK_UPS =
             Executors.newCachedThreadPool(new DefaultThreadFactory("kestrel-names", true));
+
+    /** Time for three SYNs. Until an attempt ends, the name is not looked up again. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
     private static final class ReadBuffers extends DefaultMaxMessagesRecvByteBufAllocator {
         @Override
@@ -45,12 +53,15 @@ public final class Dialer {
         }
     }
 
-    private final EventLoop loop;
+    final EventLoop loop;
     private final Class<? extends Channel> socketType;
     private final @Nullable SslContext tls;
     private final String address;
     private final String host;
     private final int port;
+    private boolean dialedBefore;
+    private boolean hasSeveralHosts;
+    private @Nullable InetAddress lastReached;
 
     /** @param address {@code host:port} */
     public Dialer(EventLoop loop, Class<? extends Channel> socketType, @Nullable SslContext tls, String address) {
@@ -67,21 +78,29 @@ public final class Dialer {
     public Connection dial() {
         Connection connection = new Connection(tls == null ? "http" : "https", address);
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
-        if (literal != null) later(() -> connect(connection, List.of(literal)));
-        else LOOK_UPS.execute(() -> lookUp(connection));
+        boolean afresh = dialedBefore;
+        dialedBefore = true;
+        if (literal != null) later(() -> race(connection, List.of(literal)));
+        else LOOK_UPS.execute(() -> lookUp(connection, afresh));
         return connection;
     }
 
-    private void lookUp(Connection connection) {
+    /** Whether the next connection may reach another node than the last. */
+    public boolean hasSeveralHosts() {
+        return hasSeveralHosts;
+    }
+
+    private void lookUp(Connection connection, boolean afresh) {
         try {
-            List<InetAddress> hosts = List.of(InetAddress.getAllByName(host));
-            later(() -> connect(connection, hosts));
+            HostName name = new HostName(host);
+            List<InetAddress> hosts = afresh ? name.lookUpAfresh() : name.lookUp();
+            later(() -> race(connection, hosts));
         } catch (UnknownHostException e) {
             later(() -> connection.fail(e));
         }
     }
 
-    private void later(Runnable task) {
+    void later(Runnable task) {
         try {
             loop.execute(task);
         } catch (RejectedExecutionException closed) {
@@ -89,39 +108,37 @@ public final class Dialer {
         }
     }
 
-    private void connect(Connection connection, List<InetAddress> hosts) {
-        if (connection.isClosed()) return;
-        ChannelFuture attempt;
-        try {
-            attempt = bootstrap(connection).connect(new InetSocketAddress(hosts.get(0), port));
-        } catch (IllegalArgumentException badPort) {
-            connection.fail(badPort);
-            return;
-        }
-        attempt.addListener(done -> {
-            // If no socket could be made at all, Netty says so on a thread of its own.
-            if (done.isSuccess()) return;
-            if (hosts.size() > 1) later(() -> connect(connection, hosts.subList(1, hosts.size())));
-            else later(() -> connection.fail(done.cause()));
-        });
+    private void race(Connection connection, List<InetAddress> hosts) {
+        hasSeveralHosts = hosts.size() > 1;
+        List<InetAddress> inTurn = new ArrayList<>(hosts);
+        Collections.rotate(inTurn, -(inTurn.indexOf(lastReached) + 1));
+        new ConnectRace(this, connection, inTurn).start();
     }
 
-    private Bootstrap bootstrap(Connection connection) {
+    void reached(InetAddress winner) {
+        lastReached = winner;
+    }
+
+    ChannelFuture connect(InetAddress to, FrameReader reader) {
+        return bootstrap(reader).connect(new InetSocketAddress(to, port));
+    }
+
+    private Bootstrap bootstrap(FrameReader reader) {
         return new Bootstrap()
                 .group(loop)
                 .channel(socketType)
                 .disableResolver()
                 .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new ReadBuffers())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 // Our end may be given the port of a node on this machine that is down, and must not keep it out.
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        connection.dialing(channel);
                         if (tls != null) channel.pipeline().addLast(tls.newHandler(channel.alloc(), host, port));
-                        channel.pipeline().addLast(new FrameReader(connection));
+                        channel.pipeline().addLast(reader);
                     }
                 });
     }

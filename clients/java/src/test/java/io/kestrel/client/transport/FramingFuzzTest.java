@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -102,8 +103,19 @@ class FramingFuzzTest {
         var connection = new Connection("http", "node:1");
         var socket = new EmbeddedChannel();
         socket.config().setAllocator(buffers);
-        connection.dialing(socket);
-        socket.pipeline().addLast(new FrameReader(connection)).fireChannelActive();
+        connection.closesWith(socket::close);
+        var alone = new FrameReader.Handshake() {
+            @Override
+            public boolean succeeded(Channel only) {
+                return true;
+            }
+
+            @Override
+            public void failed(Channel only, Throwable cause) {
+                connection.fail(cause);
+            }
+        };
+        socket.pipeline().addLast(new FrameReader(connection, alone)).fireChannelActive();
         List<Caller> callers = new ArrayList<>();
         for (int call = 0; call < CALLS; call++) callers.add(new Caller(connection));
 

@@ -1,5 +1,6 @@
 package io.kestrel.cli.common;
 
+import io.kestrel.consensus.peer.Sockets;
 import java.net.InetSocketAddress;
 import picocli.CommandLine.TypeConversionException;
 
@@ -18,7 +19,7 @@ public record Address(String host, int port) {
     }
 
     public InetSocketAddress resolve() {
-        var address = new InetSocketAddress(host, port);
+        InetSocketAddress address = Sockets.resolve(toString());
         if (address.isUnresolved()) {
             // Not "invalid", after which a service manager gives up: the name service may only be late.
             throw new CommandFailure(

@@ -6,6 +6,8 @@ import io.kestrel.cli.local.TrainedClasses;
 import io.kestrel.consensus.peer.Lifeline;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.gateway.GatewayOptions;
+import io.kestrel.index.rocks.NativeLibrary;
+import io.kestrel.log.compress.ZstdFrames;
 import io.kestrel.node.KestrelNode;
 import io.kestrel.node.config.NodeConfig;
 import java.time.Duration;
@@ -73,6 +75,10 @@ public final class NodeCommand implements Runnable {
     @Override
     public void run() {
         CompilerPriority.lowerIfAsked();
+        NameCaching.shorten();
+        // Now, since a failure on one of the node's own threads would pass for a fault of its disk.
+        ZstdFrames.loadLibrary();
+        NativeLibrary.load();
         NodeConfig config = adjust.apply(options.node());
         GatewayOptions doors = options.gateway();
         options.security.requireLockedOrLocal(options.grpc, options.http, options.peer);

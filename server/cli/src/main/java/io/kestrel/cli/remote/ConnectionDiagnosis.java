@@ -1,6 +1,7 @@
 package io.kestrel.cli.remote;
 
 import io.kestrel.cli.common.Address;
+import io.kestrel.consensus.peer.Sockets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -114,10 +115,23 @@ record ConnectionDiagnosis(Address address, @Nullable Path authority) {
         }
     }
 
+    /** To the first of its name's addresses that accepts. */
     private Socket connect() throws IOException {
+        List<InetSocketAddress> hosts = Sockets.resolveAll(address.toString());
+        for (InetSocketAddress host : hosts.subList(0, hosts.size() - 1)) {
+            try {
+                return connectTo(host);
+            } catch (IOException _) {
+                // The last one's failure speaks for all.
+            }
+        }
+        return connectTo(hosts.getLast());
+    }
+
+    private static Socket connectTo(InetSocketAddress host) throws IOException {
         var socket = new Socket();
         // A socket that fails to connect closes itself.
-        socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
+        socket.connect(host, TIMEOUT_MILLIS);
         socket.setSoTimeout(TIMEOUT_MILLIS);
         return socket;
     }

@@ -2,6 +2,7 @@ package io.kestrel.consensus.peer;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +38,12 @@ public final class Lifeline {
     }
 
     /** Blocks until the peer has introduced itself, or the control connection has ended. */
-    static void open(OutboundConnection control, PeerOptions options, InetAddress from, Hello own) {
+    static void open(
+            OutboundConnection control, PeerOptions options, InetAddress from, InetSocketAddress to, Hello own) {
         try (SocketChannel socket = SocketChannel.open()) {
             var link = new Link(socket, options);
             var _ = control.ended.thenRun(link::close);
-            control.connect(socket, from);
+            OutboundConnection.connect(socket, from, to);
             // Before the peer knows whose it is, since its end would then be taken for a death.
             ThreadOwnedSocket owned = ThreadOwnedSocket.of(socket);
             link.exchange(own, true);

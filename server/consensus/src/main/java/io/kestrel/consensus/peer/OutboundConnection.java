@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class OutboundConnection {
     /** Calls fail at once for this long after a failure, so that a dead peer does not cost a thread a call. */
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final long NAME_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private record Call(CompletableFuture<byte[]> answer, long deadlineNanos, boolean takesTurn) {}
 
@@ -33,6 +36,7 @@ final class OutboundConnection {
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicLong lastCall = new AtomicLong();
     private volatile long usedNanos = System.nanoTime();
+    private volatile @Nullable InetSocketAddress host;
     private volatile long failedNanos;
     private volatile @Nullable String failure;
 
@@ -43,24 +47,53 @@ final class OutboundConnection {
     }
 
     /** @param vetting says why the peer is not acceptable, or returns null */
-    void run(InetAddress from, Hello own, Function<Hello, @Nullable String> vetting) {
+    void run(HostChoice hosts, InetAddress from, Hello own, Function<Hello, @Nullable String> vetting) {
         try {
-            connect(socket, from);
-            String objection = vetting.apply(link.exchange(own, true));
-            if (objection != null) throw new ProtocolException(objection);
+            InetSocketAddress to = hosts.next(address, from);
+            host = to;
+            boolean isTheOneMeant = false;
+            try {
+                connect(socket, from, to);
+                Hello peer = link.exchange(own, true);
+                String objection = vetting.apply(peer);
+                if (objection != null) throw new ProtocolException(objection);
+                isTheOneMeant = peer.member().peerAddress().equals(address) || !HostChoice.isNamed(to);
+            } finally {
+                hosts.note(address, to, isTheOneMeant);
+            }
+            if (!isTheOneMeant)
+                Thread.ofPlatform()
+                        .daemon()
+                        .name("peer-name-" + address)
+                        .start(() -> closeOnceTheNameLeadsElsewhere(hosts, to));
             link.run(this::receive, false, id -> !(calls.get(id) instanceof Call call) || call.takesTurn);
         } catch (IOException | RuntimeException e) {
             close(Objects.requireNonNullElse(e.getMessage(), "the connection is closed"));
         }
     }
 
-    /** To the same peer. */
-    void connect(SocketChannel channel, InetAddress from) throws IOException {
+    /** Null until its name has been looked up. */
+    @Nullable
+    InetSocketAddress host() {
+        return host;
+    }
+
+    /**
+     * The peer goes by another address than the one that was called. That is either a second name for it, or it has been given the
+     * old host of the node that was meant. Such a connection never fails, so only the name can tell that it is the wrong one.
+     */
+    private void closeOnceTheNameLeadsElsewhere(HostChoice hosts, InetSocketAddress reached) {
+        while (!ended.isDone()) {
+            LockSupport.parkNanos(NAME_CHECK_NANOS);
+            if (hosts.hasBetter(address, reached)) close("its name now leads elsewhere");
+        }
+    }
+
+    static void connect(SocketChannel channel, InetAddress from, InetSocketAddress to) throws IOException {
         // Our end may be given the port of a node on this machine that is down. It must be able to take it back.
         channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
         if (!from.isAnyLocalAddress()) channel.bind(new InetSocketAddress(from, 0));
-        // The channel itself would not name a host that is unknown.
-        channel.socket().connect(Sockets.resolve(address));
+        channel.connect(to);
     }
 
     CompletableFuture<byte[]> call(

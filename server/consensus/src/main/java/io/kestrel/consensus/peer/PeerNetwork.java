@@ -99,6 +99,7 @@ public final class PeerNetwork implements AutoCloseable {
     private final StrangerLimit strangers = new StrangerLimit(MAX_STRANGERS);
     private final Set<InboundConnection> copyingReplicas = new HashSet<>();
     private final Map<String, Hello> heardAt = new ConcurrentHashMap<>();
+    private final HostChoice hostChoice = new HostChoice();
     private final LongAdder sentBytes = new LongAdder();
     private volatile @Nullable UUID history;
     private volatile int formatInUse = EntryFormat.OLDEST;
@@ -336,14 +337,18 @@ public final class PeerNetwork implements AutoCloseable {
             OutboundConnection connection = new OutboundConnection(route.address, options);
             Hello own = hello(route.history, route.lane);
             thread(route.lane + "-to-" + route.address)
-                    .start(() -> connection.run(host, own, peer -> {
+                    .start(() -> connection.run(hostChoice, host, own, peer -> {
                         if (peer.cluster().equals(options.cluster())) heardAt.put(route.address, peer);
                         else heardAt.remove(route.address);
                         String objection = route.acrossHistories ? objectionTo(peer, null) : objectionTo(peer);
                         if (objection == null && Lifeline.isWantedBetween(own, peer))
                             thread("lifeline-to-" + route.address)
                                     .start(() -> Lifeline.open(
-                                            connection, options, host, hello(route.history, Lane.LIFELINE)));
+                                            connection,
+                                            options,
+                                            host,
+                                            Objects.requireNonNull(connection.host()),
+                                            hello(route.history, Lane.LIFELINE)));
                         return objection;
                     }));
             return connection;

@@ -1,9 +1,14 @@
 package io.kestrel.consensus.peer;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.UnknownHostException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** What a node's peer connections are made of. */
 public interface Sockets {
@@ -22,9 +27,39 @@ public interface Sockets {
     }
 
     /** Parses {@code host:port}, and looks the host up. */
+    static List<InetSocketAddress> resolveAll(String address) throws UnknownHostException {
+        InetSocketAddress named = parse(address);
+        return Stream.of(InetAddress.getAllByName(named.getHostString()))
+                .map(host -> new InetSocketAddress(host, named.getPort()))
+                .toList();
+    }
+
+    /** For listening: of a name's several addresses, the first that is this machine's. Unresolved if the name is unknown. */
     static InetSocketAddress resolve(String address) {
+        try {
+            List<InetSocketAddress> all = resolveAll(address);
+            return all.stream()
+                    .filter(each -> all.size() == 1 || isOwn(each.getAddress()))
+                    .findFirst()
+                    .orElse(all.getFirst());
+        } catch (UnknownHostException _) {
+            return parse(address);
+        }
+    }
+
+    private static InetSocketAddress parse(String address) {
         int colon = address.lastIndexOf(':');
         if (colon < 1) throw new IllegalArgumentException("\"" + address + "\" is not host:port");
-        return new InetSocketAddress(address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+        return InetSocketAddress.createUnresolved(
+                address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+    }
+
+    private static boolean isOwn(InetAddress host) {
+        try (var socket = new Socket()) {
+            socket.bind(new InetSocketAddress(host, 0));
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 }

@@ -87,7 +87,10 @@ class LifelineTest {
         OutboundConnection control = openLifeline();
         Thread.sleep(SILENCE_LIMIT);
         try (SocketChannel socket = SocketChannel.open()) {
-            control.connect(socket, InetAddress.getLoopbackAddress());
+            OutboundConnection.connect(
+                    socket,
+                    InetAddress.getLoopbackAddress(),
+                    Sockets.resolve(follower.self().peerAddress()));
             new Link(socket, leader).exchange(helloOn(Lane.CONTROL), true);
         }
         assertThat(takenForDead.poll(Eventually.LIMIT.toSeconds(), TimeUnit.SECONDS))
@@ -100,7 +103,12 @@ class LifelineTest {
 
     private OutboundConnection openLifeline() throws IOException {
         var control = new OutboundConnection(follower.self().peerAddress(), leader);
-        Lifeline.open(control, leader, InetAddress.getLoopbackAddress(), helloOn(Lane.LIFELINE));
+        Lifeline.open(
+                control,
+                leader,
+                InetAddress.getLoopbackAddress(),
+                Sockets.resolve(follower.self().peerAddress()),
+                helloOn(Lane.LIFELINE));
         return control;
     }
 

@@ -1,0 +1,41 @@
+"""One name for several nodes. gRPC's `ipv4:` target stands in for the name service."""
+
+from concurrent.futures import ThreadPoolExecutor
+from uuid import uuid4
+
+import grpc
+
+import kestrel_client as k
+from kestrel_client._proto import admin_pb2
+from kestrel_client._proto import store_pb2 as pb
+
+
+def serve(address: str, status: admin_pb2.NodeStatus, answer: pb.AppendResult) -> tuple[grpc.Server, int]:
+    server = grpc.server(ThreadPoolExecutor(2))
+    for service, method, reply in (("Admin", "Status", status), ("Store", "Append", answer)):
+
+        def respond(request: bytes, context: object, reply: bytes = reply.SerializeToString()) -> bytes:
+            return reply
+
+        handlers = {method: grpc.unary_unary_rpc_method_handler(respond)}
+        server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(f"kestrel.v1.{service}", handlers)])
+    port = server.add_insecure_port(address)
+    server.start()
+    return server, port
+
+
+def test_a_names_first_address_may_be_a_node_that_is_not_ready() -> None:
+    ready = admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(uuid4()))
+    healthy, port = serve("127.0.0.1:0", ready, pb.AppendResult(committed=pb.Committed(first=5, last=5)))
+    empty, _ = serve(f"127.0.0.2:{port}", admin_pb2.NodeStatus(node="n2"), pb.AppendResult(refused=pb.Refused()))
+
+    class Named(k.Client):
+        def _dial(self, address: str) -> grpc.Channel:
+            return super()._dial(f"ipv4:127.0.0.2:{port},127.0.0.1:{port}")
+
+    try:
+        with Named(f"voters.test:{port}", timeout=60) as client:
+            assert isinstance(client.append(k.Event("SeatSold", "seat:A1")), k.Committed)
+    finally:
+        healthy.stop(0)
+        empty.stop(0)

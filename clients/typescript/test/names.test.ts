@@ -1,0 +1,53 @@
+import { Kestrel } from "@kestrel/client";
+import assert from "node:assert/strict";
+import { promises as dns } from "node:dns";
+import { once } from "node:events";
+import { createServer, type Socket } from "node:net";
+import { test, type TestContext } from "node:test";
+import { answer, scripted } from "./scripted-node.js";
+
+const SALE = [{ type: "SeatSold", tags: ["seat:A1"] }];
+
+/** A healthy node on 127.0.0.1, and a client whose one name for it has these addresses. */
+async function named(t: TestContext, addresses: string[]) {
+  const node = await scripted(t, { append: [answer("committed", { first: 5n, last: 5n })] });
+  const port = Number(node.address.split(":")[1]);
+  t.mock.method(dns, "lookup", async () => addresses.map((address) => ({ address, family: 4 })));
+  const kestrel = new Kestrel(`voters.test:${port}`, { timeout: 60_000 });
+  t.after(() => kestrel.close());
+  return { kestrel, port };
+}
+
+async function frozenAt(t: TestContext, port: number) {
+  const sockets: Socket[] = [];
+  const server = createServer((socket) => sockets.push(socket)).listen(port, "127.0.0.2");
+  t.after(() => {
+    sockets.forEach((socket) => socket.destroy());
+    server.close();
+  });
+  await once(server, "listening");
+  return server;
+}
+
+test("a name's first address may be a node that is not ready", async (t) => {
+  const { kestrel, port } = await named(t, ["127.0.0.2", "127.0.0.1"]);
+  const empty = await scripted(t, {}, {}, {}, { host: "127.0.0.2", port });
+  Object.assign(empty.status, { ready: false, history: "" });
+
+  assert.equal((await kestrel.append(SALE)).kind, "committed");
+});
+
+test("a name's first address may be frozen", async (t) => {
+  const { kestrel, port } = await named(t, ["127.0.0.2", "127.0.0.1"]);
+  await frozenAt(t, port);
+
+  assert.equal((await kestrel.append(SALE)).kind, "committed");
+});
+
+test("a name is looked up again while its old address stays silent", async (t) => {
+  const addresses = ["127.0.0.2"];
+  const { kestrel, port } = await named(t, addresses);
+  (await frozenAt(t, port)).once("connection", () => (addresses[0] = "127.0.0.1"));
+
+  assert.equal((await kestrel.append(SALE)).kind, "committed");
+});
