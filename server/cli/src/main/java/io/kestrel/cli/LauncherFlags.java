@@ -13,7 +13,7 @@ public final class LauncherFlags {
             case "node" -> JvmFlags.forProduction();
             case "bench" -> JvmFlags.forMeasuring();
             case "torture" -> JvmFlags.forFaultRuns();
-            case "import", "read", "backup", "restore" -> JvmFlags.forThroughput();
+            case "import", "read", "backup", "restore", "promote" -> JvmFlags.forThroughput();
             default -> JvmFlags.forLoad();
         };
         OperatorFlags.in(System.getenv()).fit(flags).forEach(System.out::println);

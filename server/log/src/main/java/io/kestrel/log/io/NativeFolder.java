@@ -2,8 +2,11 @@ package io.kestrel.log.io;
 
 import io.kestrel.model.StartupException;
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,16 +64,26 @@ public final class NativeFolder {
                         .formatted(String.join(", and ", problems)));
     }
 
+    /** Some file systems in memory report no size, and in a chroot the mount may not be found. */
+    private static boolean isFull(Path folder) {
+        try {
+            FileStore store = Files.getFileStore(folder);
+            return store.getTotalSpace() > 0 && store.getUnallocatedSpace() < NEEDED_MIB << 20;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     private static @Nullable String problemWith(Path folder) {
         try {
             Path probe = Files.createTempFile(Files.createDirectories(folder), "kestrel-probe-", null);
             try {
+                if (Files.getFileAttributeView(probe, PosixFileAttributeView.class)
+                        instanceof PosixFileAttributeView posix)
+                    posix.setPermissions(PosixFilePermissions.fromString("rwx------"));
                 // The kernel answers for the mount too.
-                if (!probe.toFile().setExecutable(true) || !Files.isExecutable(probe)) return "is mounted noexec";
-                // Some file systems in memory report no size at all.
-                boolean full =
-                        probe.toFile().getTotalSpace() > 0 && probe.toFile().getFreeSpace() < NEEDED_MIB << 20;
-                return full ? "has less than " + NEEDED_MIB + " MiB free" : null;
+                if (!Files.isExecutable(probe)) return "is mounted noexec";
+                return isFull(folder) ? "has less than " + NEEDED_MIB + " MiB free" : null;
             } finally {
                 Files.deleteIfExists(probe);
             }
