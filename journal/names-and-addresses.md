@@ -28,7 +28,10 @@ healthy, so its name is looked up each second, and it is closed once the name le
   the case of the name's letters: the JVM caches by spelling, and name services ignore case.
 - **`round_robin` from the start in TypeScript.** grpc-js never cancels a TCP attempt, so one dead address would keep a finished process alive until the kernel gives up.
 
-## A wrong guess
+## Wrong guesses
+
+That `round_robin` alone reaches the ready node. Against stand-ins that listed no members, Python's status went to the ready one and its append to the other,
+in step, for a minute. Real nodes list their own addresses, to which the client then goes. So this remains possible only where those cannot be reached.
 
 That every resolver ignores case. The JDK's `jdk.net.hosts.file` does not, and the first test of a moved name failed on it. With such a resolver the Java client
 is as slow to follow as its JVM's cache.

@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from uuid import uuid4
 
 import grpc
+from google.protobuf.message import Message
 
 import kestrel_client as k
 from kestrel_client._proto import admin_pb2
@@ -14,10 +15,12 @@ def serve(address: str, status: admin_pb2.NodeStatus, answer: pb.AppendResult) -
     server = grpc.server(ThreadPoolExecutor(2))
     for service, method, reply in (("Admin", "Status", status), ("Store", "Append", answer)):
 
-        def respond(request: bytes, context: object, reply: bytes = reply.SerializeToString()) -> bytes:
-            return reply
+        def respond(request: bytes, context: object, reply: Message = reply) -> bytes:
+            return reply.SerializeToString()
 
-        handlers = {method: grpc.unary_unary_rpc_method_handler(respond)}
+        handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
+            method: grpc.unary_unary_rpc_method_handler(respond)
+        }
         server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(f"kestrel.v1.{service}", handlers)])
     port = server.add_insecure_port(address)
     server.start()
@@ -27,11 +30,12 @@ def serve(address: str, status: admin_pb2.NodeStatus, answer: pb.AppendResult) -
 def test_a_names_first_address_may_be_a_node_that_is_not_ready() -> None:
     ready = admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(uuid4()))
     healthy, port = serve("127.0.0.1:0", ready, pb.AppendResult(committed=pb.Committed(first=5, last=5)))
+    ready.members.add(id="n1", grpc_address=f"127.0.0.1:{port}", voter=True)
     empty, _ = serve(f"127.0.0.2:{port}", admin_pb2.NodeStatus(node="n2"), pb.AppendResult(refused=pb.Refused()))
 
     class Named(k.Client):
         def _dial(self, address: str) -> grpc.Channel:
-            return super()._dial(f"ipv4:127.0.0.2:{port},127.0.0.1:{port}")
+            return super()._dial(f"ipv4:127.0.0.2:{port},127.0.0.1:{port}" if "test" in address else address)
 
     try:
         with Named(f"voters.test:{port}", timeout=60) as client:

@@ -12,6 +12,7 @@ const SALE = [{ type: "SeatSold", tags: ["seat:A1"] }];
 async function named(t: TestContext, addresses: string[]) {
   const node = await scripted(t, { append: [answer("committed", { first: 5n, last: 5n })] });
   const port = Number(node.address.split(":")[1]);
+  node.status.members = [{ id: "n1", grpcAddress: node.address, voter: true }];
   t.mock.method(dns, "lookup", async () => addresses.map((address) => ({ address, family: 4 })));
   const kestrel = new Kestrel(`voters.test:${port}`, { timeout: 60_000 });
   t.after(() => kestrel.close());
@@ -31,7 +32,7 @@ async function frozenAt(t: TestContext, port: number) {
 
 test("a name's first address may be a node that is not ready", async (t) => {
   const { kestrel, port } = await named(t, ["127.0.0.2", "127.0.0.1"]);
-  const empty = await scripted(t, {}, {}, {}, { host: "127.0.0.2", port });
+  const empty = await scripted(t, { append: [answer("refused")] }, {}, {}, { host: "127.0.0.2", port });
   Object.assign(empty.status, { ready: false, history: "" });
 
   assert.equal((await kestrel.append(SALE)).kind, "committed");
