@@ -432,7 +432,7 @@ public final class PeerNetwork implements AutoCloseable {
 
     /** One may end long after its control connection, as when a partition heals. That would be no sign of a death. */
     private void dropLifelinesOf(Hello control) {
-        for (InboundConnection connection : incoming) {
+        for (InboundConnection connection : List.copyOf(incoming)) {
             if (connection.peer() instanceof Hello peer
                     && peer.lane() == Lane.LIFELINE
                     && peer.member().id().equals(control.member().id())
