@@ -12,9 +12,10 @@ import org.junit.jupiter.api.Test;
 
 class InOrderTest {
     private static final List<Integer> PARTS = IntStream.range(0, 50).boxed().toList();
-    private static final IntConsumer FAILING = piece -> {
+
+    private static void failAtOne(int piece) {
         if (piece == 2345) throw new IllegalStateException("at " + piece);
-    };
+    }
 
     @Test
     void everyPieceComesOnceAndInOrder() {
@@ -25,8 +26,8 @@ class InOrderTest {
 
     @Test
     void aFailureOnEitherSideEndsThePartsThatWaitForRoom() {
-        assertThatThrownBy(() -> run(FAILING, _ -> {})).hasMessage("at 2345");
-        assertThatThrownBy(() -> run(_ -> {}, FAILING::accept)).hasMessage("at 2345");
+        assertThatThrownBy(() -> run(InOrderTest::failAtOne, _ -> {})).hasMessage("at 2345");
+        assertThatThrownBy(() -> run(_ -> {}, InOrderTest::failAtOne)).hasMessage("at 2345");
     }
 
     private static List<Integer> run(IntConsumer onMade, Consumer<Integer> taker) {
