@@ -34,6 +34,9 @@ final class Monitor {
     private final KestrelClient client;
     private final Database database;
     private final Leases leases;
+    /** What the lag is measured on: every event, or the view's own if its token may not read the others. */
+    private volatile Query watched = Query.ALL;
+
     private volatile Stored stored;
     private volatile @Nullable Log log;
     private volatile @Nullable String trouble;
@@ -55,12 +58,19 @@ final class Monitor {
             found = "The database cannot be read: " + Failures.describe(e);
         }
         try {
-            Selection next = Selection.events(Query.ALL).after(position()).limit(1);
+            Selection next = Selection.events(watched).after(position()).limit(1);
             ReadResult result = client.read(Read.of(next));
             List<StoredEvent> due = result.first().events();
             log = new Log(result.head(), due.isEmpty() ? null : due.get(0).timestampMillis(), System.nanoTime());
             clusterHasAnotherHistory = false;
         } catch (RuntimeException e) {
+            if (e instanceof InvalidRequestException bad
+                    && bad.answer().kind() == Invalid.Kind.FORBIDDEN
+                    && !watched.equals(view.query())) {
+                watched = view.query();
+                refresh();
+                return;
+            }
             found = "Kestrel cannot be read: " + Failures.describe(e);
             if (e instanceof InvalidRequestException bad && bad.answer().kind() == Invalid.Kind.OTHER_HISTORY)
                 clusterHasAnotherHistory = !hearsBySubscription();
@@ -76,8 +86,7 @@ final class Monitor {
         Position position = position();
         // One event early, so that even an idle log has something to deliver.
         Position after = Position.of(Math.max(0, position.value() - 1));
-        try (Subscription probe =
-                client.subscribe(Query.ALL, after, lineage.get().history())) {
+        try (Subscription probe = client.subscribe(watched, after, lineage.get().history())) {
             Delivery first = probe.nextAsync()
                     .orTimeout(view.lease().toNanos(), NANOSECONDS)
                     .join();

@@ -3,7 +3,6 @@ package io.kestrel.views;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Position;
-import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
@@ -125,7 +124,7 @@ record ParkedRetry(View view, KestrelClient client, Database database, Set<Attem
     }
 
     private StoredEvent read(UUID history, Position position) {
-        Selection one = Selection.events(Query.ALL).startingAt(position).limit(1);
+        Selection one = Selection.events(view.query()).startingAt(position).before(Position.of(position.value() + 1));
         StoredEvent event = fromKestrel(() -> client.read(Read.of(one).with(Consistency.atLeast(position)))
                 .first()
                 .events()

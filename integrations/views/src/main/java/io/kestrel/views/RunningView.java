@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Position;
-import io.kestrel.model.Query;
 import io.kestrel.model.Read;
-import io.kestrel.model.Selection;
 import io.kestrel.model.ViewReport;
 import io.kestrel.views.SwitchOver.Result;
 import io.kestrel.views.Versions.Stage;
@@ -169,7 +167,7 @@ public final class RunningView implements AutoCloseable {
     public boolean switchOver(Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         return attempt("switch over to " + view, () -> {
-            Position head = client.read(Read.of(Selection.latest(Query.ALL))).head();
+            Position head = client.read(Read.of()).head();
             while (new SwitchOver(view, database).attempt(client.history().orElseThrow(), head, true) != Result.LIVE) {
                 if (System.nanoTime() - deadlineNanos > 0) return false;
                 MILLISECONDS.sleep(tickMillis());
