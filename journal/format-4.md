@@ -13,7 +13,8 @@ A format can never be dropped once it is released, so all changes that need new 
 | A history's ancestors and fork points | Beside the log, in the folder's identity, since a vouch is made with no leader to commit it | Built |
 | Compressed blocks of events; keys, closed keys and rules | The batch, below | Built |
 | Amounts | A field of the event | Planned |
-| The writer's name, follow-ups, receipts | Optional parts of an append in the private section, each with a flag | Planned |
+| The writer's name | A field of the block. See [scopes](scopes.md). | Built |
+| Follow-ups, receipts | Optional parts of an append in the private section, each with a flag | Planned |
 | The end of a follow-up, consumers and their acknowledgements | Control records | Planned |
 | Which events end an append, for readers | A third field of a block | Planned |
 

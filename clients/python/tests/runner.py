@@ -110,7 +110,7 @@ def answer(command: Json, result: object) -> Json:
             return {"answer": "sum", "sum": str(result)}
         case k.StoredEvent(position, _, e, last):
             fields = {"type": e.type, "tags": e.tags, "data": e.data.decode(), "amounts": e.amounts}
-            return {"answer": "event", "position": position, **fields, "lastOfAppend": last}
+            return {"answer": "event", "position": position, **fields, "lastOfAppend": last, "writer": result.writer}
         case k.Conflict():
             return {"answer": "conflict", **vars(result)}
         case k.Declined(limit, rule):

@@ -43,7 +43,7 @@ public final class ConsumerClient {
         this.timeout = timeout;
     }
 
-    /** Creates a consumer, unless it exists. Only its {@code maxAttempts} and {@code ackWithin} can change. It takes an admin's token. */
+    /** Creates a consumer, unless it exists. Only its {@code maxAttempts} and {@code ackWithin} can change. It takes a token that grants {@code rules}. */
     public void put(ConsumerDefinition consumer) {
         ConsumerLimits.validate(consumer);
         ask(ConsumersGrpc.getPutMethod(), ConsumerWire.toWire(consumer));

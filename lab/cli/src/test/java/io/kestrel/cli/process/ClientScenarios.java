@@ -17,6 +17,8 @@ import io.kestrel.cli.process.DrivenClient.Reply;
 import io.kestrel.cli.process.DrivenClient.Subscribed;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.access.Scope;
+import io.kestrel.gateway.access.TypeSet;
 import io.kestrel.model.Amounts;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -574,12 +576,37 @@ abstract class ClientScenarios extends HistoryScenarios {
                     .with("token", secrets.secret(Grant.ADMIN))
                     .expect("connected");
             client.buy(seat, fan).expect("accepted");
-            client.subscribe(ofSeat, 0).first().is("event");
+            client.subscribe(ofSeat, 0).first().is("event").has("writer", "admin");
             stranger.connect(secure.grpcAddresses())
                     .with("authority", authority)
                     .with("token", "wrong")
                     .expect("connected");
             stranger.read(ofSeat).expect("invalid").has("kind", "UNAUTHENTICATED");
+        }
+    }
+
+    @Scenario
+    void staysWithinItsTokensScopeAndWaitsOutItsRate() {
+        try (LocalCluster secure = LocalCluster.prepare(singleNode().secure(true))) {
+            Secrets secrets = secure.secrets().orElseThrow();
+            TypeSet seats = TypeSet.of(List.of("Seat*"));
+            String token = secrets.tokens()
+                    .add("box-office", Grant.APPEND, new Scope(seats, seats, 2))
+                    .orElseThrow();
+            secure.startAll();
+            secure.found();
+            secure.awaitReady();
+            client.connect(secure.grpcAddresses())
+                    .with("authority", secrets.authority().toString())
+                    .with("token", token)
+                    .expect("connected");
+
+            client.buy(seat, fan).expect("accepted");
+            client.buy(seat, fan).with("key", "again").expect("declined");
+            client.append(Event.of("CardCharged")).expect("invalid").has("kind", "FORBIDDEN");
+            client.read(Query.tagged(seat)).expect("invalid").has("kind", "FORBIDDEN");
+            client.subscribe(Query.tagged(seat), 0).first().is("invalid").has("kind", "FORBIDDEN");
+            client.subscribe(Query.ofTypes("SeatSold"), 0).first().is("event").has("writer", "box-office");
         }
     }
 

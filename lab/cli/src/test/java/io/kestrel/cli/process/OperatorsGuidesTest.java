@@ -88,8 +88,10 @@ class OperatorsGuidesTest extends RealProcessTest {
 
     private void sellWithANewToken() throws IOException {
         terminal.run(security.take("kestrel token add"));
+        terminal.run(security.take("kestrel token add mailer"));
         handOutTokens();
         voters.values().forEach(voter -> voter.awaitSaying("box-office"));
+        voters.values().forEach(voter -> voter.awaitSaying("read-types=SeatPaid rate=500"));
 
         security.requireJavaIsCopiedIn(getClass());
         List<String> addresses = List.of(terminal.localise("10.0.0.1:50051"));

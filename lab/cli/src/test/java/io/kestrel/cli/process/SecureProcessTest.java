@@ -41,7 +41,7 @@ abstract class SecureProcessTest extends RealProcessTest {
                 .succeeded()
                 .out()
                 .strip();
-        await("the new token", () -> statusOf("GET /v1/status", secret) != 401);
+        await("the new token", () -> statusOf("GET /v1/status", secret) == 200);
         return secret;
     }
 
