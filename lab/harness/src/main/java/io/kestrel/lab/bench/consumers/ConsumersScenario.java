@@ -31,8 +31,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * {@code bench consumers}. The on-sale runs alone, then beside eight workers that take every hold in order by fan, and then with one of
- * those killed.
+ * {@code bench consumers}. The on-sale runs alone, then beside eight workers that take every hold in order by fan, then with one of
+ * those killed, and at last alone again.
  */
 public final class ConsumersScenario implements Scenario {
     static final String FAN = "fan:";
@@ -58,7 +58,8 @@ public final class ConsumersScenario implements Scenario {
         if (run.options().secure() || !run.options().connect().isEmpty())
             throw new ClusterException("This scenario needs a cluster of its own, without --secure.");
         Duration length = run.options().length().orElse(LENGTH);
-        Duration withWarmUp = length.plus(run.options().plan().warmUp());
+        Duration withWarmUp =
+                length.plus(length.dividedBy(3)).plus(run.options().plan().warmUp());
         OnSalePlan plan = run.options().plan().lasting(withWarmUp.plusSeconds(WORKERS));
         run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), withWarmUp), plan.dataBytes());
         Map<Path, Child> workers = new LinkedHashMap<>();
@@ -66,7 +67,7 @@ public final class ConsumersScenario implements Scenario {
                 KestrelClient client = bed.newClient(TIMEOUT);
                 OnSale sale = OnSale.start(bed, plan)) {
             sale.warmUp();
-            Phase alone = sale.measure(length.dividedBy(3));
+            Phase before = sale.measure(length.dividedBy(3));
 
             run.say("Starting the workers");
             Position after = client.read(Read.of()).head();
@@ -87,16 +88,25 @@ public final class ConsumersScenario implements Scenario {
             bed.timeline().mark("worker killed");
             workers.values().iterator().next().process().destroyForcibly();
             sale.measure(length.dividedBy(3));
+            Position end = client.read(Read.of()).head();
+            Pacer.await(() -> !end.isAfter(client.consumers().list().getFirst().position()), TIMEOUT);
+            workers.values()
+                    .forEach(worker ->
+                            worker.process().destroyForcibly().onExit().join());
+            client.consumers().delete(CONSUMER);
+            Phase afterwards = sale.measure(length.dividedBy(3));
             sale.stop();
-            Pacer.await(() -> client.consumers().list().getFirst().lagEvents() == 0, TIMEOUT);
+            // Nodes that were still compiling at first would flatter the workers.
+            Phase alone = before.bystanders().p99Ms() < afterwards.bystanders().p99Ms() ? before : afterwards;
 
             List<Handling> handled = new ArrayList<>();
             for (Path notes : workers.keySet()) handled.addAll(Handling.allIn(notes));
+            handled.removeIf(one -> one.position() > end.value());
             var audit = new HandlingAudit(handled);
-            List<String> violations = new ArrayList<>(
-                    audit.violations(client.read(Read.of(Selection.count(HOLDS).after(after)))
-                            .first()
-                            .count()));
+            List<String> violations = new ArrayList<>(audit.violations(client.read(
+                            Read.of(Selection.count(HOLDS).after(after).before(Position.of(end.value() + 1))))
+                    .first()
+                    .count()));
             violations.addAll(sale.stopAndAudit());
             Figures.addLoad(run.report().audited(violations), beside);
             Figures.noteFailures(run.report(), sale.meter());
