@@ -14,6 +14,7 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleViolations;
+import io.kestrel.model.TopReport;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
 import io.kestrel.model.ViewReport;
@@ -23,6 +24,7 @@ import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StatusWire;
 import io.kestrel.protocol.StoreGrpc;
+import io.kestrel.protocol.TopWire;
 import io.kestrel.protocol.ViewWire;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -112,6 +114,11 @@ public final class Admin {
     /** As {@link #setRule}. It is no error if there is no such rule. */
     public Position removeRule(String name) {
         return change(RuleChange.remove(name));
+    }
+
+    /** The tokens and tags that are busiest now, in the whole cluster. It takes about a second. A token that may read every type is enough. */
+    public TopReport top() {
+        return TopWire.fromWire(askUntilTimeout(AdminGrpc.getTopMethod(), AdminWire.TopRequest.getDefaultInstance()));
     }
 
     /** Every rule in force, in the order of their names. A token that may read is enough. */

@@ -26,6 +26,7 @@ import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleViolations;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TopReport;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
 import io.kestrel.model.Vouch;
@@ -39,6 +40,7 @@ import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
+import io.kestrel.node.sample.CallSampler;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.sequencer.flat.FlatGroup;
@@ -101,6 +103,7 @@ public final class MemoryStore implements EventStore, Administration {
     /** While it is set, a streamed read finds nothing yet. */
     volatile boolean searching;
 
+    private final CallSampler sampler = new CallSampler();
     final MemoryAccount memory = new MemoryAccount(GatewayTest.BUDGET_BYTES, 128 << 20);
     volatile Caller lastCaller = new Caller(0, 0);
 
@@ -333,6 +336,16 @@ public final class MemoryStore implements EventStore, Administration {
     @Override
     public CompletableFuture<List<NodeStatus>> survey() {
         return CompletableFuture.completedFuture(List.of(status()));
+    }
+
+    @Override
+    public CallSampler sampler() {
+        return sampler;
+    }
+
+    @Override
+    public CompletableFuture<TopReport> top() {
+        return sampler.measure("n1");
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
+import io.kestrel.node.sample.CallSampler;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.Set;
@@ -77,6 +78,11 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     @Override
     public MemoryAccount memory() {
         return current.get().memory();
+    }
+
+    @Override
+    public CallSampler sampler() {
+        return current.get().sampler();
     }
 
     @Override

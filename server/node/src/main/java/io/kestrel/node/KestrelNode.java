@@ -18,6 +18,7 @@ import io.kestrel.node.copy.IncomingIndex;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.oldlog.LogKeeper;
+import io.kestrel.node.sample.CallSampler;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaFile;
 import io.kestrel.node.work.CarrierWatchdog;
@@ -45,6 +46,7 @@ public final class KestrelNode implements AutoCloseable {
     private final IncomingIndex incomingIndex;
     private final Incidents incidents = new Incidents();
     private final MemoryAccount memory = HeapLimits.newAccount();
+    private final CallSampler sampler = new CallSampler();
     private final AtomicBoolean replacing = new AtomicBoolean();
     private volatile NodeRuntime runtime;
     private boolean closed;
@@ -139,7 +141,8 @@ public final class KestrelNode implements AutoCloseable {
     private NodeRuntime assemble(Restart cause) {
         return DiskFullRetry.awaitFor(
                 config.folder(),
-                () -> NodeRuntime.start(config, ordering, memory, incidents, incomingIndex, this::restart, cause));
+                () -> NodeRuntime.start(
+                        config, ordering, memory, sampler, incidents, incomingIndex, this::restart, cause));
     }
 
     /** A cause that comes while another is being dealt with is dropped. The fresh runtime finds it again. */

@@ -8,6 +8,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleViolations;
+import io.kestrel.model.TopReport;
 import io.kestrel.model.Verification;
 import io.kestrel.model.Vouch;
 import io.kestrel.node.api.Administration;
@@ -85,6 +86,11 @@ record NodeAdministration(Supplier<NodeRuntime> runtime, Path folder) implements
     @Override
     public CompletableFuture<List<NodeStatus>> survey() {
         return runtime.get().survey().ask();
+    }
+
+    @Override
+    public CompletableFuture<TopReport> top() {
+        return runtime.get().top().ask();
     }
 
     @Override

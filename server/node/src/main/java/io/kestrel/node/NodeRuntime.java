@@ -39,6 +39,7 @@ import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.read.Reads;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.salvage.CutSuffixes;
+import io.kestrel.node.sample.CallSampler;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.Indexer;
@@ -52,6 +53,7 @@ import io.kestrel.node.watch.ClockSkewMonitor;
 import io.kestrel.node.watch.ColdIndexWatch;
 import io.kestrel.node.watch.ServingWatch;
 import io.kestrel.node.watch.StatusCollector;
+import io.kestrel.node.watch.TopCollector;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Workers;
 import java.io.UncheckedIOException;
@@ -73,19 +75,21 @@ final class NodeRuntime implements AutoCloseable {
     private final LocalState state;
     private final NodeStore store;
     private final StatusCollector survey;
+    private final TopCollector top;
 
     /** @param restart asks for this runtime to be replaced, and does not block */
     static NodeRuntime start(
             NodeConfig config,
             KestrelNode.Ordering ordering,
             MemoryAccount memory,
+            CallSampler sampler,
             Incidents incidents,
             IncomingIndex incomingIndex,
             Consumer<Restart> restart,
             Restart cause) {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
-            return new NodeRuntime(config, ordering, memory, incidents, incomingIndex, restart, cause, parts);
+            return new NodeRuntime(config, ordering, memory, sampler, incidents, incomingIndex, restart, cause, parts);
         } catch (RuntimeException failure) {
             closeAll(parts);
             throw failure;
@@ -96,6 +100,7 @@ final class NodeRuntime implements AutoCloseable {
             NodeConfig config,
             KestrelNode.Ordering ordering,
             MemoryAccount memory,
+            CallSampler sampler,
             Incidents incidents,
             IncomingIndex incomingIndex,
             Consumer<Restart> restart,
@@ -254,7 +259,9 @@ final class NodeRuntime implements AutoCloseable {
                         clock,
                         clockSkew),
                 traffic,
-                memory);
+                memory,
+                sampler);
+        top = new TopCollector(network, sampler, store::status);
         survey = new StatusCollector(network, store::status);
 
         indexer.start();
@@ -281,6 +288,10 @@ final class NodeRuntime implements AutoCloseable {
 
     NodeStore store() {
         return store;
+    }
+
+    TopCollector top() {
+        return top;
     }
 
     StatusCollector survey() {

@@ -23,6 +23,7 @@ import io.kestrel.node.api.Subscription;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.read.Reads;
 import io.kestrel.node.read.Subscriptions;
+import io.kestrel.node.sample.CallSampler;
 import io.kestrel.node.watch.CallCounters;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
@@ -40,7 +41,8 @@ record NodeStore(
         Consensus consensus,
         StatusReport report,
         CallCounters traffic,
-        MemoryAccount memory)
+        MemoryAccount memory,
+        CallSampler sampler)
         implements EventStore, IndexAccess {
     @Override
     public CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {

@@ -133,6 +133,8 @@ class ScopeMatrixTest extends SecureProcessTest {
             kestrel.v1.Admin/ChangeRule | scoped | set:{name:'$RULE',tagPrefix:'b',taken:'SeatPaid',atMost:9}
             kestrel.v1.Admin/ChangeRule | scoped | remove:'$RULE'
             kestrel.v1.Admin/CheckRule | scoped | rule:{name:'a',tagPrefix:'fan:',taken:'MailSent',returned:'$READ'}
+            GET /v1/top | closed |
+            kestrel.v1.Admin/Top | closed |
             kestrel.v1.Admin/Init | closed |
             kestrel.v1.Admin/AddVoter | closed |
             kestrel.v1.Admin/ReplaceVoter | closed |

@@ -161,6 +161,8 @@ final class Requests {
                 "{\"replaced\":\"n1\",\"id\":\"n2\",\"peer\":\"127.0.0.1:1\"}");
         http("POST", "/v1/admin/remove-voter", "", Kept.WAITING, "{\"id\":\"n2\"}");
         http("GET", "/v1/cluster", "", Kept.WAITING, "");
+        http("GET", "/v1/top", "", Kept.WAITING, "");
+        least(ADMIN + "Top", Kept.WAITING);
         var start = ByteBuffer.allocate(ChainHead.BYTES);
         ChainHead.EMPTY.writeTo(start);
         var batches = AdminWire.BatchesRequest.newBuilder().setFresh(true).setAfter(ByteString.copyFrom(start.array()));

@@ -36,6 +36,7 @@ final class Stall implements InstantSource {
             "vouch",
             "verify",
             "survey",
+            "top",
             "checkRule",
             "changeRule");
 

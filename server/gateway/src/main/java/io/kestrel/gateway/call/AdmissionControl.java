@@ -16,6 +16,7 @@ import io.kestrel.node.admission.LoadShedder;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
+import io.kestrel.node.sample.CallSampler;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Duration;
@@ -51,6 +52,7 @@ public final class AdmissionControl {
 
     private final EventStore store;
     private final MemoryAccount memory;
+    private final CallSampler sampler;
     /** For frames on their way in or out. They lie outside the heap, and no load of requests may leave them without room. */
     private final MemoryAccount buffers;
 
@@ -83,6 +85,7 @@ public final class AdmissionControl {
     public AdmissionControl(EventStore store) {
         this.store = store;
         this.memory = store.memory();
+        this.sampler = store.sampler();
         this.buffers = new MemoryAccount(memory.totalBytes(), 0);
         this.anonymous = newGroups(false);
         this.pages = new PagePool(memory.newGroup(false));
@@ -93,6 +96,10 @@ public final class AdmissionControl {
 
     public EventStore store() {
         return store;
+    }
+
+    public CallSampler sampler() {
+        return sampler;
     }
 
     ConnectionLimit connections() {
@@ -214,6 +221,7 @@ public final class AdmissionControl {
 
     /** Throws only if the token's scope forbids the group, which the store then never sees. */
     public CompletableFuture<List<AppendResult>> append(FlatGroup group, Permit permit, Caller caller) {
+        sampler.append(permit.token().name(), group);
         permit.token().spendOnGroupOf(group.members());
         return permit.token().limitsTypes()
                 ? new ScopedStore(this, permit, caller).append(group)
@@ -227,6 +235,7 @@ public final class AdmissionControl {
 
     public CompletableFuture<ReadResult> read(Read read, Permit permit, Caller caller) {
         Limits.validate(read);
+        sampler.read(permit.token().name(), read.selections());
         ScopeCheck.require(permit, read);
         return permit.stillHoldsFor(read.consistency(), store.read(read, caller));
     }

@@ -326,7 +326,7 @@ public final class Call {
 
     /** A count in a stream, which may take longer than the call's timeout. */
     public Matches count(Snapshot snapshot, Selection selection) {
-        ScopeCheck.require(permit, "query", selection.query());
+        beginStreamed(selection);
         try (PagePool.Slot slot = openSlot()) {
             return snapshot.select(selection, slot);
         }
@@ -334,8 +334,13 @@ public final class Call {
 
     /** Hands over all of a selection's events, however many. Returns whether its limit cut it short. */
     public boolean scan(Snapshot snapshot, Selection selection, PageSink sink) {
-        ScopeCheck.require(permit, "query", selection.query());
+        beginStreamed(selection);
         return scanBeyondScope(snapshot, selection, sink);
+    }
+
+    private void beginStreamed(Selection selection) {
+        admission.sampler().read(permit.token().name(), List.of(selection));
+        ScopeCheck.require(permit, "query", selection.query());
     }
 
     /** Whether the log has these very events next after a position. That shows the caller nothing but what it sent. */

@@ -13,6 +13,7 @@ import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StatusWire;
+import io.kestrel.protocol.TopWire;
 import java.util.concurrent.CompletableFuture;
 
 /** {@code kestrel.v1.Admin}. */
@@ -22,6 +23,10 @@ final class AdminService {
     static Service bind(AdmissionControl admission, Administration admin) {
         return new Service(AdminGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
                 .unary(AdminGrpc.getStatusMethod(), (_, call) -> StatusWire.toWire(call.status()))
+                .unary(AdminGrpc.getTopMethod(), (_, call) -> {
+                    call.permit().requireToReadEverything();
+                    return TopWire.toWire(admin.top().join());
+                })
                 .unary(
                         AdminGrpc.getInitMethod(),
                         (_, _) -> AdminWire.Founded.newBuilder()

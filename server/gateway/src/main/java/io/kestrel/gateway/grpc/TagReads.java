@@ -112,6 +112,7 @@ final class TagReads {
         if (!permit.token().trySpendRequest()) return false;
         replies.add(read, view.head());
         index.answered(arrivalNanos);
+        admission.sampler().read(permit.token().name(), read);
         return true;
     }
 

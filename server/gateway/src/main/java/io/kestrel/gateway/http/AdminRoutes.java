@@ -7,6 +7,7 @@ import io.kestrel.model.Ancestor;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.TopReport;
 import io.kestrel.model.Vouch;
 import io.kestrel.node.api.Administration;
 import java.util.HashMap;
@@ -34,6 +35,11 @@ final class AdminRoutes {
                                 (_, call, response) ->
                                         response.when(admin.survey(), nodes -> cluster(nodes, call.permit(), response)))
                         .nonBlocking(),
+                Route.get("/v1/top", (_, call, response) -> {
+                    call.permit().requireToReadEverything();
+                    TopReport report = admin.top().join();
+                    response.json(out -> out.object(() -> report.fields().forEach(out::field)));
+                }),
                 Route.post("/v1/admin/init", (request, _, response) -> {
                     arguments(request);
                     UUID history = AdminRejectedException.await(admin.found());

@@ -13,6 +13,7 @@ final class ConsoleRoutes {
             "rules",
             "views",
             "consumers",
+            "top",
             "follow-ups",
             "rates",
             "chart",

@@ -417,6 +417,37 @@ paths:
           content:
             application/json:
               schema: {type: object, properties: {nodes: {type: array, items: {$ref: "#/components/schemas/Status"}}}}
+  /v1/top:
+    get:
+      operationId: top
+      summary: The tokens and tags that are busiest now, in the whole cluster
+      responses:
+        "200":
+          description: Estimates from one second's calls, the busiest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  tokens:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        appendsPerSecond: {type: integer}
+                        bytesPerSecond: {type: integer}
+                        readsPerSecond: {type: integer}
+                  tags:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        tag: {type: string}
+                        eventsPerSecond: {type: integer}
+                        readsPerSecond: {type: integer}
+                  nodes: {type: array, items: {type: string}}
+                  silent: {type: array, items: {type: string}}
   /v1/views:
     get:
       operationId: views

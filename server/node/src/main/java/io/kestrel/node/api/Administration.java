@@ -6,6 +6,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleViolations;
+import io.kestrel.model.TopReport;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
 import io.kestrel.model.Vouch;
@@ -73,6 +74,9 @@ public interface Administration {
 
     /** This node's status, and then that of each other member that answers within a moment. It never fails. */
     CompletableFuture<List<NodeStatus>> survey();
+
+    /** Samples the calls to each member that {@link #survey} would ask, which takes up to a second. It never fails. */
+    CompletableFuture<TopReport> top();
 
     /** Of the volume that holds the data folder; zeros if it will not say. Blocks. */
     DiskSpace diskSpace();

@@ -12,6 +12,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.RuleList;
 import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.node.sample.CallSampler;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.Set;
@@ -65,6 +66,9 @@ public interface EventStore {
 
     /** Where callers charge what their requests hold. The node charges here what its peers forward. */
     MemoryAccount memory();
+
+    /** Where callers show each append and read. It stays the same for the life of the node. */
+    CallSampler sampler();
 
     NodeStatus status();
 

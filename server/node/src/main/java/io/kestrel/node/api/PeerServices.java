@@ -18,6 +18,7 @@ public final class PeerServices {
     public static final int SERVES_WITH_ENTRY = PeerNetwork.FIRST_NODE_SERVICE + 14;
     public static final int VOTERS = PeerNetwork.FIRST_NODE_SERVICE + 15;
     public static final int STATUS = PeerNetwork.FIRST_NODE_SERVICE + 16;
+    public static final int TOP = PeerNetwork.FIRST_NODE_SERVICE + 82;
     public static final int INDEX_REJECTED = PeerNetwork.FIRST_NODE_SERVICE + 21;
     public static final int INDEX_DISPUTED = PeerNetwork.FIRST_NODE_SERVICE + 71;
     public static final int IS_INDEX_COLD = PeerNetwork.FIRST_NODE_SERVICE + 90;

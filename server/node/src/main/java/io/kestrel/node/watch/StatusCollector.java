@@ -59,18 +59,21 @@ public final class StatusCollector {
             latestHasBegun = true;
         }
         NodeStatus own = ownStatus.get();
-        // Of a larger fleet the members are a random sample, and asking each new one would end in a connection to them
-        // all.
-        boolean withReplicas = replicasInCluster(own) <= MOST_REPLICAS;
-        List<CompletableFuture<Optional<NodeStatus>>> calls = own.members().stream()
-                .filter(member -> !member.id().equals(own.node())
-                        && !member.peerAddress().isEmpty()
-                        && (member.voter() || withReplicas))
-                .map(this::statusOf)
-                .toList();
+        List<CompletableFuture<Optional<NodeStatus>>> calls =
+                othersToAsk(own).map(this::statusOf).toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> Stream.concat(Stream.of(own), calls.stream().flatMap(call -> call.join().stream()))
                         .toList());
+    }
+
+    static Stream<Member> othersToAsk(NodeStatus own) {
+        // Of a larger fleet the members are a random sample, and asking each new one would end in a connection to them
+        // all.
+        boolean withReplicas = replicasInCluster(own) <= MOST_REPLICAS;
+        return own.members().stream()
+                .filter(member -> !member.id().equals(own.node())
+                        && !member.peerAddress().isEmpty()
+                        && (member.voter() || withReplicas));
     }
 
     private static long replicasInCluster(NodeStatus status) {

@@ -10,6 +10,7 @@ import { leaderOf, showHealth, showOverview } from "./overview.js";
 import { ratesBetween } from "./rates.js";
 import { RULES_SHOWN, showRules } from "./rules.js";
 import { showFollowUps } from "./follow-ups.js";
+import { startTop } from "./top.js";
 import { startViews } from "./views.js";
 import { startConsumers } from "./consumers.js";
 
@@ -61,5 +62,6 @@ startViews(reported => (views = reported));
 startConsumers();
 startExplain();
 startLinks({ cluster() {}, events: showEvents, explain: showExplanation });
+startTop();
 repeat(1000, survey);
 repeat(1000, listRules);
