@@ -8,38 +8,18 @@ import io.kestrel.cli.local.TrainedClasses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Makes the archive with the real launcher and Maven, from a copy of the sources, and uses it as an operator would. */
+/** Makes the archive with the real launcher and Maven, from a clone of the sources, and uses it as an operator would. */
 class ReleaseTest extends RealProcessTest {
-    private static final List<String> SOURCES = List.of(
-            "kestrel",
-            "pom.xml",
-            ".mvn",
-            "api",
-            "server",
-            "clients",
-            "integrations",
-            "examples",
-            "lab",
-            "docs",
-            "deploy",
-            "README.md",
-            "CHANGELOG.md");
-    /** Other tests are writing to these meanwhile. */
-    private static final Pattern NOT_SOURCES = Pattern.compile(
-            ".*/(target|node_modules|\\.venv|\\.\\w+_cache|__pycache__|clients/typescript/(build|dist|src/generated))");
-
     private static final Duration FOR_A_BUILD = Duration.ofMinutes(12);
 
     @AfterEach
@@ -55,7 +35,7 @@ class ReleaseTest extends RealProcessTest {
         Path release = makeAndUnpack();
 
         assertThat(classesIn(release))
-                .contains("io/kestrel/cli/Main.class")
+                .contains("io/kestrel/cli/Main.class", "software/amazon/awssdk/services/sts/StsClient.class")
                 .filteredOn(name -> name.matches(
                         "(io/kestrel/(lab|disks|tickets|stadium)|org/postgresql|org/sqlite|com/zaxxer)/.*"))
                 .isEmpty();
@@ -67,8 +47,15 @@ class ReleaseTest extends RealProcessTest {
 
         String kestrel = release.resolve("kestrel").toString();
         run(kestrel, "up", "--detach", "--secure", "--base-port", "0").succeeded();
-        run(kestrel, "append", "SeatSold", "--tag", "seat:A1").succeeded();
-        assertThat(run(kestrel, "read", "--tag", "seat:A1").succeeded().out()).contains("SeatSold");
+        List<String> sale = new Guide("README.md")
+                .fenced("sh")
+                .getFirst()
+                .lines()
+                .filter(line -> line.startsWith("./kestrel") && line.contains(" # "))
+                .toList();
+        assertThat(sale).anyMatch(line -> line.endsWith("Conflict"));
+        for (String line : sale)
+            assertThat(run("sh", "-c", release + "/" + line).out()).as(line).contains(line.split(" # ", 2)[1]);
         assertThat(run(kestrel, "down").succeeded().out()).contains("3 nodes");
         assertThat(Guide.read(dir.resolve("data/logs/n1.log"))).contains("It uses the ahead-of-time cache");
         assertThat(run(kestrel, "bench").endedWith(1).err()).contains("needs a checkout");
@@ -108,8 +95,8 @@ class ReleaseTest extends RealProcessTest {
     }
 
     private Path makeAndUnpack() throws IOException {
-        Path checkout = Files.createDirectory(dir.resolve("checkout"));
-        for (String name : SOURCES) copy(Guide.ROOT.resolve(name), checkout.resolve(name));
+        run("git", "clone", SourceRepository.makeIn(dir), "checkout").succeeded();
+        Path checkout = dir.resolve("checkout");
         run(checkout.resolve("kestrel").toString(), "dist").succeeded();
         assertThat(run(checkout.resolve("kestrel").toString(), "bench", "--help")
                         .succeeded()
@@ -119,15 +106,6 @@ class ReleaseTest extends RealProcessTest {
         run("sh", "-c", "tar -xzf checkout/target/kestrel-*.tar.gz && rm -r checkout")
                 .succeeded();
         return dir.resolve("kestrel");
-    }
-
-    private static void copy(Path from, Path to) throws IOException {
-        if (!Files.isDirectory(from)) {
-            Files.copy(from, to, StandardCopyOption.COPY_ATTRIBUTES);
-        } else if (!NOT_SOURCES.matcher(from.toString()).matches()) {
-            Files.createDirectory(to);
-            for (Path child : list(from)) copy(child, to.resolve(child.getFileName()));
-        }
     }
 
     private static List<String> classesIn(Path release) throws IOException {

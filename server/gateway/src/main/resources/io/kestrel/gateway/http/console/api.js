@@ -21,7 +21,7 @@ export async function call(path, body) {
     throw new Error(`Something other than the node has answered, with status ${response.status}.`);
   });
   const refusal =
-    response.status === 403 ? `That token is not enough: ${answer.message}`
+    response.status === 403 && answer.field === "authorization" ? `That token is not enough: ${answer.message}`
     : response.status !== 401 ? null
     : token ? "That token does not grant read: this node does not know it."
     : "Sign in to see events.";
