@@ -111,13 +111,14 @@ class ClientInstallTest extends RealProcessTest {
     private void sell(String language, String command, String file, String frame) throws IOException {
         start(1);
         client().admin().setRule(ReadmeTest.SIX_A_FAN);
+        committed(client().append(sale("A1", "ada")));
         String example = new Guide("README.md").fenced(language).getFirst();
         String address = '"' + cluster.grpcAddresses().getFirst() + '"';
         Files.writeString(
                 dir.resolve(file), frame.formatted(example.replaceAll("\"[\\w.]+:50051\"|\\baddress\\b", address)));
 
         assertThat(shell(command)).contains(example.lines().toList().getLast().split(" ", 2)[1]);
-        assertThat(client().count(Query.ALL)).isEqualTo(6);
+        assertThat(client().count(Query.ALL)).isEqualTo(1 + 6);
     }
 
     private String shell(String script) {
