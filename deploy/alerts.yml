@@ -66,6 +66,14 @@ groups:
         annotations:
           summary: "The archive of {{ $labels.job }} is {{ $value | humanizeDuration }} behind. Commits go on. 'kestrel status' says why."
 
+      - alert: KestrelReplicaBehind
+        # In seconds, since a replica that is cut off does not know how many events it lacks.
+        expr: kestrel_replica_lag_seconds > 10
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The read replica {{ $labels.instance }} is {{ $value | humanizeDuration }} behind. A promotion of it could lose that much."
+
       - alert: KestrelArchiveFailing
         expr: kestrel_archive_failing == 1
         for: 15m

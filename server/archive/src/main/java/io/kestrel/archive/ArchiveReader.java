@@ -27,6 +27,7 @@ public final class ArchiveReader {
     private static final int MOST_LISTINGS_WITHOUT_PROGRESS = 5;
 
     private final ArchivedLog log;
+    private final String advice;
     private final Deque<ArchivedSegment> ahead = new ArrayDeque<>();
     private Fingerprint reached;
     private boolean hasListedAll;
@@ -40,6 +41,16 @@ public final class ArchiveReader {
     private long offset;
 
     public ArchiveReader(ArchivedLog log, Fingerprint after) {
+        this(
+                log,
+                after,
+                "If the cluster still runs, delete that segment; it is then stored again. Otherwise use another copy, "
+                        + "or give up all later events with 'kestrel restore --through %d'.");
+    }
+
+    /** @param advice what to do about damage, as a format that may take the last sound position */
+    public ArchiveReader(ArchivedLog log, Fingerprint after, String advice) {
+        this.advice = advice;
         this.log = log;
         reached = after;
     }
@@ -67,8 +78,7 @@ public final class ArchiveReader {
     }
 
     /** Like {@link #next}, but it also gives the entries that do not extend the chain. */
-    @Nullable
-    LogRecord nextRecord() throws IOException {
+    public @Nullable LogRecord nextRecord() throws IOException {
         while (nextSegment() instanceof ArchivedSegment segment) {
             try {
                 if (readRecord(segment) instanceof LogRecord record) return record;
@@ -146,10 +156,8 @@ public final class ArchiveReader {
     }
 
     private ArchiveException damaged(String how) {
-        return new ArchiveException(
-                ("The archive is damaged after position %d: %s. If the cluster still runs, delete that segment; it is then "
-                                + "stored again. Otherwise use another copy, or give up all later events with "
-                                + "'kestrel restore --through %1$d'.")
-                        .formatted(reached.chain().position(), how));
+        long position = reached.chain().position();
+        return new ArchiveException("The archive is damaged after position %d: %s. %s"
+                .formatted(position, how, advice.formatted(position)));
     }
 }

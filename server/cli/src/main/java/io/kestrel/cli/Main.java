@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.cli.backup.BackupCommand;
+import io.kestrel.cli.backup.PromoteCommand;
 import io.kestrel.cli.backup.RestoreCommand;
 import io.kestrel.cli.cluster.DownCommand;
 import io.kestrel.cli.cluster.UpCommand;
@@ -86,6 +87,7 @@ public final class Main {
             ImportCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            PromoteCommand.class,
             SalvageCommand.class,
             TrainCommand.class,
             CertsCommand.class,

@@ -38,6 +38,10 @@ final class BucketFaults implements AutoCloseable {
         troubles.start();
     }
 
+    String location() {
+        return bucket.location();
+    }
+
     NodeSpec install(NodeSpec spec) {
         return spec.plusJvmFlags(TestCredentials.jvmFlags())
                 .plusArguments("--archive", bucket.location())

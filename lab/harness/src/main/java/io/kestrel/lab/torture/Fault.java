@@ -90,7 +90,9 @@ public enum Fault {
     /** A follower is killed while the leader holds one of its bundles. */
     FRONT_DIES(Reach.SCRIPTED, Edition.V6),
     /** A follower's index overlooks some sales, whose rivals then come through it. */
-    FRONT_HAS_A_WRONG_INDEX(Reach.SCRIPTED, Edition.V6);
+    FRONT_HAS_A_WRONG_INDEX(Reach.SCRIPTED, Edition.V6),
+    /** Every voter dies, and copies of the read replicas are promoted. It comes once, under load, in a round that has replicas. */
+    PROMOTION(Reach.FINALE, Edition.V7);
 
     /** Which nodes a fault may strike. */
     enum Reach {

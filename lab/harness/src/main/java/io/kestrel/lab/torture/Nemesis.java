@@ -1,5 +1,6 @@
 package io.kestrel.lab.torture;
 
+import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
@@ -10,12 +11,14 @@ import io.kestrel.lab.torture.load.Workload;
 import io.kestrel.lab.torture.machine.Forgery;
 import io.kestrel.lab.torture.machine.Fork;
 import io.kestrel.lab.torture.machine.Machine;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Strikes the cluster in episodes of one to three overlapping faults, as its {@link Schedule} draws them. */
 final class Nemesis {
@@ -40,6 +43,7 @@ final class Nemesis {
     private final FrontEpisodes fronts;
     private final Edition edition;
     private boolean healed = true;
+    private Runnable promotionCheck = () -> {};
     private boolean replacementFailed;
     private int hits;
     private int misses;
@@ -145,6 +149,29 @@ final class Nemesis {
         victim.start();
         damage.awaitRepair(fork, victim);
         return awaitHealing("a forked log");
+    }
+
+    /** @param folder for the new cluster */
+    boolean promoteTheReplicas(Path folder, @Nullable String archive) {
+        if (!schedule.includes(Fault.PROMOTION)) return true;
+        var loss = new RegionLoss(rig, workload, history, folder, archive);
+        if (loss.sources().isEmpty()) return true;
+        narrator.accept("every voter dies, and copies of the read replicas are promoted");
+        long served = loss.strike();
+        LocalCluster promoted = loss.promote();
+        rig.votersAndReplicas().forEach(Machine::start);
+        promotionCheck = () -> {
+            long fork = promoted == null ? 0 : loss.check(promoted, served);
+            var episode = newEpisode();
+            episode.heal(episode.add(
+                    Fault.PROMOTION, new Strike(loss.sources(), "at position " + fork, fork > 0, () -> {})));
+        };
+        return awaitHealing("a promotion");
+    }
+
+    /** Apart, so that the new cluster takes no cores from one that is held to its deadlines. */
+    void checkThePromotion() {
+        promotionCheck.run();
     }
 
     Optional<String> hashOfTheLog() {
@@ -378,7 +405,8 @@ final class Nemesis {
                     SWAPPED_SEGMENT,
                     VOUCHED_RESTART,
                     FORKED_LOG,
-                    ACCEPTED_LOSS -> throw new IllegalArgumentException(fault + " is an episode of its own");
+                    ACCEPTED_LOSS,
+                    PROMOTION -> throw new IllegalArgumentException(fault + " is an episode of its own");
         };
     }
 

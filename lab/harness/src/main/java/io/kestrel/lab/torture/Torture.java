@@ -126,7 +126,9 @@ public final class Torture {
                         "Before any fault, only " + workload.commits() + " appends were acknowledged.");
             boolean whole = nemesis.rage(round.length())
                     && nemesis.swapASegment(dice.swappedSegment())
-                    && nemesis.forkALog(dice.forkedLog());
+                    && nemesis.forkALog(dice.forkedLog())
+                    && nemesis.promoteTheReplicas(
+                            round.folder().resolve("promoted"), bucket == null ? null : bucket.location());
 
             boolean mayServe = whole || nemesis.replacementFailed();
             Duration patience = mayServe ? TIME_TO_SETTLE : TIME_TO_SALVAGE;
@@ -142,6 +144,7 @@ public final class Torture {
             if (mayServe && bucket != null)
                 bucket.check(nemesis::hashOfTheLog, nemesis.damagedIndexFiles(), history, narrator);
 
+            if (whole) nemesis.checkThePromotion();
             if (whole) nemesis.wipeAMajority();
             if (whole) nemesis.acceptALoss();
         }

@@ -33,7 +33,11 @@ final class Job {
     }
 
     void passed(Batch batch) {
-        position = batch.lastPosition();
+        reached(batch.lastPosition());
+    }
+
+    void reached(long next) {
+        position = next;
     }
 
     void run(Output output, ArchiveLocation place, Work work) {

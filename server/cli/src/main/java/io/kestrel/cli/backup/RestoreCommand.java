@@ -55,7 +55,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 public final class RestoreCommand implements Runnable {
     /** A restore takes hours, and must outlast a bucket's bad minutes. */
-    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+    static final Duration TIMEOUT = Duration.ofMinutes(10);
 
     @Parameters(paramLabel = "PLACE", description = "The archive or the backup: " + ArchiveLocation.FORMS + ".")
     ArchiveLocation place;
@@ -226,15 +226,18 @@ public final class RestoreCommand implements Runnable {
 
     private void report(Restored restored, String next) {
         ChainHead head = restored.head();
-        String last = head.position() == 0 ? "" : ", the last from " + Instant.ofEpochMilli(head.timestampMillis());
         output.result(
                 () -> "Restored %,d events%s. The nodes will index the last %,d. %s"
-                        .formatted(head.position(), last, head.position() - restored.indexed(), next),
+                        .formatted(head.position(), lastStampOf(head), head.position() - restored.indexed(), next),
                 () -> JsonNodeFactory.instance
                         .objectNode()
                         .put("head", head.position())
                         .put("hash", head.hash().toString())
                         .put("indexed", restored.indexed()));
+    }
+
+    static String lastStampOf(ChainHead head) {
+        return head.position() == 0 ? "" : ", the last from " + Instant.ofEpochMilli(head.timestampMillis());
     }
 
     private interface Filling {

@@ -118,6 +118,10 @@ public final class Metrics {
                 "Events that this node has, but has not yet indexed",
                 () -> Math.max(0, head() - figures.number("indexHead")));
         gauge("replica_lag_events", "Events by which a read replica is behind", detail("tree.lagEvents"));
+        gauge(
+                "replica_lag_seconds",
+                "How long ago a read replica last held every commit",
+                () -> figures.number("tree.stalenessMillis") / 1000);
     }
 
     private void addDiskAndHealing() {

@@ -1,0 +1,161 @@
+package io.kestrel.cli.backup;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kestrel.archive.Archive;
+import io.kestrel.archive.ArchiveException;
+import io.kestrel.archive.store.ArchiveLocation;
+import io.kestrel.archive.store.ObjectStore;
+import io.kestrel.cli.common.Address;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.node.promotion.Promotion;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "promote",
+        sortOptions = false,
+        description = {
+            "Turn a stopped read replica's folder into a voter's of a new cluster.",
+            "For when the voters' region is lost. The log and the index stay in place, with rules, keys, follow-ups and consumers. The cluster gets a new history id, so old voters cannot join it."
+        },
+        footer = """
+        Example:
+          kestrel promote --data /var/lib/kestrel --archive s3://acme/tickets --old-voters-stopped
+              on every replica that is to vote; then start them with --voters, and run 'kestrel init' once""")
+@SuppressWarnings("NullAway.Init")
+public final class PromoteCommand implements Runnable {
+    private static final int CONNECT_MILLIS = 2_000;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "The read replica's data folder.")
+    Path data;
+
+    @Option(
+            names = "--archive",
+            paramLabel = "PLACE",
+            description = "The old cluster's archive, for what the folder lacks: " + ArchiveLocation.FORMS + ".")
+    @Nullable
+    ArchiveLocation archive;
+
+    @Option(
+            names = "--old-voters-stopped",
+            description = "Confirm that the old voters are stopped, and will never be started again.")
+    boolean oldVotersStopped;
+
+    @Option(
+            names = "--rehearsal",
+            description = "Or leave the old cluster running. No client or reader of it will follow the new one.")
+    boolean rehearsal;
+
+    @Option(
+            names = "--addresses-reused",
+            description = "Go on though something listens at an old voter's address, since that is no old voter.")
+    boolean addressesReused;
+
+    @Option(
+            names = "--through",
+            paramLabel = "POSITION",
+            description = "Take nothing after this from the archive, as when that has a gap.")
+    @Nullable
+    Long through;
+
+    @Mixin
+    Output output = new Output();
+
+    private final Job job = new Job();
+
+    @Override
+    public void run() {
+        if (oldVotersStopped && rehearsal)
+            throw CommandFailure.invalid("Give either --old-voters-stopped or --rehearsal.");
+        if (through != null && through < 0) throw CommandFailure.invalid("--through must be 0 or more.");
+        job.run(output, Objects.requireNonNullElse(archive, new ArchiveLocation.Folder(data)), this::promote);
+    }
+
+    private void promote() throws IOException {
+        try (Promotion promotion = Promotion.of(data)) {
+            if (!rehearsal) requireStopped(promotion.replica().voters());
+            try (ObjectStore store = archive == null ? null : archive.open()) {
+                Archive source = store == null ? null : archiveIn(store);
+                if (source != null)
+                    job.begin(
+                            "fetching", source.log().end().lastListed().chain().position());
+                Promotion.Outcome outcome = promotion.run(
+                        source, Objects.requireNonNullElse(through, Long.MAX_VALUE), !rehearsal, job::reached);
+                report(outcome, promotion.replica().history());
+            }
+        } catch (DamagedLogException damage) {
+            throw new CommandFailure(
+                    ExitCode.FAILED,
+                    "The log in %s is damaged: %s. Promote another replica, or use 'kestrel restore'."
+                            .formatted(data, damage.getMessage()));
+        }
+    }
+
+    private static Archive archiveIn(ObjectStore store) throws IOException {
+        if (Archive.ofAnyHistory(Archive.Kind.CLUSTER, store, RestoreCommand.TIMEOUT) instanceof Archive found)
+            return found;
+        throw new ArchiveException(
+                "No cluster keeps its archive there, and a copy by 'kestrel backup' cannot continue a replica's log. Correct --archive, or leave it out.");
+    }
+
+    /** Silence proves nothing, since the link between the regions may be all that has failed. So the word is needed too. */
+    private void requireStopped(List<String> voters) {
+        if (!oldVotersStopped) {
+            throw CommandFailure.invalid(
+                    ("If the old voters still run, two clusters will sell the same seats. They were last at %s. Make sure that they are "
+                                    + "stopped and cannot restart, and then add --old-voters-stopped. For a trial, add --rehearsal.")
+                            .formatted(String.join(", ", voters)));
+        }
+        if (addressesReused) return;
+        List<String> listening =
+                voters.parallelStream().filter(PromoteCommand::isListening).toList();
+        if (listening.isEmpty()) return;
+        throw new CommandFailure(
+                ExitCode.FAILED,
+                "An old voter still listens at %s. Nothing was changed. Stop it, or add --addresses-reused if that is something else."
+                        .formatted(String.join(", ", listening)));
+    }
+
+    private static boolean isListening(String voter) {
+        if (voter.isEmpty()) return false;
+        Address address = Address.parse(voter);
+        try (var socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MILLIS);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private void report(Promotion.Outcome outcome, UUID parent) {
+        ChainHead head = outcome.head();
+        long newer = head.position() - outcome.heldBefore();
+        String source = archive == null
+                ? "No archive was given, though one may hold later events"
+                : "The archive added the last %,d".formatted(newer);
+        output.result(
+                () ->
+                        ("Promoted %,d events%s. %s. Do the same on every other replica that is to vote. Then start them with --voters "
+                                        + "in place of --replica-of and a new place for --archive, and run 'kestrel init' once.")
+                                .formatted(head.position(), RestoreCommand.lastStampOf(head), source),
+                () -> JsonNodeFactory.instance
+                        .objectNode()
+                        .put("head", head.position())
+                        .put("hash", head.hash().toString())
+                        .put("newerFromArchive", newer)
+                        .put("parent", parent.toString()));
+    }
+}

@@ -1,0 +1,208 @@
+package io.kestrel.node.promotion;
+
+import io.kestrel.archive.Archive;
+import io.kestrel.archive.ArchiveException;
+import io.kestrel.archive.ArchiveReader;
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Fork;
+import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.folder.RestoreMark;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.io.Disk;
+import io.kestrel.log.segment.LogRecord;
+import io.kestrel.log.segment.LogStart;
+import io.kestrel.log.segment.Segment;
+import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.model.StartupException;
+import io.kestrel.node.FolderLock;
+import io.kestrel.node.LogFiller;
+import io.kestrel.node.tree.ReplicaRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Promotes a read replica's folder in place. The log keeps its indexes and terms, and the index stays as it is, so only what the
+ * folder lacks is written. Like a restored folder, it gets its history from {@code init}.
+ *
+ * <p>Until the {@link RestoreMark} is begun the folder is still a replica's. From then on no node starts on it, until the replica's
+ * record is renamed. It may be run again from any point.
+ */
+public final class Promotion implements AutoCloseable {
+    private static final String AFTER_A_GAP =
+            "Use another copy, or give up all later events with 'kestrel promote --through %d'.";
+
+    private final Path folder;
+    private final FolderLock lock;
+    private final RestoreMark mark;
+    private final LogSwap swap;
+    private ReplicaRecord replica;
+
+    private Promotion(Path folder, ReplicaRecord replica) {
+        this.folder = folder;
+        this.replica = replica;
+        mark = new RestoreMark(folder);
+        swap = new LogSwap(folder.resolve("log"));
+        lock = FolderLock.acquire(folder);
+    }
+
+    /** @throws StartupException if the folder is in use, or is no read replica's */
+    public static Promotion of(Path folder) {
+        if (DataFolder.mayHaveHistory(folder)) {
+            throw new StartupException(
+                    folder
+                            + " belongs to a voter, and only a read replica's folder is promoted. To go on from a voter's, see docs/histories.md.");
+        }
+        return new Promotion(folder.toAbsolutePath(), ReplicaRecord.toPromote(folder));
+    }
+
+    public ReplicaRecord replica() {
+        return replica;
+    }
+
+    /**
+     * Returns the last position that the folder held before, and the end of its log now.
+     *
+     * @param through nothing beyond this position is taken from the archive
+     * @param parentDead the operator's word that the old cluster will never serve again
+     * @param onPosition hears how far the writing has come
+     */
+    public Outcome run(@Nullable Archive archive, long through, boolean parentDead, LongConsumer onPosition)
+            throws IOException {
+        swap.finishAnyCommitted();
+        boolean rewrites = LogStart.isMarkedIn(swap.log());
+        long held;
+        long lastMissing;
+        try (var own = new LogFiller(folder, swap.log())) {
+            SegmentLog log = own.written();
+            held = log.head().position();
+            lastMissing = lastMissingIndex(log);
+            if (through < held) {
+                throw new StartupException(
+                        "--through gives up only what is in the archive, and %s already holds %d events."
+                                .formatted(folder, held));
+            }
+            if (archive == null && (lastMissing > 0 || log.lastIndex() == 0)) {
+                throw new StartupException(
+                        folder
+                                + " lacks a part of the log, as a small or a damaged replica does. Give --archive, or promote a replica that has it all.");
+            }
+            if (archive != null) {
+                Kinship kinship = Kinship.of(archive, replica, log);
+                if (lastMissing > 0) fetchOlder(archive, lastMissing, onPosition);
+                if (kinship.continuesTheReplica()) fetchNewer(archive, kinship.later(), through, own, onPosition);
+            }
+            rewrites |= lastMissing > 0;
+            if (rewrites) completeDraft(own.written());
+        }
+        mark.begin();
+        DataFolder.withdrawPledge(folder);
+        if (rewrites) swap.commit();
+        Disk.deleteTree(swap.draft());
+        return new Outcome(held, finish(parentDead));
+    }
+
+    /** @param heldBefore the last position that the folder had by itself */
+    public record Outcome(long heldBefore, ChainHead head) {}
+
+    /** The end of the last segment that is gone, cut short or known to be damaged, or 0. It reads one header of each. */
+    private long lastMissingIndex(SegmentLog log) throws IOException {
+        if (!log.repair().damagedSegments().isEmpty() || log.repair().brokenAtIndex() > 0) return log.lastIndex();
+        List<Segment> segments = SegmentCatalog.list(swap.log(), ChainHead.EMPTY);
+        return LongStream.concat(
+                        LongStream.of(log.start().index()),
+                        segments.parallelStream()
+                                .mapToLong(segment -> segment.firstIndex() - 1)
+                                .filter(last -> last > 0
+                                        && log.repair()
+                                                .readableFingerprint(last)
+                                                .isEmpty()))
+                .max()
+                .orElseThrow();
+    }
+
+    /** It goes on from what an earlier run has fetched. */
+    private void fetchOlder(Archive archive, long lastMissing, LongConsumer onPosition) throws IOException {
+        Fingerprint end = archive.log().end().lastListed();
+        if (end.index() < lastMissing) throw gapAfter(end);
+        try (var draft = new LogFiller(folder, swap.draft())) {
+            var reader = new ArchiveReader(
+                    archive.log(),
+                    tipOf(draft.written()),
+                    "Use another copy, or promote a replica that has the whole log.");
+            while (draft.nextIndex() <= lastMissing) {
+                if (!(reader.nextRecord() instanceof LogRecord record)) throw gapAfter(tipOf(draft.written()));
+                draft.add(record.entry());
+                onPosition.accept(positionOf(record));
+            }
+            draft.written();
+        }
+    }
+
+    private ArchiveException gapAfter(Fingerprint end) {
+        return new ArchiveException(
+                "It ends at position %d, and %s lacks what comes next, so there would be a gap. Promote another replica, or use 'kestrel restore', which gives up all later events."
+                        .formatted(end.chain().position(), folder));
+    }
+
+    /** @param later the archive's lineage, if a vouch that the replica never heard of has carried it on */
+    private void fetchNewer(
+            Archive archive, @Nullable Lineage later, long through, LogFiller own, LongConsumer onPosition)
+            throws IOException {
+        var reader = new ArchiveReader(archive.log(), tipOf(own.written()), AFTER_A_GAP);
+        long reached = own.written().head().position();
+        while (reached < through && reader.nextRecord() instanceof LogRecord record) {
+            reached = positionOf(record);
+            if (reached > through) break;
+            // First, or a crash could leave that history's events under the name of the earlier one.
+            if (later != null && !later.history().equals(replica.history())) {
+                mark.begin();
+                replica = replica.in(later);
+                replica.replaceIn(folder);
+            }
+            own.add(record.entry());
+            onPosition.accept(reached);
+        }
+        own.written();
+    }
+
+    private void completeDraft(SegmentLog log) throws IOException {
+        try (var draft = new LogFiller(folder, swap.draft())) {
+            while (draft.nextIndex() <= log.lastIndex()) draft.add(log.entry(draft.nextIndex()));
+            if (tipOf(draft.written()).equals(tipOf(log))) return;
+        }
+        Disk.deleteTree(swap.draft());
+        throw Kinship.differentLogs();
+    }
+
+    private ChainHead finish(boolean parentDead) throws IOException {
+        ChainHead head;
+        try (var whole = new LogFiller(folder, swap.log())) {
+            SegmentLog log = whole.written();
+            // A replica promises nobody that its disk holds anything.
+            log.forgetLoss();
+            mark.finish(log, Fork.promoting(replica.history(), tipOf(log), parentDead), replica.lineage());
+            head = log.head();
+        }
+        ReplicaRecord.retireIn(folder);
+        return head;
+    }
+
+    private static long positionOf(LogRecord record) {
+        return record.header().fingerprint().chain().position();
+    }
+
+    private static Fingerprint tipOf(SegmentLog log) {
+        return log.fingerprintAt(log.lastIndex());
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}
