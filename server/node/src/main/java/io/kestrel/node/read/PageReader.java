@@ -179,7 +179,7 @@ public final class PageReader {
                 break;
             EventBlock holding = blockFor(positions, done);
             int next = selection.mode() == Selection.Mode.BACKWARDS ? done - 1 : done + 1;
-            boolean continues = next >= 0 && next < positions.length
+            boolean continues = (next >= 0 && next < positions.length)
                     ? appendReaches(holding, position, positions[next])
                     : matchesLaterInAppend(selection.query(), holding, position, Math.max(position, searchedThrough));
             events.add(holding, position, !continues);
