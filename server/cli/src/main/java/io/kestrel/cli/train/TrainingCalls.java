@@ -10,6 +10,7 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
@@ -17,6 +18,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,10 @@ final class TrainingCalls {
     static final List<Rule> RULES = List.of(
             Rule.onPrefix("bins", "bin:", 3, "Stored").less("Picked"),
             Rule.onPrefix("lots", "lot:", 500, "Stored", "Reserved").less("Picked", "Cancelled"),
-            Rule.onTag("dock", "dock:0", 1 << 30, "Stored"));
+            Rule.onTag("dock", "dock:0", 1 << 30, "Stored"),
+            Rule.onPrefix("silos", "silo:", Limit.UNBOUNDED, "Filled")
+                    .less("Drawn")
+                    .summing());
 
     private static final int AISLES = 300;
     private static final int ITEMS = 200_000;
@@ -52,6 +57,8 @@ final class TrainingCalls {
         String item = "item:" + any(any(4) == 0 ? 2000 : ITEMS);
         String lot = "lot:" + (any(3) == 0 ? wave : 1000 + any(ITEMS));
         int choice = any(100);
+        if (choice < 4) return client.decide(weigh("silo:" + (any(2) == 0 ? wave : 1000 + any(2000)), lot));
+        if (choice < 6) return client.append(lend(item));
         if (choice < 20) return client.append(remember(Append.of(events("Counted", item))));
         if (choice < 40)
             return client.decide(
@@ -92,6 +99,23 @@ final class TrainingCalls {
                 .within(limitOn(item, 4), "too many");
         if (any(2) == 0) decision = decision.within(limitOn(lot, 300), "the lot is full");
         return any(4) == 0 ? decision.withKey(any(4) == 0 ? "order-" + random.nextLong() : Keys.next()) : decision;
+    }
+
+    /** More is drawn than filled, so a silo is often empty. A few come after their deadline. */
+    private Decision<String> weigh(String silo, String lot) {
+        Decision<String> decision = Decision.toAppend(events(any(3) == 0 ? "Filled" : "Drawn", silo, lot).stream()
+                .map(event -> event.withAmount(silo, any(100)))
+                .toList());
+        return switch (any(6)) {
+            case 0 -> decision.notAfter(Instant.now().plusMillis(any(1000) - 100));
+            case 1 -> decision.within(Limit.atMost(50_000, Query.tagged(silo)).summing(), "worn out");
+            default -> decision;
+        };
+    }
+
+    private Append lend(String item) {
+        FollowUp recall = FollowUp.after(Duration.ofMillis(any(8) == 0 ? 1 + any(900) : 300), events("Recalled", item));
+        return Append.of(events("Lent", item)).followedBy(recall.unless(Query.tagged(item)));
     }
 
     /** A decision that really is serial. */
