@@ -1,11 +1,12 @@
 """An event holds what it was given, or is refused as it is made."""
 
+from datetime import timedelta
 from email.message import Message
 from typing import Any
 
 import pytest
 
-from kestrel_client import Client, Event
+from kestrel_client import Client, Event, FollowUp
 
 
 class _Repeating(dict[str, str]):
@@ -46,6 +47,12 @@ def test_an_event_does_not_change_with_the_buffer_that_it_was_made_from() -> Non
     event = Event("SeatSold", data=buffer)
     buffer[0] = ord("9")
     assert event.data == b"80"
+
+
+def test_a_tag_does_not_pass_for_the_query_of_a_follow_up() -> None:
+    tag: Any = "seat:A1"
+    with pytest.raises(TypeError, match="unless must be a Query"):
+        FollowUp(Event("SeatReleased"), after=timedelta(minutes=5), unless=tag)
 
 
 def test_empty_bytes_do_not_pass_for_a_key() -> None:

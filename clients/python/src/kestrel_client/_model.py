@@ -198,6 +198,8 @@ class FollowUp:
             raise TypeError("after must be a timedelta, such as timedelta(minutes=5)")
         if self.after <= timedelta(0):
             raise ValueError("after must be longer than zero")
+        if not isinstance(self.unless, Query | None):
+            raise TypeError('unless must be a Query, such as Query.of(tags="seat:A1")')
         if not isinstance(self.events, Event):
             object.__setattr__(self, "events", tuple(self.events))
 

@@ -96,6 +96,10 @@ class AmountsTest extends RealProcessTest {
                                 .asText())
                         .as(append)
                         .startsWith(field));
+        assertThat(expect(400, node, "POST /v1/append", charge("{'card:9':2.5}", ""))
+                        .get("message")
+                        .asText())
+                .contains("from 0 to " + Amounts.MOST, "cents");
         assertHas(expect(400, node, "POST /v1/sum", "{'query':{'items':[{'tags':['a','b']}]}}"), "{'field':'query'}");
         assertThat(logOfEveryNode()).isEmpty();
 
@@ -172,6 +176,14 @@ class AmountsTest extends RealProcessTest {
         assertThat(kestrel("read", "--sum", "--tag", "card:9").succeeded().out().strip())
                 .isEqualTo("50");
         assertThat(kestrel("read", "--limit", "1").succeeded().out()).contains("[card:9=50]");
+        assertHas(
+                kestrel("read --newest --tag card:9 --json".split(" "))
+                        .succeeded()
+                        .json(),
+                "{'position':3,'type':'Charged'}");
+        assertThat(kestrel("read --newest --tag card:1".split(" ")).succeeded().out())
+                .isEmpty();
+        kestrel("read --newest --sum --tag card:9".split(" ")).endedWith(ExitCode.INVALID);
     }
 
     @Test

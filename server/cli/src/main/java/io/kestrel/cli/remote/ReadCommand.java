@@ -6,6 +6,7 @@ import io.kestrel.cli.common.Output;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Scan;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Newest;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -13,6 +14,7 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.math.BigInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,6 +60,9 @@ public final class ReadCommand implements Runnable {
     @Option(names = "--sum", description = "Print only the sum of the amounts that they give the query's one tag.")
     boolean sum;
 
+    @Option(names = "--newest", description = "Print only the position and type of the last one.")
+    boolean newest;
+
     @Option(names = "--whole-appends", description = "Mark the last match of each append.")
     boolean wholeAppends;
 
@@ -90,21 +95,28 @@ public final class ReadCommand implements Runnable {
             export(consistency);
             return;
         }
-        if (count && sum) throw CommandFailure.invalid("Give either --count or --sum.");
-        Selection.Mode mode = sum
-                ? Selection.Mode.SUM
-                : count ? Selection.Mode.COUNT : backwards ? Selection.Mode.BACKWARDS : Selection.Mode.FORWARDS;
-        var selection = new Selection(filter.query(), Position.of(after), Position.of(before), mode, limit);
+        var selection = new Selection(filter.query(), Position.of(after), Position.of(before), mode(), limit);
         connection.read(client -> {
             if (count || sum) printFigure(client.read(Read.of(selection).with(consistency)));
+            else if (newest) printNewest(client.read(Read.of(selection).with(consistency)));
             else printEvents(client, selection, consistency);
         });
+    }
+
+    private Selection.Mode mode() {
+        if (Stream.of(count, sum, newest).filter(given -> given).count() > 1)
+            throw CommandFailure.invalid("Give only one of --count, --sum and --newest.");
+        if (count) return Selection.Mode.COUNT;
+        if (sum) return Selection.Mode.SUM;
+        if (newest) return Selection.Mode.NEWEST;
+        return backwards ? Selection.Mode.BACKWARDS : Selection.Mode.FORWARDS;
     }
 
     private void export(Consistency consistency) {
         if (!filter.query().equals(Query.ALL)
                 || count
                 || sum
+                || newest
                 || wholeAppends
                 || backwards
                 || limit != Selection.NO_LIMIT
@@ -122,6 +134,17 @@ public final class ReadCommand implements Runnable {
                         .objectNode()
                         .put(sum ? "sum" : "count", figure)
                         .put("head", result.head().value()));
+        output.note("head " + result.head());
+    }
+
+    private void printNewest(ReadResult result) {
+        if (result.first().newest() instanceof Newest(Position position, String type))
+            output.result(
+                    () -> position + "  " + EventFormat.printable(type),
+                    () -> JsonNodeFactory.instance
+                            .objectNode()
+                            .put("position", position.value())
+                            .put("type", type));
         output.note("head " + result.head());
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.model.Amounts;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendExtras;
 import io.kestrel.model.Clause;
@@ -99,7 +100,10 @@ final class FromJson {
         Map<String, Long> amounts = Map.of();
         for (String field : in.fields("type", "tags", "data", "dataBase64", "id", "metadata", "amounts")) {
             switch (field) {
-                case "amounts" -> amounts = in.numberMap(Limits.TAGS_PER_EVENT);
+                case "amounts" ->
+                    amounts = in.numberMap(
+                            Limits.TAGS_PER_EVENT,
+                            "a whole number from 0 to " + Amounts.MOST + "; give money in cents");
                 case "type" -> type = in.string();
                 case "tags" -> tags = in.list(Limits.TAGS_PER_EVENT, JsonIn::string);
                 case "id" -> id = uuid(in);
@@ -143,7 +147,9 @@ final class FromJson {
         Query unless = null;
         for (String field : in.fields("afterMillis", "events", "unless")) {
             switch (field) {
-                case "afterMillis" -> afterMillis = in.wholeNumber();
+                case "afterMillis" ->
+                    afterMillis = in.wholeNumber(
+                            "a whole number of milliseconds, from 1 to " + FollowUp.LONGEST_DELAY_MILLIS);
                 case "events" -> events = in.list(Limits.EVENTS_PER_APPEND, FromJson::event);
                 default -> unless = query(in);
             }

@@ -120,8 +120,8 @@ final class JsonIn {
         return map(most, "an object of strings", JsonIn::string);
     }
 
-    Map<String, Long> numberMap(int most) {
-        return map(most, "an object of whole numbers", JsonIn::wholeNumber);
+    Map<String, Long> numberMap(int most, String wanted) {
+        return map(most, "an object of whole numbers", in -> in.wholeNumber(wanted));
     }
 
     private <T> Map<String, T> map(int most, String wanted, Function<JsonIn, T> value) {
@@ -174,7 +174,11 @@ final class JsonIn {
     }
 
     long wholeNumber() {
-        String wanted = "a whole number from 0 to " + Long.MAX_VALUE;
+        return wholeNumber("a whole number from 0 to " + Long.MAX_VALUE);
+    }
+
+    /** @param wanted for a field with narrower bounds, so that a refusal names those. The caller checks them. */
+    long wholeNumber(String wanted) {
         expect(JsonToken.VALUE_NUMBER_INT, wanted);
         try {
             if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER || parser.getLongValue() < 0) {

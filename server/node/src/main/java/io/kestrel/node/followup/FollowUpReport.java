@@ -3,20 +3,24 @@ package io.kestrel.node.followup;
 import io.kestrel.index.api.IndexView;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** What the status says of follow-ups. */
-record FollowUpReport(FollowUpTotals totals, @Nullable DueRange next, Optional<String> lastDecline) {
-    static final FollowUpReport NONE = new FollowUpReport(FollowUpTotals.NONE, null, Optional.empty());
+record FollowUpReport(FollowUpTotals totals, List<DueRange> next, Optional<String> lastDecline) {
+    static final FollowUpReport NONE = new FollowUpReport(FollowUpTotals.NONE, List.of(), Optional.empty());
+
+    private static final int RANGES_SHOWN = 10;
 
     static FollowUpReport of(IndexView view) {
         FollowUpTotals totals = FollowUpTotals.in(view);
         if (totals.scheduled() == 0) return NONE;
         return new FollowUpReport(
                 totals,
-                totals.pending() > 0 ? DueRange.firstAfter(totals.cursor(), view) : null,
+                totals.pending() > 0
+                        ? DueRange.between(totals.cursor(), Long.MAX_VALUE, view, RANGES_SHOWN)
+                        : List.of(),
                 FollowUpTotals.lastDeclineIn(view));
     }
 
@@ -26,12 +30,21 @@ record FollowUpReport(FollowUpTotals totals, @Nullable DueRange next, Optional<S
         details.put("committed", totals.committed());
         details.put("dropped", totals.dropped());
         details.put("declined", totals.declined());
-        details.put("overdueMs", next == null ? 0 : Math.max(0, nowMillis - next.dueMillis()));
-        if (next != null) {
-            details.put("nextDue", Instant.ofEpochMilli(next.dueMillis()).toString());
-            details.put("nextPosition", next.first());
-        }
+        details.put(
+                "overdueMs",
+                next.isEmpty() ? 0 : Math.max(0, nowMillis - next.getFirst().dueMillis()));
+        details.put("next", next.stream().map(FollowUpReport::describe).toList());
         lastDecline.ifPresent(text -> details.put("lastDeclined", text));
         return details;
+    }
+
+    private static Map<String, Object> describe(DueRange range) {
+        return Map.of(
+                "due",
+                Instant.ofEpochMilli(range.dueMillis()).toString(),
+                "position",
+                range.first(),
+                "count",
+                range.count());
     }
 }
