@@ -65,9 +65,12 @@ function metadata(value: Readonly<Record<string, string>>): Record<string, strin
   return Object.fromEntries(Object.entries(value).map((entry) => texts("metadata", entry)));
 }
 
-function amounts(value: Readonly<Record<string, number>>): Record<string, bigint> {
+function amounts(value: Readonly<Record<string, number | bigint>>): Record<string, bigint> {
   if (!showsAllItHolds(value)) throw new TypeError("amounts must be a plain object");
-  const entries = Object.entries(value).map(([tag, amount]) => [text("a tag", tag), wholeNumber("an amount", amount)]);
+  const entries = Object.entries(value).map(([tag, amount]) => [
+    text("a tag", tag),
+    wholeNumber("an amount", typeof amount === "bigint" ? Number(amount) : amount),
+  ]);
   return Object.fromEntries(entries);
 }
 

@@ -8,7 +8,7 @@ export interface NewEvent {
   id?: string;
   metadata?: Readonly<Record<string, string>>;
   /** For some of its tags, a whole number that limits, rules and reads can sum. */
-  amounts?: Readonly<Record<string, number>>;
+  amounts?: Readonly<Record<string, number | bigint>>;
 }
 
 /** A committed event. */

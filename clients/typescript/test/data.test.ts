@@ -16,6 +16,15 @@ class Hidden {
   }
 }
 
+test("a sum can be given as an amount, if it is small enough", async (t) => {
+  const { kestrel } = await scripted(t, { append: [committed] });
+  const charge = (amount: bigint) =>
+    kestrel.append({ type: "Charged", tags: ["card:9"], amounts: { "card:9": amount } });
+
+  await assert.rejects(charge(2n ** 53n), TypeError);
+  assert.equal((await charge(2n ** 53n - 1n)).kind, "committed");
+});
+
 test("data that JSON would change is refused at any depth, and the error says where", async (t) => {
   const { kestrel, requests } = await scripted(t, { append: [committed] });
   const lossy: unknown[] = [

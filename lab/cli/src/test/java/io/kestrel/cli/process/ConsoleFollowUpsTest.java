@@ -10,15 +10,18 @@ import org.junit.jupiter.api.Test;
 
 class ConsoleFollowUpsTest extends RealProcessTest {
     @Test
-    void theConsoleCountsPendingFollowUpsAndNamesTheNext() {
+    void theConsoleCountsPendingFollowUpsAndListsTheNext() {
         Browser browser = closedAfterwards(new Browser());
         start(1);
         browser.open("http://" + cluster.leader().spec().http());
 
-        committed(client().append(Append.of(Event.of("Held"))
-                .followedBy(FollowUp.after(Duration.ofDays(1), Event.of("Released")))));
+        for (int days = 2; days > 0; days--)
+            committed(client().append(Append.of(Event.of("Held"))
+                    .followedBy(FollowUp.after(Duration.ofDays(days), Event.of("Released")))));
 
-        browser.awaitText("#follow-ups", "(?s)1.*0.*0.*0.*of position 1");
+        browser.awaitText("#follow-ups", "(?s)2.*0.*0.*0");
+        browser.awaitText("#next-follow-ups tr:first-child a", "2");
+        browser.awaitText("#next-follow-ups tr:last-child a", "1");
         assertThat(browser.errors()).isEmpty();
     }
 }
