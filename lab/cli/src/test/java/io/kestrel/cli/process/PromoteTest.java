@@ -59,6 +59,7 @@ class PromoteTest extends ArchiveFixture {
         stopCurrent(cluster.node("r6"));
         committed(old.append(sale("A2", "bo")));
         old.abandon("order-3");
+        committed(old.append(Append.of(Event.of("Loaded", "card:9").withAmount("card:9", 50))));
         fill(8_000);
         kestrel("append", "SeatHeld", "--tag", "hold:1", "--follow-up", "SeatReleased", "--follow-up-after", "20")
                 .succeeded();
@@ -84,6 +85,7 @@ class PromoteTest extends ArchiveFixture {
             assertThat(at(voter).settle(Append.of(Event.of("SeatSold", "seat:A2"))))
                     .isInstanceOf(AppendResult.Declined.class);
         assertThat(nextMessage(buyer).events().getFirst().tagValue("seat:")).isEqualTo("A2");
+        assertThat(buyer.sum(Query.tagged("card:9"))).isEqualTo(50);
         await("the follow-up", () -> buyer.count(Query.ofTypes("SeatReleased")) == 1);
         logOfEveryNode();
 

@@ -62,7 +62,7 @@ class SecondRegionGuideTest extends RealProcessTest {
         replicas.forEach(Job::stop);
         for (String id : List.of("r1", "r2", "r3")) terminal.run(onMachine(id, guide.take("kestrel promote --data")));
         String kept = guide.block("id ").replaceAll("(?m)^ *(replica-of|archive) .*\n", "");
-        startThree("r", kept + guide.block("voters "));
+        List<Job> founders = startThree("r", kept + guide.block("voters "));
         init(guide.take("kestrel init"));
 
         KestrelClient buyer = clientOfRegion(1);
@@ -93,6 +93,11 @@ class SecondRegionGuideTest extends RealProcessTest {
         assertThat(committed(buyer.append(sale("new", "bo"))).first().value()).isEqualTo(fork.value() + 1);
         Subscription view = buyer.subscribe(Query.ALL, fork, parent.history());
         await("the reader to carry on", () -> !view.next().events().isEmpty());
+
+        // Most of the log that it fetches names voters of which it knows nothing.
+        founders.getFirst().stop();
+        Folders.delete(dir.resolve("var/lib/kestrel/r1"));
+        terminal.start("kestrel node --config r1.conf").awaitSaying(READY);
         assertThat(guide.notTaken()).isEmpty();
     }
 
