@@ -143,9 +143,14 @@ abstract class HistoryScenarios extends ClientScenarioFixture {
             client.append(sale()).expect("committed");
             reaches(subscription, 1);
             own.killAllAndLoseSeals();
+            // Or the base might have had time to note that the sale committed.
+            for (String file : List.of("checkpoint-a", "checkpoint-b"))
+                Folders.delete(base.dataDir().resolve(file));
 
             vouchFor(List.of(base, laggard), own);
 
+            assertThat(base.awaitReady().ancestors().getFirst().sharedThrough().value())
+                    .isZero();
             client.append(sale()).expect("committed");
             reaches(subscription, 1, 2);
         }
