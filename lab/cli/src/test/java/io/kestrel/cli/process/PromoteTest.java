@@ -317,7 +317,7 @@ class PromoteTest extends ArchiveFixture {
     }
 
     private static String refusalOf(LocalNode node) {
-        catchThrowable(node::start);
+        var _ = catchThrowable(node::start);
         assertThat(node.awaitExit()).isNotZero();
         return node.output();
     }
