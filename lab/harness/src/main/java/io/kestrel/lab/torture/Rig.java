@@ -1,10 +1,13 @@
 package io.kestrel.lab.torture;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.lab.bucket.TestCredentials;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.torture.load.Edition;
@@ -43,13 +46,19 @@ final class Rig implements AutoCloseable {
                 .nodes(voters)
                 .replicas(options.replicas())
                 .secure(options.secure())
-                .customise(spec -> bucket == null ? spec : bucket.install(spec))
                 .customise(spec -> inNarrowTree(spec, options))
+                .customise(spec -> bucket == null || (isSmall(spec, options) && spec.number() % 4 == 2)
+                        ? spec
+                        : bucket.install(spec))
+                .customise(spec -> isSmall(spec, options)
+                        ? spec.plusArguments("--keep-local", spec.number() % 4 == 2 ? "2s" : "512KiB")
+                        : spec)
                 .customise(spec -> options.edition().includes(Edition.V3) ? Machine.compressingIfOdd(spec) : spec)
                 .customise(spec -> options.edition().includes(Edition.V4) ? Machine.withStallableThreads(spec) : spec)
                 .customise(spec -> Machine.install(behindProxy(spec), options.isLight())
                         .withMainClass(options.nodeMain())
-                        .plusJvmFlags(options.nodeJvmFlags().toArray(String[]::new)));
+                        .plusJvmFlags(options.nodeJvmFlags().toArray(String[]::new)))
+                .customise(Rig::requireTestCredentials);
         cluster = LocalCluster.start(options.isLight() ? shape.light() : shape);
         cluster.voters().forEach(node -> machines.add(new Machine(node, history).keepingSeals(keepsSeals)));
         replicas = cluster.replicas().stream()
@@ -149,6 +158,20 @@ final class Rig implements AutoCloseable {
         boolean linked = machine.equals(leader)
                 || !(network.isCut(leader.place(), machine.place()) || network.isCut(machine.place(), leader.place()));
         return machine.isRunning() && !stalled && linked;
+    }
+
+    /** Without them the S3 library would look for real ones, on this machine and at a cloud's metadata address. */
+    private static NodeSpec requireTestCredentials(NodeSpec spec) {
+        check(
+                !spec.arguments().contains("--archive")
+                        || spec.jvmFlags().containsAll(List.of(TestCredentials.jvmFlags())),
+                "a node that has the run's bucket has its credentials");
+        return spec;
+    }
+
+    /** Every other read replica. By turns they keep a size and have the archive, or keep an age and have only peers. */
+    private static boolean isSmall(NodeSpec spec, TortureOptions options) {
+        return options.edition().includes(Edition.V7) && spec.isReplica() && spec.number() % 2 == 0;
     }
 
     /** So that even a few read replicas have inner nodes among them. They get a voter's memory, to bear the same load. */
