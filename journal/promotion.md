@@ -36,3 +36,8 @@ point, and a second run continues the draft. The restore's mark then keeps every
   refuses if a voter's port still answers.
 - It reads one header of each segment, to find a missing file. That does grow with the log, by a few reads a segment. Damage inside an old segment is left to healing.
 - A folder without an index gets none from the archive. Its node builds one.
+
+## Measured
+
+On three shared cores, with 50,000 events in 13 MB, the command took 1.2 to 1.5 s, most of it presumably the JVM's start. From `init` to three ready voters took 5.5 s,
+in which one founder fetched 20,000 events.

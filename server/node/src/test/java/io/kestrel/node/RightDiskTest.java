@@ -586,8 +586,11 @@ class RightDiskTest {
                 && String.valueOf(archive.get("position")).equals(String.valueOf(position)));
     }
 
+    /** The leader stops last. If it handed over, the archive could take the election's entry, which its own right disk would lack. */
     private void rollBack(Later later) {
-        VOTERS.forEach(nodes::stop);
+        String leader = nodes.leader();
+        VOTERS.reversed().stream().filter(id -> !id.equals(leader)).forEach(nodes::stop);
+        nodes.stop(leader);
         for (String id : VOTERS) {
             rightDisks.put(id, nodes.disk(id));
             nodes.mount(id, Objects.requireNonNull(snapshots.get(id)));
