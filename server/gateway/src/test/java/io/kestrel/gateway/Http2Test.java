@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -67,6 +68,37 @@ class Http2Test extends GatewayTest {
             assertThat(answer.toByteArray()).isEqualTo(prefixed(message));
             assertThat(Wire.AppendResult.parseFrom(message).getCommitted().getFirst())
                     .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aCallWithLongOrMalformedHeadersFailsAlone() throws Exception {
+        try (Socket socket = open()) {
+            // One table of headers spans all the calls, so the last can be read only if the refused ones were.
+            var out =
+                    new Frames().setting(Http2CodecUtil.SETTINGS_ENABLE_PUSH, 0).call(1, "Append");
+            out.call(3, "Read", "cookie", "a".repeat(17_000), "x-note", "first");
+            out.call(5, "Read", "cookie", "~".repeat(200_000), "x-note", "second");
+            out.call(7, "Read", "connection", "keep-alive");
+            out.call(9, "Read", "Capital", "letter");
+            out.call(11, "Append", "x-note", "second");
+            for (int stream : new int[] {1, 11})
+                out.add(
+                        Http2FrameTypes.DATA,
+                        Http2Flags.END_STREAM,
+                        stream,
+                        prefixed(ToWire.append(SALE).toByteArray()));
+            out.sendTo(socket);
+
+            var hpack = new DefaultHttp2HeadersDecoder();
+            List<String> statuses = new ArrayList<>();
+            while (statuses.size() < 6) {
+                Frame frame = next(socket);
+                if (frame.type() != Http2FrameTypes.HEADERS) continue;
+                var headers = hpack.decodeHeaders(1, Unpooled.wrappedBuffer(frame.payload()));
+                if (isTrailers(frame)) statuses.add(String.valueOf(headers.get("grpc-status")));
+            }
+            assertThat(statuses).containsExactly("3", "3", "3", "3", "0", "0");
         }
     }
 
@@ -283,13 +315,18 @@ class Http2Test extends GatewayTest {
                     ByteBuffer.allocate(6).putChar(key).putInt(value).array());
         }
 
-        Frames call(int stream, String method) throws Http2Exception {
+        Frames call(int stream, String method, String... namesAndValues) throws Http2Exception {
             ByteBuf block = Unpooled.buffer();
             var headers =
-                    new DefaultHttp2Headers().method("POST").scheme("http").path("/kestrel.v1.Store/" + method);
+                    new DefaultHttp2Headers(false).method("POST").scheme("http").path("/kestrel.v1.Store/" + method);
+            for (int i = 0; i < namesAndValues.length; i += 2) headers.add(namesAndValues[i], namesAndValues[i + 1]);
             hpack.encodeHeaders(
                     stream, headers.set("content-type", "application/grpc").set("grpc-timeout", "9S"), block);
-            return add(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, stream, ByteBufUtil.getBytes(block));
+            for (byte type = Http2FrameTypes.HEADERS; block.isReadable(); type = Http2FrameTypes.CONTINUATION) {
+                ByteBuf part = block.readSlice(Math.min(block.readableBytes(), Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE));
+                add(type, block.isReadable() ? 0 : Http2Flags.END_HEADERS, stream, ByteBufUtil.getBytes(part));
+            }
+            return this;
         }
 
         byte[] bytes() {

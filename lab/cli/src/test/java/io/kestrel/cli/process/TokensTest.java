@@ -79,8 +79,12 @@ class TokensTest extends SecureProcessTest {
         for (String token : Arrays.asList(
                 null, Token.newSecret(), secrets().tokens().list().getLast().sha256())) {
             ManagedChannel channel = channel(token);
-            for (String method : methods)
-                assertThat(call(channel, method)).as(method).isEqualTo(Status.Code.UNAUTHENTICATED);
+            for (String method : methods) {
+                boolean isProbe = token == null && method.equals("grpc.health.v1.Health/Check");
+                assertThat(call(channel, method))
+                        .as(method)
+                        .isEqualTo(isProbe ? Status.Code.OK : Status.Code.UNAUTHENTICATED);
+            }
         }
         for (Grant grant : List.of(Grant.READ, Grant.APPEND)) {
             ManagedChannel channel = channel(secrets().secret(grant));

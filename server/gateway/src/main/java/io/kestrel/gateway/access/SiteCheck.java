@@ -35,7 +35,9 @@ public final class SiteCheck {
                     "is not a name of this node; use its IP address, or start it with --allow-host " + nameIn(host));
         }
         String origin = request.headers().get(HttpHeaderNames.ORIGIN);
-        if (origin != null && !origin.equalsIgnoreCase("http://" + host) && !origin.equalsIgnoreCase("https://" + host))
+        // A proxy may have changed the Host, as nginx does by default. The browser knows, and no page can set this.
+        boolean ownPage = origin == null || request.headers().contains("Sec-Fetch-Site", "same-origin", true);
+        if (!ownPage && !origin.equalsIgnoreCase("http://" + host) && !origin.equalsIgnoreCase("https://" + host))
             throw forbidden(
                     "Origin",
                     "is another site, whose pages may not call this node; a proxy must pass the Host on unchanged");

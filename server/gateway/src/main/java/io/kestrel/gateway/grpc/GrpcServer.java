@@ -106,12 +106,18 @@ public final class GrpcServer implements AutoCloseable {
     private void onCall(GrpcStream stream, Http2Headers headers) {
         Charge charge = null;
         try {
+            if (headers instanceof HeadersDecoder.Refused refused)
+                throw InvalidRequestException.malformed("headers", refused.reason);
             String name = GrpcHeaders.method(headers);
             Service.Method method = methods.get(name);
             String encoding = GrpcHeaders.encoding(headers);
             if (!GrpcHeaders.isGrpc(headers))
                 throw unimplemented("this port speaks gRPC; JSON is on the node's other port");
             if (method == null) throw unimplemented("no such method; use this server's .proto files");
+            if (name.equals(HealthService.CHECK) && GrpcHeaders.authorization(headers) == null) {
+                HealthService.answerProbe(admission.store(), stream);
+                return;
+            }
             Permit permit = tokens.check(name, GrpcHeaders.authorization(headers), stream.connection());
             permit.require();
             if (!encoding.equals("identity") && !encoding.equals("gzip"))

@@ -12,7 +12,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -45,7 +44,6 @@ final class Http2Connection extends ByteToMessageDecoder {
 
     private static final Logger LOG = LoggerFactory.getLogger(Http2Connection.class);
     private static final int MOST_STREAMS = 4096;
-    private static final int LONGEST_HEADERS_BYTES = 16 << 10;
     /** So wide that only the streams' own windows count, and a stalled stream holds up no other. */
     private static final int WINDOW_BYTES = 1 << 30;
 
@@ -64,10 +62,9 @@ final class Http2Connection extends ByteToMessageDecoder {
     final Http2Writer writer;
 
     private final BiConsumer<GrpcStream, Http2Headers> onCall;
-    private final Http2FrameReader reader =
-            new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(true, LONGEST_HEADERS_BYTES));
+    private final Http2FrameReader reader = new DefaultHttp2FrameReader(new HeadersDecoder());
     private final Frames frames = new Frames();
-    private final SplitHeaders splitHeaders = new SplitHeaders(LONGEST_HEADERS_BYTES);
+    private final SplitHeaders splitHeaders = new SplitHeaders();
     private final IntObjectMap<GrpcStream> streams = new IntObjectHashMap<>();
     /** Those that have something to send, and wait only for the socket or for the connection's window. */
     private final Queue<GrpcStream> senders = new ArrayDeque<>();
@@ -100,7 +97,7 @@ final class Http2Connection extends ByteToMessageDecoder {
     public void channelActive(ChannelHandlerContext context) {
         writer.settings(new Http2Settings()
                 .maxConcurrentStreams(MOST_STREAMS)
-                .maxHeaderListSize(LONGEST_HEADERS_BYTES)
+                .maxHeaderListSize(HeadersDecoder.LONGEST_HEADERS_BYTES)
                 .initialWindowSize(GrpcStream.WINDOW_BYTES));
         writer.windowUpdate(0, WINDOW_BYTES - Http2CodecUtil.DEFAULT_WINDOW_SIZE);
         writer.flush();

@@ -25,7 +25,7 @@ final class EventStream {
         this.response = response;
         this.idPrefix = "id: " + ResumePoint.idPrefix(history);
         this.progressAsEvents = progressAsEvents;
-        response.stream("text/event-stream; charset=utf-8");
+        response.stream(EventSources.CONTENT_TYPE);
     }
 
     static void serve(Request request, Call call, Response response) {

@@ -73,6 +73,10 @@ final class HttpAnswers {
             return;
         }
         RuntimeException reason = AdmissionControl.explain(failure);
+        if (reason instanceof UnavailableException unavailable && response.mustInviteRetry()) {
+            EventSources.sendRetry(response, unavailable.asRefusal());
+            return;
+        }
         send(
                 response,
                 reason instanceof InvalidRequestException invalid

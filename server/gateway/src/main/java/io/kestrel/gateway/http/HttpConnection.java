@@ -16,7 +16,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -142,7 +141,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean hasRoom = true;
         try {
             accessControl.sites().check(head);
-            upload.identifiedAs(accessControl.tokens().identify(head.headers().get(HttpHeaderNames.AUTHORIZATION)));
+            upload.identifiedAs(accessControl.tokens().identify(EventSources.authorization(head)));
             hasRoom = client.identify(upload.token());
             // One that its token has no room for stays a stranger, since it may never read its refusal.
             if (hasRoom) accessControl.preAuthLimiter().admit(channel);
@@ -207,11 +206,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void serve(Upload next, Duration waited, boolean shed) {
         // An HTTP/1.0 client knows no chunks, so only the close can end a long answer.
         boolean modern = next.head().protocolVersion().equals(HttpVersion.HTTP_1_1);
-        boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last);
+        // Its retry gets a new connection, which a balancer may give to another node.
+        boolean eventSource = EventSources.sent(next.head());
+        boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last) && !eventSource;
         var response = new Response(channel, modern, lastWrite -> {
             written = true;
             lastWrite.addListener(_ -> onAnswered(keepOpen));
         });
+        if (eventSource) response.goesToEventSource();
         if (!keepOpen) response.header("Connection", "close");
         try {
             if (shed) throw AdmissionControl.waitedTooLong();

@@ -2,8 +2,11 @@ package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.node.api.EventStore;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** For load balancers and process supervisors. They need no token, so they say nothing but their status code. */
 final class ProbeRoutes {
@@ -13,21 +16,23 @@ final class ProbeRoutes {
     private ProbeRoutes() {}
 
     static List<Route> all(EventStore store) {
-        return List.of(
-                probe(ALIVE, (_, _, response) -> response.empty(HttpResponseStatus.OK)),
-                probe(
-                        READY,
-                        (_, _, response) -> response.empty(
-                                store.ping().servesEveryCall()
-                                        ? HttpResponseStatus.OK
-                                        : HttpResponseStatus.SERVICE_UNAVAILABLE)));
+        return Stream.concat(
+                        probe(ALIVE, () -> true),
+                        probe(READY, () -> store.ping().servesEveryCall()))
+                .toList();
     }
 
-    static boolean isProbe(String path) {
-        return path.equals(ALIVE) || path.equals(READY);
+    /** @param target a path, with or without parameters, which some monitors add to get past caches */
+    static boolean isProbe(String target) {
+        return Route.isAt(ALIVE, target) || Route.isAt(READY, target);
     }
 
-    private static Route probe(String path, Route.Handler handler) {
-        return Route.get(path, handler).needing(Grant.METRICS).nonBlocking();
+    /** HAProxy asks with OPTIONS unless it is told otherwise, and many monitors with HEAD. */
+    private static Stream<Route> probe(String path, BooleanSupplier passes) {
+        Route.Handler handler = (_, _, response) ->
+                response.empty(passes.getAsBoolean() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE);
+        return Stream.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS)
+                .map(method ->
+                        Route.of(method, path, handler).needing(Grant.METRICS).nonBlocking());
     }
 }

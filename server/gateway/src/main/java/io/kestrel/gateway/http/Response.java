@@ -42,6 +42,7 @@ final class Response {
     private HttpResponseStatus status = HttpResponseStatus.OK;
     private Runnable awaitWritable = () -> {};
     private boolean begun;
+    private boolean toEventSource;
 
     Response(Channel channel, boolean chunksAllowed, Consumer<ChannelFuture> onLastWrite) {
         this.channel = channel;
@@ -78,10 +79,21 @@ final class Response {
         finish();
     }
 
+    void goesToEventSource() {
+        toEventSource = true;
+    }
+
+    /** Whether its status is still open, and any but 200 would end its reader for good. */
+    boolean mustInviteRetry() {
+        return toEventSource && !begun;
+    }
+
     /** Starts a body that never ends. */
     void stream(String contentType) {
         header("Content-Type", contentType);
-        header("Cache-Control", "no-cache");
+        // Otherwise nginx, and proxies that compress, hold events back until a buffer is full.
+        header("Cache-Control", "no-cache, no-transform");
+        header("X-Accel-Buffering", "no");
     }
 
     /** Sends the next piece of such a body. No buffer is kept until the next, which may be long in coming. */

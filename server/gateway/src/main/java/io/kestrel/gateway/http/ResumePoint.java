@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param history null if the reader gave only a position, and so takes it as one of this cluster's
  */
 record ResumePoint(@Nullable UUID history, Position after) {
-    private static final String LAST_EVENT_ID = "Last-Event-ID";
+    static final String LAST_EVENT_ID = "Last-Event-ID";
     private static final char SEPARATOR = ':';
     private static final Duration RETRY_AFTER = Duration.ofMillis(200);
 

@@ -32,14 +32,19 @@ record Route(HttpMethod method, String path, List<String> parameters, boolean bl
         return new Route(method, path, List.of(), true, Grant.ADMIN, handler);
     }
 
+    /** Whether a request's target is this very path, with or without parameters. */
+    static boolean isAt(String path, String target) {
+        return target.startsWith(path) && (target.length() == path.length() || target.charAt(path.length()) == '?');
+    }
+
     Route nonBlocking() {
         return new Route(method, path, parameters, false, needs, handler);
     }
 
     /** The console's own files hold no data, and a browser must load them before it can ask for a token. */
     boolean isOpen() {
-        return method.equals(HttpMethod.GET)
-                && (path.equals("/") || path.startsWith("/console/") || ProbeRoutes.isProbe(path));
+        return ProbeRoutes.isProbe(path)
+                || (method.equals(HttpMethod.GET) && (path.equals("/") || path.startsWith("/console/")));
     }
 
     boolean takesBody() {

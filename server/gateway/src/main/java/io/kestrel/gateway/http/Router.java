@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,7 +30,8 @@ final class Router {
 
     /** Only the plainest spelling of an open route counts, and only without a body. */
     boolean needsNoToken(HttpRequest head) {
-        Route route = routes.getOrDefault(head.uri(), Map.of()).get(head.method());
+        String path = ProbeRoutes.isProbe(head.uri()) ? new QueryStringDecoder(head.uri()).rawPath() : head.uri();
+        Route route = routes.getOrDefault(path, Map.of()).get(head.method());
         return route != null
                 && route.isOpen()
                 && HttpUtil.getContentLength(head, 0L) == 0
