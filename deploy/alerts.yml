@@ -137,6 +137,20 @@ groups:
         annotations:
           summary: "The consumer {{ $labels.consumer }} has parked messages. `kestrel consumer show` says why."
 
+      - alert: KestrelCertificateExpiring
+        expr: kestrel_certificate_expires_in_seconds < 21 * 86400
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A certificate that {{ $labels.instance }} relies on expires within three weeks. `kestrel status` names it."
+
+      - alert: KestrelCertificateAboutToExpire
+        expr: kestrel_certificate_expires_in_seconds < 2 * 86400
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Within two days nobody can connect to {{ $labels.instance }}. Renew its certificate."
+
       - alert: KestrelClockHeldBack
         expr: max by (job) (kestrel_clock_held_back_seconds) > 0
         for: 1m

@@ -1,6 +1,7 @@
 import { credentials } from "@grpc/grpc-js";
 import { setMaxListeners } from "node:events";
 import { parse } from "./addresses.js";
+import { authorities } from "./connection.js";
 import { Cluster } from "./cluster.js";
 import { Consumers } from "./consumers.js";
 import { Deadline } from "./deadline.js";
@@ -77,7 +78,7 @@ export class Kestrel {
       throw new TypeError(`a zone's name is up to 63 letters, digits, dots, dashes and underscores, not '${zone}'`);
     const seeds = parse(encode.listOf(addresses));
     if (token !== undefined && !tls) throw new TypeError("the token would cross the network in the clear; set tls");
-    const ca = typeof tls === "object" ? Buffer.from(encode.checkFields("tls", tls, ["ca"]).ca) : null;
+    const ca = typeof tls === "object" ? authorities(encode.checkFields("tls", tls, ["ca"]).ca) : null;
     const transport = tls ? credentials.createSsl(ca) : credentials.createInsecure();
     const supplier = typeof token === "string" ? () => token : token;
     this.#cluster = new Cluster(seeds, transport, supplier, history?.toLowerCase(), zone);

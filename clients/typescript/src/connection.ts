@@ -104,6 +104,14 @@ export class Connection {
   }
 }
 
+/** OpenSSL sees a block only at the start of a line, which files that were joined do not always give it. */
+export function authorities(pem: string | Uint8Array): Buffer {
+  const text = Buffer.from(pem).toString();
+  if (!/-----BEGIN (TRUSTED )?CERTIFICATE-----/.test(text))
+    throw new TypeError("tls.ca holds no certificate in PEM; give the contents of the cluster's ca.pem");
+  return Buffer.from(text.replace(/\ufeff?-----BEGIN /g, "\n-----BEGIN "));
+}
+
 function describe<I extends DescMessage, O extends DescMessage>(method: Method<I, O>) {
   return [
     `/${method.parent.typeName}/${method.name}`,

@@ -1,5 +1,6 @@
 """What the blocking client and the asyncio client have in common."""
 
+import codecs
 import os
 import re
 import threading
@@ -42,6 +43,14 @@ CHANNEL_OPTIONS = (
 )
 
 
+def _trusting(authorities: Path) -> grpc.ChannelCredentials:
+    pem, begin = authorities.read_bytes(), b"-----BEGIN CERTIFICATE-----"
+    if begin not in pem:
+        raise ValueError(f"{authorities} holds no certificate in PEM; give the cluster's ca.pem")
+    # gRPC sees a block only at the start of a line, which files that were joined do not always give it.
+    return grpc.ssl_channel_credentials(pem.replace(codecs.BOM_UTF8, b"").replace(begin, b"\n" + begin))
+
+
 class BaseClient(Generic[ChannelT]):
     def __init__(
         self,
@@ -82,7 +91,7 @@ class BaseClient(Generic[ChannelT]):
         self._cluster = Cluster(addresses, None if history is None else str(UUID(str(history))), token, zone)
         self._timeout = timeout
         if isinstance(tls, str | os.PathLike):
-            tls = grpc.ssl_channel_credentials(Path(tls).read_bytes())
+            tls = _trusting(Path(tls))
         self._credentials = tls
         self._channels: dict[tuple[str, int], ChannelT] = {}
         self._streams: Counter[tuple[str, int]] = Counter()

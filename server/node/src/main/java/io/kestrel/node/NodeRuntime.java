@@ -239,6 +239,7 @@ final class NodeRuntime implements AutoCloseable {
                 consensus,
                 new StatusReport(
                         config.id(),
+                        config.peer().sockets(),
                         consensus,
                         tree,
                         healing,

@@ -2,6 +2,8 @@ package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.peer.CertificateStatus;
+import io.kestrel.consensus.peer.Sockets;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.EntryFormat;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Gathers what the parts of a node know about it. */
 record StatusReport(
         String id,
+        Sockets sockets,
         Consensus consensus,
         ReplicaTree tree,
         Healing healing,
@@ -128,6 +131,10 @@ record StatusReport(
         if (state.isIndexCold())
             warnings.add(
                     "its filter of keys or its tag summaries are still loading or building, so it serves more slowly");
+        if (sockets.certificateStatus() instanceof CertificateStatus certificate) {
+            warnings.addAll(certificate.warnings());
+            details.put("certificate", certificate.details());
+        }
         warnings.addAll(cuts.warnings());
         warnings.addAll(appends.warnings());
         details.put("warnings", warnings);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.credentials.PemFiles;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeHttp;
@@ -173,7 +174,7 @@ class TlsTest extends SecureProcessTest {
 
     /** It accepts the node as one of its cluster, so that any refusal is the node's own. */
     private Handshake holding(Path folder, String itsCluster) {
-        return socket -> new MutualTls(NodeCertificate.load(folder, itsCluster), cluster.name())
+        return socket -> new MutualTls(PemFiles.nodeCertificate(folder, itsCluster), cluster.name())
                 .over(new TcpSocket(socket), true)
                 .input();
     }

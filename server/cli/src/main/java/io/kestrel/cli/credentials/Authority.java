@@ -2,6 +2,7 @@ package io.kestrel.cli.credentials;
 
 import io.kestrel.consensus.peer.NodeCertificate;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -13,7 +14,6 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Collection;
 import java.util.Date;
 import java.util.UUID;
@@ -32,6 +32,8 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
 
 /** A certificate authority of a cluster's own, with P-256 keys. */
 final class Authority {
@@ -62,9 +64,9 @@ final class Authority {
 
     static Authority open(Path dir) throws IOException, GeneralSecurityException {
         return new Authority(
-                NodeCertificate.readCertificates(dir.resolve(NodeCertificate.AUTHORITY_FILE))
+                PemFiles.certificates(dir.resolve(NodeCertificate.AUTHORITY_FILE))
                         .getFirst(),
-                NodeCertificate.readKey(dir.resolve(KEY_FILE), "EC"));
+                PemFiles.key(dir.resolve(KEY_FILE)));
     }
 
     /** Fills the folder that a node is given with {@code --tls}. */
@@ -117,7 +119,7 @@ final class Authority {
         try {
             return pem(
                     "CERTIFICATE",
-                    draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer))
+                    draft.build(new JcaContentSignerBuilder(NodeCertificate.signatureFor(signer)).build(signer))
                             .getEncoded());
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);
@@ -135,8 +137,11 @@ final class Authority {
         return generator.generateKeyPair();
     }
 
-    private static String pem(String label, byte[] der) {
-        String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
-        return "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, body, label);
+    private static String pem(String label, byte[] der) throws IOException {
+        var text = new StringWriter();
+        try (var writer = new PemWriter(text)) {
+            writer.writeObject(new PemObject(label, der));
+        }
+        return text.toString();
     }
 }

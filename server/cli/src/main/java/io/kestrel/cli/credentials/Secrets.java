@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Collection;
 import javax.net.ssl.SSLContext;
+import org.bouncycastle.util.IPAddress;
 
 /** The folder that {@code kestrel certs} makes: an authority, a folder for each node, and one token of each grant. */
 public record Secrets(Path dir) {
@@ -61,6 +62,12 @@ public record Secrets(Path dir) {
         return attempt(() -> TextFiles.read(secretFile(grant)).strip());
     }
 
+    /** Whether a certificate can name it. An IPv6 address may have its brackets or not. */
+    public static boolean isHost(String text) {
+        return text.matches("[A-Za-z0-9*][A-Za-z0-9.-]*")
+                || IPAddress.isValidIPv6(text.replaceFirst("^\\[(.*)]$", "$1"));
+    }
+
     /** Replaces any certificate that the node had. */
     public Path issue(String cluster, String node, Collection<String> hosts, Duration life) {
         return attempt(() -> {
@@ -76,11 +83,7 @@ public record Secrets(Path dir) {
 
     /** For HTTPS clients. */
     public SSLContext trust() {
-        return attempt(() -> {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, NodeCertificate.trusting(authority()).getTrustManagers(), null);
-            return context;
-        });
+        return attempt(() -> PemFiles.trusting(authority()));
     }
 
     private <T> T attempt(Step<T> step) {

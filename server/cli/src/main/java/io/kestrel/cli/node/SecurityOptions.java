@@ -2,18 +2,12 @@ package io.kestrel.cli.node;
 
 import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
-import io.kestrel.consensus.peer.MutualTls;
-import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.consensus.peer.Sockets;
 import io.kestrel.gateway.GatewayOptions;
-import io.kestrel.gateway.access.ServerTls;
 import io.kestrel.gateway.access.TokenWatch;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +16,6 @@ import picocli.CommandLine.Option;
 /** How a node is locked, and the rule that it must be before it listens beyond this machine. */
 final class SecurityOptions {
     private static final Logger LOG = LoggerFactory.getLogger(SecurityOptions.class);
-    private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
 
     // Gains encryption, and peers that prove themselves; that gain has no figure. Off because it needs certificates,
     // and a node listens only on loopback by default. Turn it on before other machines can reach the node. With tokens
@@ -61,7 +54,7 @@ final class SecurityOptions {
             description = "Without --tokens: further host names by which HTTP clients reach this node, or * for any.")
     List<String> allowedHosts = new ArrayList<>();
 
-    private @Nullable NodeCertificate certificate;
+    private @Nullable CertificateWatch certificate;
 
     void requireLockedOrLocal(Address... listening) {
         if (tls != null && tokens != null) return;
@@ -82,35 +75,18 @@ final class SecurityOptions {
     }
 
     Sockets peerSockets(String cluster) {
-        return tls == null ? Sockets.PLAIN : new MutualTls(certificate(tls, cluster), cluster);
+        return tls == null ? Sockets.PLAIN : certificate(tls, cluster).forPeers;
     }
 
     GatewayOptions lock(GatewayOptions doors, String cluster) {
-        GatewayOptions encrypted = tls == null ? doors : doors.withTls(ServerTls.of(certificate(tls, cluster)));
+        GatewayOptions encrypted = tls == null ? doors : doors.withTls(certificate(tls, cluster).forClients);
         return tokens == null
                 ? encrypted
                 : encrypted.withTokens(new TokenWatch(tokens).start().tokens());
     }
 
-    private NodeCertificate certificate(Path dir, String cluster) {
-        if (certificate == null) {
-            certificate = NodeCertificate.load(dir, cluster);
-            warnBefore(certificate.expiry());
-        }
+    private CertificateWatch certificate(Path dir, String cluster) {
+        if (certificate == null) certificate = CertificateWatch.start(dir, cluster);
         return certificate;
-    }
-
-    /** Daily, because certificates that were made together would take every node out together. */
-    private static void warnBefore(Instant expiry) {
-        Thread.ofVirtual().name("kestrel-expiry").start(() -> {
-            while (true) {
-                if (Instant.now().plus(EXPIRY_NOTICE).isAfter(expiry)) {
-                    LOG.warn(
-                            "This node's certificate expires at {}. Renew it with 'kestrel certs', and restart the node.",
-                            expiry);
-                }
-                LockSupport.parkNanos(Duration.ofDays(1).toNanos());
-            }
-        });
     }
 }

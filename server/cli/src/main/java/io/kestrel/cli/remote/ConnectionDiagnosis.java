@@ -1,21 +1,17 @@
 package io.kestrel.cli.remote;
 
 import io.kestrel.cli.common.Address;
+import io.kestrel.cli.credentials.PemFiles;
 import io.kestrel.consensus.peer.Sockets;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +21,6 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,20 +148,9 @@ record ConnectionDiagnosis(Address address, @Nullable Path authority) {
 
     /** With no authority it trusts nobody, so any TLS server fails on its certificate. */
     private SSLContext tls() throws IOException, GeneralSecurityException {
+        if (authority != null) return PemFiles.trusting(authority);
         SSLContext context = SSLContext.getInstance("TLS");
-        if (authority == null) {
-            context.init(null, new TrustManager[0], null);
-            return context;
-        }
-        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-        trusted.load(null, null);
-        try (InputStream pem = Files.newInputStream(authority)) {
-            for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem))
-                trusted.setCertificateEntry("authority-" + trusted.size(), each);
-        }
-        TrustManagerFactory managers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        managers.init(trusted);
-        context.init(null, managers.getTrustManagers(), null);
+        context.init(null, new TrustManager[0], null);
         return context;
     }
 

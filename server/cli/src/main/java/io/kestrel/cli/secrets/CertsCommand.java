@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,8 +30,6 @@ import picocli.CommandLine.Parameters;
           kestrel certs --cluster tickets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,db3.example""")
 @SuppressWarnings("NullAway.Init")
 public final class CertsCommand implements Runnable {
-    private static final Pattern HOST = Pattern.compile("[A-Za-z0-9*][A-Za-z0-9.-]*|\\[[0-9A-Fa-f:.]+]");
-
     @Option(names = "--cluster", required = true, paramLabel = "NAME", description = "As given to 'kestrel node'.")
     String cluster;
 
@@ -61,7 +58,7 @@ public final class CertsCommand implements Runnable {
         nodes.forEach((id, hosts) -> {
             require(id, Member::isName, "a node's id");
             for (String host : hosts.split(",", -1))
-                require(host, HOST.asMatchPredicate(), "a host name or address, without a port");
+                require(host, Secrets::isHost, "a host name or address, without a port");
         });
 
         Secrets secrets = Secrets.openOrCreate(out);

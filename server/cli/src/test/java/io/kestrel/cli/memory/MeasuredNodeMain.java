@@ -1,8 +1,8 @@
 package io.kestrel.cli.memory;
 
+import io.kestrel.cli.credentials.PemFiles;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.consensus.ConsensusOptions;
-import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.gateway.Gateway;
 import io.kestrel.gateway.GatewayOptions;
@@ -42,7 +42,7 @@ public final class MeasuredNodeMain {
         GatewayOptions options = GatewayOptions.of(ANY_PORT, ANY_PORT);
         if (arguments.length > 1) {
             var secrets = new Secrets(Path.of(arguments[1]));
-            options = options.withTls(ServerTls.of(NodeCertificate.load(secrets.folderOf("n1"), "test")))
+            options = options.withTls(ServerTls.of(PemFiles.nodeCertificate(secrets.folderOf("n1"), "test")))
                     .withTokens(new TokenWatch(secrets.tokens().path()).tokens());
         }
         Gateway gateway = Gateway.start(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.cli.credentials.PemFiles;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.consensus.peer.MutualTls;
 import io.kestrel.consensus.peer.NodeCertificate;
@@ -159,7 +160,7 @@ class MutualTlsTest {
                 StandardOpenOption.APPEND);
 
         for (NodeCertificate shown :
-                List.of(NodeCertificate.load(forged, CLUSTER), certificate(secrets, "neighbour", "n8"))) {
+                List.of(PemFiles.nodeCertificate(forged, CLUSTER), certificate(secrets, "neighbour", "n8"))) {
             var stranger = new MutualTls(shown, CLUSTER);
             assertThatThrownBy(connect(member, stranger).caller::get).hasCauseInstanceOf(SSLException.class);
             assertThatThrownBy(connect(stranger, member).callee::get).hasCauseInstanceOf(SSLException.class);
@@ -192,7 +193,8 @@ class MutualTlsTest {
     }
 
     private static NodeCertificate certificate(Secrets authority, String cluster, String node) {
-        return NodeCertificate.load(authority.issue(cluster, node, List.of("127.0.0.1"), Secrets.USUAL_LIFE), cluster);
+        return PemFiles.nodeCertificate(
+                authority.issue(cluster, node, List.of("127.0.0.1"), Secrets.USUAL_LIFE), cluster);
     }
 
     private Ends connect(MutualTls caller, MutualTls callee) throws IOException {

@@ -30,10 +30,15 @@ public final class MutualTls implements Sockets {
     private static final Logger LOG = LoggerFactory.getLogger(MutualTls.class);
     private static final long BETWEEN_WARNINGS_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private final NodeCertificate certificate;
+    /** Without BoringSSL it has no contexts of its own. */
+    private record Contexts(
+            NodeCertificate certificate,
+            @Nullable SslContext asClient,
+            @Nullable SslContext asServer) {}
+
     private final String cluster;
-    private final @Nullable SslContext asClient;
-    private final @Nullable SslContext asServer;
+    private volatile Contexts contexts;
+    private volatile @Nullable String renewalProblem;
     private volatile long nextWarningNanos = System.nanoTime();
 
     public MutualTls(NodeCertificate certificate, String cluster) {
@@ -42,19 +47,37 @@ public final class MutualTls implements Sockets {
 
     /** @param usesBoringSsl false for the JDK's TLS. Nodes with either talk to each other. */
     public MutualTls(NodeCertificate certificate, String cluster, boolean usesBoringSsl) {
-        this.certificate = certificate;
         this.cluster = cluster;
+        contexts = contextsOf(certificate, usesBoringSsl);
+    }
+
+    /** For new connections. Those that are open stay. */
+    public void renew(NodeCertificate certificate) {
+        contexts = contextsOf(certificate, usesBoringSsl());
+        renewalProblem = null;
+    }
+
+    public void renewalFailed(String why) {
+        renewalProblem = why;
+    }
+
+    @Override
+    public CertificateStatus certificateStatus() {
+        return new CertificateStatus(contexts.certificate.firstToExpire(), renewalProblem);
+    }
+
+    private static Contexts contextsOf(NodeCertificate certificate, boolean usesBoringSsl) {
+        if (!usesBoringSsl) return new Contexts(certificate, null, null);
         SslContextBuilder client = SslContextBuilder.forClient()
                 .keyManager(certificate.key(), certificate.chain())
                 .endpointIdentificationAlgorithm(null);
         SslContextBuilder server = SslContextBuilder.forServer(certificate.key(), certificate.chain())
                 .clientAuth(ClientAuth.REQUIRE);
-        asClient = usesBoringSsl ? boringSsl(client, certificate) : null;
-        asServer = usesBoringSsl ? boringSsl(server, certificate) : null;
+        return new Contexts(certificate, boringSsl(client, certificate), boringSsl(server, certificate));
     }
 
     public boolean usesBoringSsl() {
-        return asClient != null;
+        return contexts.asClient != null;
     }
 
     @Override
@@ -77,9 +100,10 @@ public final class MutualTls implements Sockets {
     }
 
     private SSLEngine newEngine(boolean outgoing) {
-        if ((outgoing ? asClient : asServer) instanceof SslContext boringSsl)
+        Contexts now = contexts;
+        if ((outgoing ? now.asClient : now.asServer) instanceof SslContext boringSsl)
             return boringSsl.newEngine(ByteBufAllocator.DEFAULT);
-        SSLEngine engine = certificate.context().createSSLEngine();
+        SSLEngine engine = now.certificate.context().createSSLEngine();
         engine.setUseClientMode(outgoing);
         engine.setNeedClientAuth(true);
         engine.setEnabledProtocols(new String[] {NodeCertificate.PROTOCOL});

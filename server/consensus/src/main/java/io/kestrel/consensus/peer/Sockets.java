@@ -9,6 +9,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a node's peer connections are made of. */
 public interface Sockets {
@@ -19,6 +20,11 @@ public interface Sockets {
 
     default SocketChannel accept(ServerSocketChannel listener) throws IOException {
         return listener.accept();
+    }
+
+    /** Null without TLS. */
+    default @Nullable CertificateStatus certificateStatus() {
+        return null;
     }
 
     /** Within one machine, sending bytes costs less than compressing them. */

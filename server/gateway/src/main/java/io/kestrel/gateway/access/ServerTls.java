@@ -13,14 +13,39 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** TLS 1.3 for the two servers: from BoringSSL where its native library loads, and from the JDK elsewhere. */
-public record ServerTls(SslContext grpc, SslContext http) {
+public final class ServerTls {
     private static final Logger LOG = LoggerFactory.getLogger(ServerTls.class);
 
-    public static ServerTls of(NodeCertificate certificate) {
-        SslProvider provider = OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+    private record Contexts(SslContext grpc, SslContext http) {}
+
+    private final SslProvider provider = OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+    private volatile Contexts contexts;
+
+    private ServerTls(NodeCertificate certificate) {
         LOG.info("Clients get TLS from {}.", provider == SslProvider.JDK ? "the JDK" : OpenSsl.versionString());
+        contexts = contextsOf(certificate);
+    }
+
+    public static ServerTls of(NodeCertificate certificate) {
+        return new ServerTls(certificate);
+    }
+
+    /** For new connections. Those that are open stay. */
+    public void renew(NodeCertificate certificate) {
+        contexts = contextsOf(certificate);
+    }
+
+    public SslContext grpc() {
+        return contexts.grpc;
+    }
+
+    public SslContext http() {
+        return contexts.http;
+    }
+
+    private Contexts contextsOf(NodeCertificate certificate) {
         try {
-            return new ServerTls(
+            return new Contexts(
                     GrpcSslContexts.configure(builder(certificate), provider)
                             .protocols(NodeCertificate.PROTOCOL)
                             .build(),

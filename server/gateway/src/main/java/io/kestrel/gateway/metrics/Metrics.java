@@ -112,6 +112,10 @@ public final class Metrics {
                 "zone_critical",
                 "Whether one zone holds so many voters that nothing commits without it",
                 () -> figures.find("zones.critical") == null ? 0 : 1);
+        gauge(
+                "certificate_expires_in_seconds",
+                "Until the first certificate from this node's own up to its authority's expires; NaN without TLS",
+                () -> figures.find("certificate.expiresInSeconds") instanceof Number seconds ? seconds : Double.NaN);
         gauge("head_position", "The last committed position that this node has", this::head);
         gauge(
                 "index_lag_events",
