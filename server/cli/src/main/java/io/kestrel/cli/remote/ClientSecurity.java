@@ -34,6 +34,9 @@ public final class ClientSecurity {
     @Nullable
     Path tokenFile;
 
+    /** The file may be a pipe, which can be read only once. */
+    private @Nullable String tokenInFile;
+
     public Credentials credentials(List<String> addresses) {
         return credentials(addresses, null, null);
     }
@@ -62,7 +65,10 @@ public final class ClientSecurity {
     }
 
     private @Nullable String token(@Nullable Path usualFile) {
-        if (tokenFile != null) return read(tokenFile, "--token-file");
+        if (tokenFile != null) {
+            if (tokenInFile == null) tokenInFile = read(tokenFile, "--token-file");
+            return tokenInFile;
+        }
         String fromEnvironment = System.getenv("KESTREL_TOKEN");
         return fromEnvironment != null || usualFile == null ? fromEnvironment : read(usualFile, "--token-file");
     }
