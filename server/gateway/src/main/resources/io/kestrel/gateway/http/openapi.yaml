@@ -167,6 +167,9 @@ paths:
     get:
       operationId: subscribe
       summary: History and then live events
+      description: >-
+        The token may also be in the cookie `kestrel-token`. With `Accept: text/event-stream` or a `Last-Event-ID`, a
+        refusal is not 503, but a stream that ends after a `retry:` line.
       parameters:
         - {name: after, in: query, schema: {$ref: "#/components/schemas/Position"}}
         - {name: query, in: query, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
