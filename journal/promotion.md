@@ -41,3 +41,4 @@ point, and a second run continues the draft. The restore's mark then keeps every
 
 On three shared cores, with 50,000 events in 13 MB, the command took 1.2 to 1.5 s, most of it presumably the JVM's start. From `init` to three ready voters took 5.5 s,
 in which one founder fetched 20,000 events.
+With 1,020,000 events in 295 files it took 1.1 to 1.4 s, and 5.9 s. Each size was run once. A log of terabytes was not tried.
