@@ -205,7 +205,7 @@ class ScopeMatrixTest extends SecureProcessTest {
             POST /v1/admin/transfer-leader | closed |
             POST /v1/admin/confirm-clock | closed |
             POST /v1/admin/vouch | closed |
-            GET /v1/views | closed |
+            GET /v1/views | open |
             GET /v1/status | open |
             GET /v1/cluster | open |
             GET /v1/openapi.yaml | open |

@@ -47,6 +47,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -250,6 +251,50 @@ class ScopesTest extends SecureProcessTest {
         assertThat(statusOf("POST /v1/admin/remove-voter", rules)).isEqualTo(403);
         assertThat(statusOf("DELETE /v1/rules/six", secrets().secret(Grant.ADMIN)))
                 .isEqualTo(200);
+    }
+
+    @Test
+    void aFloodGetsItsRateAndEachRefusalAppendsNothing() {
+        startSecure(1);
+        String secret = addToken("greedy", "append", "--rate", "500");
+        List<NodeHandle> connections =
+                Stream.generate(() -> handle(first(), secret)).limit(4).toList();
+        long beganNanos = System.nanoTime();
+        long committed = 0;
+        long refused = 0;
+        while (committed < 1500 || refused < 20_000) {
+            var sent = IntStream.range(0, 2000)
+                    .mapToObj(i -> connections.get(i % 4).append(Append.of(Event.of("Noise")), PATIENCE))
+                    .toList();
+            committed(at(first()).settle(sale("A" + (committed + refused), "ada")));
+            for (var answer : sent) {
+                assertThat(answer.join()).isInstanceOfAny(AppendResult.Committed.class, AppendResult.Refused.class);
+                if (answer.join() instanceof AppendResult.Committed) committed++;
+                else refused++;
+            }
+            assertThat(committed).isLessThanOrEqualTo(500 + (System.nanoTime() - beganNanos) / 2_000_000);
+        }
+
+        assertThat(client().count(Query.ofTypes("Noise"))).isEqualTo(committed);
+    }
+
+    @Test
+    void theConsoleShowsTheWriterAndSaysWhatAScopeForbids() {
+        Browser browser = closedAfterwards(new Browser());
+        startSecure(1);
+        committed(client().append(sale("A1", "ada")));
+        String secret = addToken("support", "read", "--read-types", "SeatSold");
+        String events = "https://" + first().spec().http() + "/#/events";
+        browser.open(events);
+        browser.awaitText("#health", "needs a token");
+        browser.enter("#token", secret);
+        browser.awaitText("#health", "healthy");
+        browser.awaitText("#found", "reads only SeatSold");
+
+        browser.open(events + "?query=type%3DSeatSold");
+        browser.awaitText("#events summary", "no data");
+        browser.click("#events summary");
+        browser.awaitTexts("#events dd", "admin");
     }
 
     private String addEverywhere(String name, String... options) {

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.views.ViewReports;
 import io.kestrel.node.api.EventStore;
 import java.util.List;
@@ -10,15 +11,15 @@ final class ViewRoutes {
 
     static Route list(EventStore store, ViewReports views) {
         return Route.get("/v1/views", (_, call, response) -> {
-            // A problem may quote the event that caused it.
-            call.permit().requireToReadEverything();
             List<ViewReports.Entry> entries = views.list(store.status().head());
-            response.json(out ->
-                    out.object(() -> out.name("views").array(() -> entries.forEach(view -> write(view, out)))));
+            response.json(out -> out.object(() ->
+                    out.name("views").array(() -> entries.forEach(view -> write(view, call.permit(), out)))));
         });
     }
 
-    private static void write(ViewReports.Entry view, JsonOut out) {
+    private static void write(ViewReports.Entry view, Permit permit, JsonOut out) {
+        // It may quote the event that caused it.
+        String problem = view.report().problem();
         out.object(() -> out.field("name", view.report().name())
                 .field("version", view.report().version())
                 .field("state", view.state())
@@ -27,7 +28,7 @@ final class ViewRoutes {
                 .field("lagSeconds", view.lagSeconds())
                 .field("instances", view.report().instances())
                 .field("parked", view.report().parked())
-                .field("problem", view.report().problem())
+                .field("problem", problem.isEmpty() || permit.readsEverything() ? problem : "(hidden)")
                 .field("silentSeconds", view.silentSeconds()));
     }
 }
