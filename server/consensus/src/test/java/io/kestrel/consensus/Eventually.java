@@ -26,7 +26,7 @@ public final class Eventually {
         }
     }
 
-    /** For an expected failure, which must not wait out the whole limit. */
+    /** For what must happen sooner than the usual limit. */
     public static boolean within(Duration time, BooleanSupplier condition) {
         long start = System.nanoTime();
         while (!condition.getAsBoolean()) {

@@ -1,7 +1,6 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.SickDisk.State;
 import io.kestrel.disks.FaultyDisk;
@@ -218,7 +217,7 @@ class SickDiskTest {
         }
     }
 
-    /** The others need its vote, which waits for that lock, and it does not count as stalled. */
+    /** The others need its vote, and it does not count as stalled. */
     @Test
     void ifTheLaggardHasRebootedTheOthersGoOnOrSayWhomTheyAwait() throws IOException {
         try (var cluster = threeVoters(false)) {
@@ -238,17 +237,47 @@ class SickDiskTest {
         }
     }
 
-    /** Expected to fail, for want of that vote. */
     @Test
     void ifTheLaggardHasRebootedTheOthersElectALeader() throws IOException {
         try (var cluster = threeVoters(false)) {
-            restartALaggardBesideAHungProbe(cluster, others -> {
-                boolean elected = Eventually.within(
-                        TestCluster.A_WHILE.multipliedBy(3),
-                        () -> others.stream().anyMatch(TestNode::leads));
-                assumeTrue(elected, "expected failure: a leader whose read hangs keeps its vote back");
-            });
+            restartALaggardBesideAHungProbe(cluster, SickDiskTest::assertOneIsElected);
         }
+    }
+
+    @Test
+    void alsoIfTheLeaderHangsInReadingThatLaggardsEntries() throws IOException {
+        try (var cluster = threeVoters(false)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode laggard = cluster.others(cluster.leader()).getFirst();
+            laggard.kill();
+            cluster.commit("b");
+            cluster.commit("c");
+            TestNode leader = cluster.leader();
+            long term = leader.consensus().term();
+
+            diskOf(leader).hungReader = "LazyEntry";
+            try {
+                laggard.start();
+                cluster.await("it to hang and give way", () -> diskOf(leader).thatReaderHasHung && !leader.leads());
+                assertOneIsElected(cluster.others(leader));
+                cluster.await(
+                        "it to store its successor's entry",
+                        () -> leader.log().termAt(leader.log().lastIndex()) > term);
+            } finally {
+                diskOf(leader).hungReader = "";
+            }
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("a", "b", "c");
+        }
+    }
+
+    private static void assertOneIsElected(List<TestNode> voters) {
+        assertThat(Eventually.within(
+                        TestCluster.A_WHILE.multipliedBy(3),
+                        () -> voters.stream().anyMatch(TestNode::leads)))
+                .as("one of the others is elected")
+                .isTrue();
     }
 
     private void restartALaggardBesideAHungProbe(TestCluster cluster, Consumer<List<TestNode>> withTheOthers) {

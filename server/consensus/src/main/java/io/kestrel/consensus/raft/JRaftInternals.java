@@ -21,6 +21,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,14 +72,13 @@ final class JRaftInternals extends NodeImpl {
     }
 
     /** Once it has started, and before it hears from any peer. */
-    void avoidCopies() {
+    void avoidCopies(ReplicatorReads reads) {
         lockedIf(() -> true, () -> {
             LogManager log = logManager();
             realLog = log;
             if (LargeEntryLock.IS_NEEDED) LOG_MANAGER.set((NodeImpl) this, StandIns.forReceiving(log));
             ((ReplicatorOptions) REPLICATOR_OPTIONS.get((ReplicatorGroupImpl) replicators()))
-                    .setLogManager(OutgoingEntries.withholdingPayloads(
-                            log, getRaftOptions().getMaxBodySize()));
+                    .setLogManager(OutgoingEntries.withholdingPayloads(log, reads, getRaftOptions()));
         });
     }
 
@@ -106,6 +108,19 @@ final class JRaftInternals extends NodeImpl {
             return true;
         } finally {
             writeLock.unlock();
+        }
+    }
+
+    /** Whether this thread has the node's lock, or another keeps it for that long. */
+    boolean isHeldUpFor(Duration time) {
+        if (((ReentrantReadWriteLock.WriteLock) writeLock).isHeldByCurrentThread()) return true;
+        try {
+            if (!readLock.tryLock(time.toNanos(), TimeUnit.NANOSECONDS)) return true;
+            readLock.unlock();
+            return false;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return true;
         }
     }
 

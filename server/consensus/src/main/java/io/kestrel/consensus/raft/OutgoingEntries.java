@@ -4,14 +4,17 @@ import static io.kestrel.model.Invariants.check;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +27,14 @@ record OutgoingEntries(AppendEntriesRequest request, List<ByteBuffer> payloads, 
 
     private static final class Withheld {
         final List<LogEntry> entries = new ArrayList<>();
+        /** Read already, and not yet asked for. */
+        final Queue<LogEntry> following = new ArrayDeque<>();
+
         int bytes;
 
         void clear() {
             entries.clear();
+            following.clear();
             bytes = 0;
         }
     }
@@ -36,19 +43,26 @@ record OutgoingEntries(AppendEntriesRequest request, List<ByteBuffer> payloads, 
         return new OutgoingEntries(probe, List.of(), 0);
     }
 
-    /** The log for JRaft's replicators. A request ends with the entry that takes it to {@code requestBytes}. */
-    static LogManager withholdingPayloads(LogManager log, int requestBytes) {
+    /** The log for JRaft's replicators. A request ends with the entry that takes it to its greatest size. */
+    static LogManager withholdingPayloads(LogManager log, ReplicatorReads reads, RaftOptions limits) {
         return StandIns.proxy((method, arguments) -> {
-            if (method.getName().equals("getEntry")) return withoutPayload(log, (long) arguments[0], requestBytes);
+            if (method.getName().equals("getEntry")) return withoutPayload(reads, (long) arguments[0], limits);
+            if (!method.getName().equals("getTerm")) return method.invoke(log, arguments);
             // Each request begins with the term of the entry before it.
-            if (method.getName().equals("getTerm")) WITHHELD.get().clear();
-            return method.invoke(log, arguments);
+            WITHHELD.get().clear();
+            return reads.term((long) arguments[0]);
         });
     }
 
-    private static @Nullable LogEntry withoutPayload(LogManager log, long index, int requestBytes) {
+    private static @Nullable LogEntry withoutPayload(ReplicatorReads reads, long index, RaftOptions limits) {
         Withheld withheld = WITHHELD.get();
-        LogEntry entry = withheld.bytes < requestBytes ? log.getEntry(index) : null;
+        int roomBytes = limits.getMaxBodySize() - withheld.bytes;
+        if (roomBytes <= 0) return null;
+        if (withheld.following.isEmpty())
+            withheld.following.addAll(
+                    reads.entriesFrom(index, limits.getMaxEntriesSize() - withheld.entries.size(), roomBytes));
+        LogEntry entry = withheld.following.poll();
+        check(entry == null || entry.getId().getIndex() == index, "Raft asks for entries out of order");
         if (entry == null || entry.getType() != EntryType.ENTRY_TYPE_DATA) return entry;
         withheld.entries.add(entry);
         withheld.bytes += entry.getData().remaining();

@@ -48,6 +48,7 @@ public final class Raft {
 
     final Rejoin<RaftReply> rejoin;
     final ChainProbe chainProbe;
+    final ReplicatorReads replicatorReads;
     private final OutsizeBatches outsizeBatches = new OutsizeBatches();
     private final String id;
     private final SegmentLog log;
@@ -139,10 +140,11 @@ public final class Raft {
                 listener, checkpoint.index(), durability, rejoin, addresses, raftHost, this::onFatal);
         sender = new RaftSender(this, network, addresses, pool);
         node = new JRaftInternals("k" + Long.toHexString(rejoin.incarnation().boot()), EntryCodec.peer(id));
+        replicatorReads = new ReplicatorReads(log, node);
         NodeOptions options = new RaftSettings(storage, votes, checkpoint, this::followApplying)
                 .toOptions(sender, applier, firstVoters.current(), electionTimeout);
         check(DamagePolicy.failingOnDamage(() -> node.init(options)), "Raft did not start");
-        node.avoidCopies();
+        node.avoidCopies(replicatorReads);
         voters();
         new RaftReceiver(this, node, raftHost).serveOn(network);
         floors = new FloorExchange(this, sender, network, addresses, pool);

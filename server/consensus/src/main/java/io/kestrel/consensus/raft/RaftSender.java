@@ -56,7 +56,7 @@ final class RaftSender {
         this.pool = pool;
     }
 
-    /** JRaft holds its locks here, so this neither waits nor calls back on the same thread. */
+    /** JRaft holds its locks here, so this waits only for {@link ReplicatorReads}, and never calls back on the same thread. */
     void send(String peer, Message request, Duration timeout, InvokeCallback callback) {
         switch (request) {
             case AppendEntriesRequest append
@@ -106,7 +106,8 @@ final class RaftSender {
 
     /** Probes must stay in line with entries. */
     private void sendProbe(String peer, AppendEntriesRequest bare, Duration timeout, InvokeCallback callback) {
-        switch (raft.chainProbe.withChain(bare)) {
+        ChainProbe.Outcome givenUp = new ChainProbe.Outcome.Refuse("a read of the log has not returned");
+        switch (raft.replicatorReads.read(() -> raft.chainProbe.withChain(bare), givenUp)) {
             case ChainProbe.Outcome.Proceed(var probe) ->
                 sendEntries(
                         peer, OutgoingEntries.ofProbe(probe), timeout, window.holding(probe.getTerm(), 0, callback));
