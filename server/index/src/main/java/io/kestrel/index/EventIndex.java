@@ -75,6 +75,7 @@ public final class EventIndex implements AutoCloseable {
     private final List<Upkeep> upkeeps = new CopyOnWriteArrayList<>();
     private final long originPosition;
     private final long cacheBytes;
+    private final DigestMarks digestMarks = new DigestMarks();
     private final WalkedBalances walkedBalances = new WalkedBalances();
     private final CompletableFuture<UncheckedIOException> failure = new CompletableFuture<>();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -210,7 +211,15 @@ public final class EventIndex implements AutoCloseable {
      * @return empty if this index has not passed through that head, has no digest, or has forgotten a change of the rules since
      */
     public OptionalLong digestAt(ChainHead earlier, Supplier<@Nullable Batch> following) {
-        IndexHead end = memory.end();
+        return digestBackFrom(DigestMarks.Mark.of(memory.end()), earlier, following);
+    }
+
+    /** The same, from as few of those batches as it can. */
+    public OptionalLong quickDigestAt(ChainHead earlier, Supplier<@Nullable Batch> following) {
+        return digestBackFrom(digestMarks.after(earlier, memory.end()), earlier, following);
+    }
+
+    private OptionalLong digestBackFrom(DigestMarks.Mark end, ChainHead earlier, Supplier<@Nullable Batch> following) {
         if (end.digest().isEmpty()) return end.digest();
         long digest = end.digest().getAsLong();
         BatchNames names = BatchNames.ofIndexed(typeCodes);
@@ -259,7 +268,9 @@ public final class EventIndex implements AutoCloseable {
      * @return whether that was the last. If not, the same batch must be given again.
      */
     public boolean addSlice(Batch batch) {
-        return memory.addSlice(batch);
+        boolean wasLast = memory.addSlice(batch);
+        digestMarks.onBatch(memory.end());
+        return wasLast;
     }
 
     /** @param phase from 0 up to 1. Nodes with different ones flush at different times. */

@@ -210,6 +210,30 @@ class CopiedIndexTest {
     }
 
     @Test
+    void aWitnessReadsOnlyAFewBatchesHoweverFarItHasGoneOn() {
+        var log = new History(ChainHead.EMPTY);
+        Event[] views = Stream.generate(() -> Event.of("Viewed"))
+                .limit(DigestMarks.EVENTS_APART / 4)
+                .toArray(Event[]::new);
+        try (var witness = EventIndex.open(dir.resolve("busy"), IndexOptions.SMALL, () -> ALL)) {
+            Map<ChainHead, OptionalLong> atTheTime = new LinkedHashMap<>();
+            for (int n = 0; n < 30; n++) {
+                witness.add(log.append("key" + n, views));
+                atTheTime.put(log.head(), witness.view().end().digest());
+            }
+            atTheTime.forEach((earlier, then) -> {
+                var few = log.after(earlier).stream().limit(4).iterator();
+                assertThat(witness.quickDigestAt(earlier, few::next))
+                        .isPresent()
+                        .isEqualTo(then);
+                var foreign = new ChainHead(earlier.position(), ChainHead.EMPTY.hash(), earlier.timestampMillis());
+                assertThat(witness.quickDigestAt(foreign, log.after(earlier).iterator()::next))
+                        .isEmpty();
+            });
+        }
+    }
+
+    @Test
     void thereIsNoDigestForAnotherLogOrAcrossAChangeOfRulesBeforeTheStart() {
         try (var witness = open("witness")) {
             var foreign = new ChainHead(head.position(), ChainHead.EMPTY.hash(), head.timestampMillis());

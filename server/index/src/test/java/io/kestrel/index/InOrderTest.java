@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -28,6 +30,22 @@ class InOrderTest {
     void aFailureOnEitherSideEndsThePartsThatWaitForRoom() {
         assertThatThrownBy(() -> run(InOrderTest::failAtOne, _ -> {})).hasMessage("at 2345");
         assertThatThrownBy(() -> run(_ -> {}, InOrderTest::failAtOne)).hasMessage("at 2345");
+    }
+
+    @Test
+    void aLaterPartMayUseAllTheRoomWhileTheFirstIsStillAtWork() {
+        var secondIsDone = new CompletableFuture<Integer>().orTimeout(1, TimeUnit.MINUTES);
+        List<Integer> taken = new ArrayList<>();
+        InOrder.<Integer, Integer, Object>run(
+                List.of(0, 1),
+                4,
+                100,
+                (part, pieces) -> {
+                    IntStream.range(0, 100 * part).forEach(pieces::accept);
+                    return part == 0 ? secondIsDone.join() : secondIsDone.complete(part);
+                },
+                taken::add);
+        assertThat(taken).hasSize(100);
     }
 
     private static List<Integer> run(IntConsumer onMade, Consumer<Integer> taker) {

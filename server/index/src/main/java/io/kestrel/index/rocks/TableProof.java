@@ -18,7 +18,7 @@ import org.rocksdb.RocksDBException;
  * @param cuts keys that divide the table into parts for several threads
  */
 public record TableProof(boolean holds, List<byte[]> cuts) {
-    private static final int ENTRIES_PER_PART = 1 << 18;
+    private static final int ENTRIES_PER_PART = 1 << 16;
 
     public static boolean covers(byte[] key) {
         return key.length <= FilterHash.MOST_KEY_BYTES;

@@ -191,7 +191,7 @@ public final class FileService implements AutoCloseable {
         EventIndex index = readyIndex();
         if (head.position() < Math.max(0, index.head().position() - MOST_EVENTS_UNDONE))
             throw new CopyFailedException("that position is too long ago");
-        long digest = index.digestAt(head, new AppliedBatches(state.applied(), head)::next)
+        long digest = index.quickDigestAt(head, new AppliedBatches(state.applied(), head)::next)
                 .orElseThrow(() -> new CopyFailedException("it has no digest for that position"));
         return new Encoder().number(digest).toBytes();
     }
