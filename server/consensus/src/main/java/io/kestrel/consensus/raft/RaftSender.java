@@ -143,8 +143,10 @@ final class RaftSender {
                         return;
                     }
                     RaftReply reply = new RaftReply(callback, response);
-                    if (count == 0 && response.getSuccess())
-                        skipCopiedEntries(term, peer, from, response.getLastLogIndex() - lastIndex);
+                    if (count == 0
+                            && response.getSuccess()
+                            && skipsCopiedEntries(term, peer, from, response.getLastLogIndex() - lastIndex, callback))
+                        return;
                     if (response.getSuccess() && heldForPace(reply, lastIndex, bytes, sentNanos)) return;
                     List<RaftReply> passed = List.of(reply);
                     if (response.getSuccess() && lastIndex > raft.commitIndex()) {
@@ -161,11 +163,19 @@ final class RaftSender {
 
     /**
      * A follower that has copied segments starts again with far more than it was sent. This acts once for each process,
-     * since a long tail that must be replaced looks the same.
+     * since a long tail that must be replaced looks the same. Its replicator must not get the reply: it would read a window of
+     * old entries, and the commits would wait while it is being replaced.
      */
-    private void skipCopiedEntries(long term, String peer, Incarnation from, long unsentEntries) {
+    private boolean skipsCopiedEntries(
+            long term, String peer, Incarnation from, long unsentEntries, InvokeCallback callback) {
         boolean isNew = !Objects.equals(locatedBoots.put(peer, from.boot()), from.boot());
-        if (isNew && unsentEntries > FAR_BEHIND) pool.execute(() -> raft.feedAnew(term, peer));
+        if (!isNew || unsentEntries <= FAR_BEHIND) return false;
+        pool.execute(() -> {
+            raft.feedAnew(term, peer);
+            // In case it was not replaced, as during a handover.
+            fail(callback, "this follower holds more than it was sent");
+        });
+        return true;
     }
 
     /** JRaft sends more for each reply that it gets. One about committed entries can wait without holding up any commit. */
