@@ -22,8 +22,7 @@ public enum Edition {
 
     public static final Edition LATEST = V7;
 
-    /** The last that leaves enough slack for busy cores. */
-    public static final Edition DEFAULT = V4;
+    public static final Edition DEFAULT = V5;
 
     public boolean includes(Edition other) {
         return compareTo(other) >= 0;
