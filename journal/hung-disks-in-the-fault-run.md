@@ -24,4 +24,14 @@ threads therefore also holds RocksDB's last Java methods before a read.
 
 The restarts were of processes that [waited for a core](bugs/K1-K3-K4-limits-of-speed.md) for most of that time.
 
-`v4` stays the default, which the suite runs. Giving way takes 1 to 1.3 s of the 2, which is too little slack for busy cores.
+`v4` stayed the default at first. Giving way takes 1 to 1.3 s of the 2, which is little slack for busy cores.
+
+## As the default
+
+| Run of `v5` | Result |
+|---|---|
+| Those three faults, 3 minutes, 200 a second, 3 cores | Passed 12 episodes. Of 20 sales, 13 came within 1 s and one after over 2 s, which the check excused. |
+| Seed 223519329, TLS, 1,500 a second, 3 cores, the run with a heap of 3 GB | **Two of 476,165 answers were late,** by 0.2 and 0.4 s beyond the slack. Both came in the load's first seconds, before any fault, and said that the client's own thread was busy. An earlier build had one late answer with this seed, after every node had restarted. |
+| Seed 822195516, the suite's short run, on busy cores | **It did not heal** when the disks of a wiped majority came back. It drew none of the three faults. A term had begun 0.6 s before the wipe. By reading, its first entry reached the archive but not the intact voter, which then counted as having lost data. |
+
+Neither failure has been fixed.

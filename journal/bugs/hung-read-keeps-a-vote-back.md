@@ -15,16 +15,21 @@ entries under the same lock, and one run hung alike in a read that was not the p
 
 ## Fix
 
-Only the status has changed. If the votes suffice, `ClusterWait` counts them again without each voter that reports itself unfit to lead.
+At first only the status changed. If the votes suffice, `ClusterWait` counts them again without each voter that reports itself unfit to lead.
 It names those that the election cannot do without, and points to their `unfitToLead`.
 
-The wait remains until the read returns. To call every voter with a hung read stalled would take away the votes of those whose read
+Now `ReplicatorReads` runs whatever may need the disk on another thread. The replicator waits for it, but gives up once the node's lock
+has been held for 50 ms. Its request then fails as for damage. Entries in memory take no other thread, and those on the disk one for each request.
+
+Other ways were weighed by argument. With a plain time limit, a slow disk might never feed a laggard. Stopping replicators in the background
+would let one outlive its term. To call every voter with a hung read stalled would take away the votes of those whose read
 holds no lock.
 
 ## Test
 
 `SickDiskTest.ifTheLaggardHasRebootedTheOthersGoOnOrSayWhomTheyAwait` fails without the fix. It also shows that all go on once the read returns.
-`ifTheLaggardHasRebootedTheOthersElectALeader` shows the wait, and is expected to fail.
+`ifTheLaggardHasRebootedTheOthersElectALeader` and `alsoIfTheLeaderHangsInReadingThatLaggardsEntries` fail unless a read is given up.
+Our first two versions of the second passed without that: the others elect a leader there anyway, and the term is stored before replicators are stopped.
 
 ## Cost
 
