@@ -394,6 +394,9 @@
             </argLine>
             <!-- Tests start node processes on their own class path. -->
             <useManifestOnlyJar>false</useManifestOnlyJar>
+            <environmentVariables>
+              <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            </environmentVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
