@@ -1,6 +1,7 @@
 """The asyncio client."""
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing, closing
 from datetime import datetime
@@ -155,14 +156,20 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
             value: T = done.value
             return value
 
+    async def _perform_timed(self, call: Call, replied_at: list[float]) -> object:
+        reply = await self._perform(call)
+        replied_at.append(time.monotonic())
+        return reply
+
     async def _perform(self, step: Step) -> object:
         try:
             match step:
                 case Call(address, method, request, metadata, timeout):
                     call: Any = self._channel(address).unary_unary(method)
                     return await call(request.SerializeToString(), metadata=metadata, timeout=timeout)
-                case Calls(calls):
-                    return await asyncio.gather(*map(self._perform, calls), return_exceptions=True)
+                case Calls(calls, replied_at):
+                    timed = (self._perform_timed(each, replied_at) for each in calls)
+                    return await asyncio.gather(*timed, return_exceptions=True)
                 case Subscribe():
                     call, release = self._open_stream(step)
                     call.add_done_callback(lambda _: release())

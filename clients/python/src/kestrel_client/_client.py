@@ -167,8 +167,8 @@ class Client(BaseClient[grpc.Channel]):
                 case Call(address, method, request, metadata, timeout):
                     call: Any = self._channel(address).unary_unary(method)
                     return call(request.SerializeToString(), metadata=metadata, timeout=timeout)
-                case Calls(calls):
-                    return self._perform_at_once(calls)
+                case Calls(calls, replied_at):
+                    return self._perform_at_once(calls, replied_at)
                 case Subscribe():
                     return _Stream(*self._open_stream(step))
                 case Receive(stream, timeout):
@@ -183,13 +183,14 @@ class Client(BaseClient[grpc.Channel]):
                 raise Setback("the client is closed") from None
             raise
 
-    def _perform_at_once(self, calls: tuple[Call, ...]) -> list[object]:
+    def _perform_at_once(self, calls: tuple[Call, ...], replied_at: list[float]) -> list[object]:
         """Not by an executor, which refuses work once the main thread has returned."""
         outcomes: list[object] = [None] * len(calls)
 
         def perform(index: int) -> None:
             try:
                 outcomes[index] = self._perform(calls[index])
+                replied_at.append(time.monotonic())
             except Exception as failure:
                 outcomes[index] = failure
 

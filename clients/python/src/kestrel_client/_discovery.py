@@ -8,17 +8,20 @@ from ._errors import Invalid
 from ._proto.admin_pb2 import NodeStatus, StatusRequest
 from ._steps import Budget, Call, Calls, Metadata, Setback, Steps
 
-# How long a silent address holds up a client whose addresses do not name their cluster.
-_SILENCE_SECONDS = 1.0
+# How long after the first reply a silent address holds up a client whose addresses do not name their cluster. If that
+# reply is prompt, this fits into one attempt.
+_SILENCE_SECONDS = 0.9
 
 
 def statuses(
-    addresses: list[str], metadata: Metadata, timeout: float
+    addresses: list[str], metadata: Metadata, timeout: float, replied_at: list[float] | None = None
 ) -> Steps[dict[str, NodeStatus | Setback | Invalid]]:
     """Asks them all at once."""
     calls = tuple(Call(a, "/kestrel.v1.Admin/Status", StatusRequest(), metadata, timeout) for a in addresses)
     try:
-        outcomes = [(yield calls[0])] if len(calls) == 1 else (yield Calls(calls))
+        outcomes = (
+            [(yield calls[0])] if len(calls) == 1 else (yield Calls(calls, [] if replied_at is None else replied_at))
+        )
     except (Setback, Invalid) as failure:
         outcomes = [failure] * len(calls)
     for outcome in outcomes:
@@ -44,7 +47,8 @@ class Discovery:
         started = time.monotonic()
         # A silent address must leave time for the call itself.
         timeout = min(budget.for_attempt(), budget.left() / 2) if len(self._seeds) > 1 else budget.for_attempt()
-        outcomes = yield from statuses(self._seeds, metadata, timeout)
+        replied_at: list[float] = []
+        outcomes = yield from statuses(self._seeds, metadata, timeout, replied_at)
         ended = time.monotonic()
         nodes = {address: node for address, node in outcomes.items() if isinstance(node, NodeStatus)}
         denial = next((outcome for outcome in outcomes.values() if isinstance(outcome, Invalid)), None)
@@ -52,12 +56,13 @@ class Discovery:
             budget.note_failure(ended - started)
             raise Setback("; ".join(f"{address}: {outcome}" for address, outcome in outcomes.items()))
         # The waits of several calls add up, or short ones would never get past a lost machine.
-        self._wait_until = min(self._wait_until, started + _SILENCE_SECONDS)
+        self._wait_until = min(self._wait_until, min(replied_at, default=started) + _SILENCE_SECONDS)
         cluster = self._name or one_cluster(nodes)
         own = {address: node for address, node in nodes.items() if cluster and self._is_own(cluster, node, nodes)}
         ready = [address for address, node in own.items() if node.ready]
         silent = len(nodes) < len(outcomes) and ended - started > timeout / 2
         if silent and ended < self._wait_until and not (self._name and ready):
+            budget.note_failure(ended - started)
             raise Setback("not every address has answered yet")
         if ready:
             # One that has yet to hear of a vouch has fewer ancestors.

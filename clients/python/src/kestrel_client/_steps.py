@@ -7,7 +7,7 @@ Each sends a step's result back into the generator, or throws in `Setback` or `I
 import random
 import time
 from collections.abc import Generator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeAlias, TypeVar
 
 import grpc
@@ -37,6 +37,8 @@ class Calls:
     """Unary calls that are made at once. Its result lists, for each, the reply's bytes or what it raised."""
 
     calls: tuple[Call, ...]
+    # Whoever performs them adds the time at which each reply came.
+    replied_at: list[float] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
