@@ -22,6 +22,7 @@ import io.kestrel.cli.remote.RuleCommand;
 import io.kestrel.cli.remote.SalvageCommand;
 import io.kestrel.cli.remote.StatusCommand;
 import io.kestrel.cli.remote.TailCommand;
+import io.kestrel.cli.remote.TopCommand;
 import io.kestrel.cli.remote.VerifyCommand;
 import io.kestrel.cli.secrets.CertsCommand;
 import io.kestrel.cli.secrets.TokenCommand;
@@ -79,6 +80,7 @@ public final class Main {
             ReadCommand.class,
             TailCommand.class,
             StatusCommand.class,
+            TopCommand.class,
             RuleCommand.class,
             ConsumerCommand.class,
             MemberCommand.class,

@@ -39,7 +39,14 @@ class TopTest extends SecureProcessTest {
 
         LocalNode dead = cluster.followers().getFirst();
         dead.kill();
-        await("its silence to show", () -> client.admin().top().silent().equals(List.of(dead.id())));
+        assertThat(kestrel("top", "--limit", "0").err()).contains("--limit must be from 1 to 50");
+        await(
+                "the others' appends to show",
+                () -> kestrel("top")
+                        .succeeded()
+                        .out()
+                        .matches("(?s)TOKEN.*\\(none\\) +[1-9].*show:7 +[1-9].*No answer from " + dead.id()
+                                + "\\.\\s*"));
     }
 
     @Test
@@ -49,13 +56,12 @@ class TopTest extends SecureProcessTest {
         String shop = newToken("shop", Grant.APPEND);
         String scraper = newToken("scraper", Grant.METRICS);
         KestrelClient reader = clientWith(() -> mail);
-        var admin = client().admin();
         keep(() -> reader.count(Query.tagged("by:grpc")));
         keep(() -> post("/v1/read", mail, "{'query':{'items':[{'tags':['by:http']}]}}"));
         keep(() -> post("/v1/append", shop, "{'events':[{'type':'Viewed','tags':['show:7']}]}"));
 
         await("all three to show", () -> {
-            TopReport report = admin.top();
+            TopReport report = reader.admin().top();
             assertThat(report.tokens())
                     .allMatch(token -> token.name().equals(token.appendsPerSecond() > 0 ? "shop" : "mail"));
             assertThat(report.tags())

@@ -45,6 +45,9 @@ public final class ConsumersScenario implements Scenario {
     private static final Duration ACK_WITHIN = Duration.ofSeconds(2);
 
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    /** The sale goes on meanwhile. Workers that need longer have not kept up, and the audit says so. */
+    private static final Duration CATCHING_UP = Duration.ofSeconds(30);
+
     private static final double MOST_LAG_MS = 100;
     private static final double MOST_SLOWDOWN = 1.2;
 
@@ -89,7 +92,7 @@ public final class ConsumersScenario implements Scenario {
             workers.values().iterator().next().process().destroyForcibly();
             sale.measure(length.dividedBy(3));
             Position end = client.read(Read.of()).head();
-            Pacer.await(() -> !end.isAfter(client.consumers().list().getFirst().position()), TIMEOUT);
+            Pacer.await(() -> !end.isAfter(client.consumers().list().getFirst().position()), CATCHING_UP);
             workers.values()
                     .forEach(worker ->
                             worker.process().destroyForcibly().onExit().join());

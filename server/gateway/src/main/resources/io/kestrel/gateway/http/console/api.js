@@ -7,8 +7,8 @@ const TIMEOUT_MILLIS = 8000;
 /** Why each path has turned the present token away. The sign-in form shows while there is any. */
 const refusals = new Map();
 
-/** A body that is a string is sent as it is. */
-export async function call(path, body) {
+/** A body that is a string is sent as it is. If an optional call is refused, the page does not ask for another token. */
+export async function call(path, body, { optional = false } = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
@@ -25,7 +25,7 @@ export async function call(path, body) {
     : response.status !== 401 ? null
     : token ? "That token does not grant read: this node does not know it."
     : "Sign in to see events.";
-  if (token === sessionStorage.getItem("token")) noteRefusal(path.split("?")[0], refusal);
+  if (!optional && token === sessionStorage.getItem("token")) noteRefusal(path.split("?")[0], refusal);
   if (refusal) throw Object.assign(new Error(refusal), { refused: true });
   if (!response.ok) throw Object.assign(new Error(answer.message ?? response.statusText), { kind: answer.kind });
   return answer;
