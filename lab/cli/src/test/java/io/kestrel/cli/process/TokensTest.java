@@ -89,7 +89,7 @@ class TokensTest extends SecureProcessTest {
         for (Grant grant : List.of(Grant.READ, Grant.APPEND)) {
             ManagedChannel channel = channel(secrets().secret(grant));
             for (String method : methods) {
-                boolean forAdmins = (method.contains("Admin/") && !method.endsWith("/Status"))
+                boolean forAdmins = (method.contains("Admin/") && !method.matches(".*/(Status|Top)"))
                         || method.matches(".*Consumers/(Put|Delete|Replay|Discard)");
                 boolean forbidden =
                         forAdmins || (method.matches(".*/(Append|Abandon|Receive|Ack|Nack)") && grant == Grant.READ);

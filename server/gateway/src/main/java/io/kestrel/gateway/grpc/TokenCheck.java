@@ -37,6 +37,7 @@ final class TokenCheck {
             Map.entry("kestrel.v1.Admin/ChangeRule", Grant.RULES),
             Map.entry("kestrel.v1.Admin/CheckRule", Grant.RULES),
             Map.entry("kestrel.v1.Admin/Status", Grant.READ),
+            Map.entry("kestrel.v1.Admin/Top", Grant.READ),
             Map.entry("umadb.v1.DCB/Append", Grant.APPEND),
             Map.entry("umadb.v1.DCB/Read", Grant.READ),
             Map.entry("umadb.v1.DCB/Subscribe", Grant.READ),
