@@ -211,7 +211,11 @@ class ScopeMatrixTest extends SecureProcessTest {
             GET /v1/openapi.yaml | open |
             GET /metrics | open |
             GET /healthz | open |
+            HEAD /healthz | open |
+            OPTIONS /healthz | open |
             GET /readyz | open |
+            HEAD /readyz | open |
+            OPTIONS /readyz | open |
             GET / | open |
             """;
 
