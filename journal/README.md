@@ -21,6 +21,9 @@ decides nothing, and is true only of the builds that it names.
 | [deliveries](deliveries.md) | Delivering the log's blocks as they are stored | Holds |
 | [replication-cost](replication-cost.md) | What it costs to replicate a batch | Holds |
 | [limits-and-rules](limits-and-rules.md) | Balances checked at the commit, and why a Declined is written down | Holds |
+| [amounts](amounts.md) | Sums that cost what counts cost, and deadlines | Holds |
+| [follow-ups](follow-ups.md) | Events that the store appends later | Holds |
+| [where-a-purchase-waits](where-a-purchase-waits.md) | Each wait in a purchase, and what shortened it | Holds |
 | [hot-show](hot-show.md) | 50,000 buyers on one tag | Turns and groups hold. The gate and the waves were superseded by [limits-and-rules](limits-and-rules.md) and [client-path](client-path.md). |
 | [turns](turns.md) | How the losers on a hot tag take turns | Holds |
 | [overload](overload.md) | What happens when more is asked than can be done | Its first section holds. The later ones were superseded by it and by [client-path](client-path.md). |
@@ -44,6 +47,8 @@ decides nothing, and is true only of the builds that it names.
 
 | Entry | Subject | Status |
 |---|---|---|
+| [small-replicas](small-replicas.md) | Keeping only the recent log, and verifying what is fetched | Holds |
+| [cold-look-ups](cold-look-ups.md) | Reading cold tags in batches | Holds |
 | [log-format](log-format.md) | One set of files as both Raft log and event store | Holds. [compression](compression.md) adds a second form of segment. |
 | [format-4](format-4.md) | What entry format 4 holds, and what it is yet to | Holds |
 | [key-filter](key-filter.md) | One filter in front of all keys | Holds |
@@ -78,6 +83,9 @@ decides nothing, and is true only of the builds that it names.
 | [consensus-core](consensus-core.md) | Elections and fitness to lead as state machines, their simulation and mutation tests | Holds |
 | [histories](histories.md) | Accepting a loss, noticing forks, and ignoring other clusters | Holds |
 | [vouch-begins-a-history](vouch-begins-a-history.md) | Every vouch begins a history, with a fork point | Holds |
+| [promotion](promotion.md) | Turning read replicas into a new cluster | Holds |
+| [zones](zones.md) | Zones for clients, replicas and the leader | Holds |
+| [five-voters-in-three-zones](five-voters-in-three-zones.md) | The on-sale on separate machines | Record of runs |
 | [versions](versions.md) | Agreeing on a protocol and a format | Holds |
 | [catching-up](catching-up.md) | Feeding a voter that is far behind, without slowing commits | Holds for entries. Its choice against copying was superseded by [copying-files](copying-files.md). |
 | [copying-files](copying-files.md) | Copying segments and an index from another voter, and verifying them | Holds |
@@ -102,6 +110,9 @@ decides nothing, and is true only of the builds that it names.
 | [naming-a-cluster](naming-a-cluster.md) | Address lists that name a cluster, and which clients follow a fork | Holds |
 | [umadb-layer](umadb-layer.md) | Serving UmaDB's clients, which send no key | Holds |
 | [security](security.md) | Where tokens live, revoking them on open streams, web pages, private files and the audit log | Holds |
+| [scopes](scopes.md) | Tokens limited to types and a rate, and the writer's name | Holds |
+| [names-and-addresses](names-and-addresses.md) | Names with several addresses, and addresses that change | Holds |
+| [kubernetes](kubernetes.md) | The Helm chart | Holds |
 | [monitoring](monitoring.md) | Metrics and a console that fit a small node, and how it explains an append | Holds |
 | [forgetting](forgetting.md) | Why forgetting a fan is a recipe and not a feature | Holds |
 | [example-application](example-application.md) | A seat map that a newcomer can open and copy | Holds |
@@ -123,8 +134,14 @@ decides nothing, and is true only of the builds that it names.
 | [names](names.md) | Folders that show the architecture, and a table of old and new names | Holds |
 | [comparison](comparison.md) | The sources of the README's comparison with other stores | Holds as of January 2027 |
 | [native-crash](native-crash.md) | How two builds of Zstandard corrupted memory, and why zstd-jni is held back | Holds |
-| [bugs](bugs.md) | Each bug that a fault test found, and the test that keeps it away | Up to `a69ddc4f` |
-| [bugs/](bugs) | A file for each later bug: how it showed, its cause, the fix, its test and its review | Kept up to date |
+| [earlier-changes](earlier-changes.md) | The changelog up to `2f8ca06c`, fix by fix | Record |
+| [open-after-the-fronts](open-after-the-fronts.md) | An earlier roadmap, with its runs and seeds | Record of runs |
+
+## Checks and reviews
+
+| Entry | Subject | Status |
+|---|---|---|
+| [bugs](bugs.md) | Every fixed bug, and the test that keeps it away | Kept up to date |
 | [reviews-since-2f8ca06c](reviews-since-2f8ca06c.md) | What each review tried, and whether each changed test is as strict | Record of runs |
 | [changed-tests](changed-tests.md) | Whether each test that changed since `a69ddc4f` is as strict as before | Record of runs |
 | [fault-runs](fault-runs.md) | The seeds, counts and failures of every independent check | Record of runs |
@@ -149,6 +166,7 @@ decides nothing, and is true only of the builds that it names.
 
 Nothing here is part of the build.
 
+- [follow-ups](paths/follow-ups) and [scopes](paths/scopes): the probes and losing designs of those two entries
 - [spikes](paths/spikes/README.md): the throwaway programs that chose the design
 - [rejoin-extended](paths/rejoin-extended/README.md): a model of the rejoin rules
 - [rejoin-seal](paths/rejoin-seal/README.md): that model with the seal and the floor

@@ -1,7 +1,87 @@
-# Bugs found by fault tests
+# Bugs
 
-One line each: what went wrong, why, and the test that keeps it from coming back. The bugs that were fixed after
-`a69ddc4f` have a file each, in [bugs/](bugs).
+Each bug that was fixed after `a69ddc4f` has a file in [bugs/](bugs): how it showed, its cause, the fix and its test.
+Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.md#known-bugs) has those that are open.
+
+## Since `2f8ca06c`
+
+- [A segment could hold any amount of plain data](bugs/a-segment-holds-any-amount-of-plain-data.md)
+- [The Java client left appends at a cut-off home until their deadline](bugs/appends-stay-at-a-cut-off-home.md)
+- [An audit that began before the first event could condemn a sound index](bugs/audit-before-the-first-event.md)
+- [An audit kept the memory of runs that were merged away](bugs/audit-keeps-merged-runs-on-the-heap.md)
+- [The audit of the index took a third of a core](bugs/audit-takes-a-third-of-a-core.md)
+- [A backslash joined the next setting to a folder's name](bugs/backslash-joins-two-settings.md)
+- [A name's bad first address hid its others](bugs/bad-first-address-hides-the-others.md)
+- [A bucket's errors were classed wrongly, and no role could be assumed](bugs/bucket-errors-were-classed-wrongly.md)
+- [Building the tag summaries could fill the disk, again and again](bugs/building-tag-summaries-fills-the-disk.md)
+- [A certificate's expiry showed only in the log, and an intermediate's nowhere](bugs/certificates-expire-unseen.md)
+- [`verify --data` passed a changed term in a folder that is not anchored](bugs/check-of-a-folder-ignores-its-digests.md)
+- [Clients failed in other people's projects](bugs/clients-in-other-peoples-projects.md)
+- [The Python and TypeScript clients kept returning to a home that answered no read](bugs/clients-return-to-a-stuck-home.md)
+- [Clients stored something other than they were given](bugs/clients-store-something-else.md)
+- [A command or a new client went to another cluster](bugs/command-believes-a-stranger.md)
+- [Very compressible events filled a read replica's heap](bugs/compressible-events-fill-a-replicas-heap.md)
+- [A front with a disputed index was trusted by the next leader](bugs/disputed-front-is-trusted-by-the-next-leader.md)
+- [A disputed index went on answering](bugs/disputed-index-goes-on-answering.md)
+- [The interfaces of PostgreSQL's driver could commit behind a view](bugs/drivers-interfaces-commit-behind-a-view.md)
+- [Disks of an earlier membership elect a leader](bugs/earlier-voters-elect-a-leader.md)
+- [An `EventSource` resumed in another history, and Axon told replays by the clock](bugs/event-source-resumes-in-another-history.md)
+- [A false vouch missed a reader, and a true one stopped a voter](bugs/false-vouch-misses-a-reader.md)
+- [The fault run's read replicas lacked the bucket's credentials](bugs/fault-run-replicas-lack-the-buckets-credentials.md)
+- [Files and times were refused as the usual tools write them](bugs/files-and-times-as-tools-write-them.md)
+- [A follower whose reads hung held its clients' appends](bugs/follower-whose-reads-hang-holds-its-appends.md)
+- [A header in a client's data could become the end of the log](bugs/forged-header-becomes-the-end-of-the-log.md)
+- [A look-up in a fresh file read the first rule whole](bugs/fresh-file-holds-a-rule-uncompressed.md)
+- [H2 could lose a view's file, and apply an event twice](bugs/h2-loses-a-views-file.md)
+- [A handler that committed behind the view's back took effect twice](bugs/handler-commits-behind-the-views-back.md)
+- [Nodes and the console said "healthy" when they were not](bugs/healthy-when-it-was-not.md)
+- [A retry of a parked event that hung held its partition for good](bugs/hung-retry-holds-its-partition.md)
+- [A client that was idle during a vouch refused every later position](bugs/idle-client-refuses-positions-after-a-vouch.md)
+- [A copy of a running node could forget idempotency keys](bugs/key-journals-ahead-of-rocksdb.md)
+- [Usual keys were refused, and some unusable ones accepted](bugs/keys-as-usual-tools-write-them.md)
+- [A right disk that only lagged took a wrong disk's verdict](bugs/lagging-right-disk-takes-a-verdict.md)
+- [An operator's command followed its address to another cluster](bugs/member-command-follows-its-address.md)
+- [A misread setting started a node on another folder](bugs/misread-setting-names-another-folder.md)
+- [A voter at a new address stayed out for 25 s](bugs/moved-voter-stays-out.md)
+- [After a burst, new keys read files until the whole filter had grown](bugs/new-keys-read-files-after-a-burst.md)
+- [A new `traceparent` made a retry a reuse of its key](bugs/new-trace-made-a-retry-a-reuse.md)
+- [A temporary folder mounted noexec was blamed on the disk](bugs/noexec-tmp-is-blamed-on-the-disk.md)
+- [One call's long header ended every call on its connection](bugs/one-calls-headers-end-its-neighbours.md)
+- [An operator's JVM flags stopped the start](bugs/operators-jvm-flags-stop-the-start.md)
+- [A voter offered the outline of entries that it had given up](bugs/outline-of-entries-that-were-given-up.md)
+- [A foreign log with no owner passes for a sole voter's](bugs/ownerless-log-passes-for-a-sole-voters.md)
+- [The pages failed as people use them](bugs/pages-as-people-use-them.md)
+- [Proxies and browsers lost subscriptions, and balancers failed their probes](bugs/proxies-and-browsers-lose-subscriptions.md)
+- [A frozen leader cost a Python client three seconds](bugs/python-waits-for-a-frozen-leader.md)
+- [Short reads waited behind subscribers that were catching up](bugs/reads-queue-behind-subscribers.md)
+- [`EventTypes` refused whole objects, and changed a path and a pattern](bugs/records-refused-by-field-names.md)
+- [A read replica gave up the archive after one failed listing](bugs/replica-gives-up-the-archive-at-once.md)
+- [A restart began the build of the tag summaries again](bugs/restart-begins-the-summaries-again.md)
+- [A right disk gave way when the wrong ones had kept a leftover entry](bugs/right-disk-gives-way-behind-a-leftover-entry.md)
+- [A test's right disk lacked an archived election](bugs/right-disk-lacked-an-archived-election.md)
+- [A right disk that returned lost its last events](bugs/right-disk-lost-its-last-events.md)
+- [A rolled-back cluster served while its archive was away](bugs/rolled-back-cluster-served-while-its-archive-was-away.md)
+- [Running beside `a69ddc4f` could lose a sale](bugs/running-beside-protocol-2.md)
+- [Sampled appends waited for the leader's index](bugs/sampled-appends-wait-for-the-leaders-index.md)
+- [Saving the filter of keys could fill the disk](bugs/saving-the-key-filter-fills-the-disk.md)
+- [A handler's text for SQLite was read by PostgreSQL's rules](bugs/sqlite-text-read-as-postgresql.md)
+- [A voter with a stale event was shut out of a history that needed it](bugs/stale-voter-is-shut-out-of-a-history-that-needs-it.md)
+- [The status asks to adopt a disk that is known to be old](bugs/status-asks-to-adopt-a-disk-known-to-be-old.md)
+- [An audit of tags kept replaced files on a full disk](bugs/tag-audit-holds-a-full-disk.md)
+- [A token from a pipe was read twice](bugs/token-from-a-pipe-is-read-twice.md)
+- [A retry under a new trace was stored twice if it had no condition](bugs/traced-retry-without-a-condition.md)
+- [The head of an UmaDB read was no safe `after`](bugs/umadb-head-was-no-safe-after.md)
+- [`kestrel up` does not resume a folder of `2f8ca06c`](bugs/up-does-not-resume-an-earlier-folder.md)
+- [A voter that followed a vouch on the previous release took it for a loss, for good](bugs/upgraded-voter-takes-a-vouch-for-a-loss.md)
+- [A view behind PgBouncer got rows that no event made](bugs/view-behind-a-pooler-runs-other-statements.md)
+- [After a restore, a view was live until it heard the cluster](bugs/view-is-live-before-it-hears-the-cluster.md)
+- [A change of a view's columns went unnoticed](bugs/view-misses-a-change-of-its-columns.md)
+- [A vouch could reuse positions under the same history id](bugs/vouch-reuses-positions-in-one-history.md)
+- [Wide clauses were held twice, and charged once](bugs/wide-clauses-are-held-twice.md)
+
+The other files in [bugs/](bugs) are from between `a69ddc4f` and `2f8ca06c`.
+
+## Up to `a69ddc4f`
 
 - A client that knew only the first voter was stranded when that voter died just after two others had joined, because it asked for the members only every 10 s. Nodes now say on the stream when the members change. `MembershipTest.oneVoterGrowsToThreeAndThenOutlivesTheFirst`
 - A disk from an earlier cluster of the same name was rejected, but only after its log and index had been opened and written to. The other voters are now asked first. `StartupRefusalTest.theDiskOfAnEarlierClusterOfTheSameNameIsRejectedUntouched`

@@ -88,3 +88,21 @@ Nobody else has checked the mends of the first five rows.
 
 Two later changes have had no second reader. `ExpensiveQueryTest` takes its expected answers from a plain read, since a stream's page may now end after 10 ms.
 `FILTER_MISSES_KEYS` is planted in `BloomPage.add`: growing the filter had mended it before the last look-ups, though that run still caught it by a key that committed twice.
+
+## Since `adb63f2d`
+
+The middle column is the author's account. A verdict is that of a review which did not write the change.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The fault run's `Workload` | Edition `v7` gains gift cards, so its seeds draw other calls, in `ShortTortureTest` too. Earlier editions get none. | Not reviewed |
+| `Cap`, `DeclineCheck`, `ReadCheck`, `RuleHistory`, `FinalLog` | They also judge sums and deadlines. `wasLate` has no upper bound for a key that was never sent. `FinalLog.timestampAt` returns extremes outside the log. | Not reviewed |
+| `Bug`, `CheckerTest` | Two more planted bugs and 18 more lies; none removed | Not reviewed |
+| The fault run's `Rig` | In `v7`, even-numbered replicas are small. From `v3` on, replicas get the bucket's credentials, which they [had lacked](bugs/fault-run-replicas-lack-the-buckets-credentials.md). | Not reviewed |
+| The fault run's `PROMOTION` | New in `v7`, only with replicas. It draws nothing from the dice. | Not reviewed |
+| `ForkTest.amongTheEventsThatNoDiskProvesCommitted…` | It expected a subscription to stop over identical events. It now expects it to carry on, and a bare checkpoint there to be refused. A new case of `HistoryScenarios` covers differing events in every client. | Not reviewed |
+| `RightDiskTest.rollBack` | It stops the leader last, since [a hand-over got archived](bugs/right-disk-lacked-an-archived-election.md). No assertion or limit changed. | Not reviewed |
+| `TokensTest` | `Health/Check` without a token must now succeed. | Not reviewed |
+| `LifelineTest`, `FramingFuzzTest`, `TlsTest`, `MutualTlsTest`, `Http2Test` | Signatures only; the last one's builder splits long blocks | Not reviewed |
+| `NamesTest`, `test_names.py`, `names.test.ts` | New, and corrected after failing: the hosts file lists each case of the name, and stand-in nodes list their members. | Not reviewed |
+| `TimesTest` (was `TimestampsTest`), `ReleaseTest`, `TestCredentials`, `S3StoreTest` | The same seed and more cases; a build from a clone that types the README's sale; no look-up of machine metadata | Not reviewed |
