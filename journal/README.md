@@ -80,6 +80,8 @@ decides nothing, and is true only of the builds that it names.
 | [who-may-vote](who-may-vote.md) | Who may vote, stand and condemn a log, and which losses no rule can prevent | Its rules for earlier voters, and its claim that those losses have no fix, were superseded by [three-to-five-voters](three-to-five-voters.md). |
 | [three-to-five-voters](three-to-five-voters.md) | The leader refuses the changes that would make old disks a quorum | Holds |
 | [failover](failover.md) | Changing leader quickly, and only when needed | Holds, as extended by [consensus-core](consensus-core.md). |
+| [new-leader](new-leader.md) | The pause after a kill, and a new leader's first seconds | Holds |
+| [paced-catch-up](paced-catch-up.md) | Pacing a copy by the buyers' waits | Holds |
 | [consensus-core](consensus-core.md) | Elections and fitness to lead as state machines, their simulation and mutation tests | Holds |
 | [histories](histories.md) | Accepting a loss, noticing forks, and ignoring other clusters | Holds |
 | [vouch-begins-a-history](vouch-begins-a-history.md) | Every vouch begins a history, with a fork point | Holds |
@@ -164,7 +166,7 @@ decides nothing, and is true only of the builds that it names.
 
 ## Experiments and paths not taken
 
-Nothing here is part of the build.
+Nothing here is part of the build. [paths/](paths) has more than these, which the entries above describe.
 
 - [follow-ups](paths/follow-ups) and [scopes](paths/scopes): the probes and losing designs of those two entries
 - [spikes](paths/spikes/README.md): the throwaway programs that chose the design

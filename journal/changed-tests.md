@@ -106,3 +106,6 @@ The middle column is the author's account. A verdict is that of a review which d
 | `LifelineTest`, `FramingFuzzTest`, `TlsTest`, `MutualTlsTest`, `Http2Test` | Signatures only; the last one's builder splits long blocks | Not reviewed |
 | `NamesTest`, `test_names.py`, `names.test.ts` | New, and corrected after failing: the hosts file lists each case of the name, and stand-in nodes list their members. | Not reviewed |
 | `TimesTest` (was `TimestampsTest`), `ReleaseTest`, `TestCredentials`, `S3StoreTest` | The same seed and more cases; a build from a clone that types the README's sale; no look-up of machine metadata | Not reviewed |
+| `SickDiskTest.ifTheLaggardHasRebootedTheOthersElectALeader` | The expected failure is now an assertion, with the same limit. | Not reviewed |
+| `ShortTortureTest` | It draws from `v5`, a superset of `v4`, which is the new default. | Not reviewed |
+| `ConsumersScenario` (a benchmark) | It measures the sale alone at both ends, and takes the lower p99. Workers must catch up in 30 s under load, not five idle minutes. Its audit covers holds up to the end of the phase with the kill. | Not reviewed |
