@@ -112,6 +112,9 @@ decides nothing, and is true only of the builds that it names.
 | [naming-a-cluster](naming-a-cluster.md) | Address lists that name a cluster, and which clients follow a fork | Holds |
 | [umadb-layer](umadb-layer.md) | Serving UmaDB's clients, which send no key | Holds |
 | [security](security.md) | Where tokens live, revoking them on open streams, web pages, private files and the audit log | Holds |
+| [consumers-cost](consumers-cost.md) | What a consumer costs the buyers | Record of runs |
+| [top](top.md) | Sampling the busiest tokens and tags | Holds |
+| [tracing](tracing.md) | Carrying trace context through events | Holds |
 | [scopes](scopes.md) | Tokens limited to types and a rate, and the writer's name | Holds |
 | [names-and-addresses](names-and-addresses.md) | Names with several addresses, and addresses that change | Holds |
 | [kubernetes](kubernetes.md) | The Helm chart | Holds |

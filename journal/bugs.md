@@ -52,6 +52,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.
 - [A foreign log with no owner passes for a sole voter's](bugs/ownerless-log-passes-for-a-sole-voters.md)
 - [The pages failed as people use them](bugs/pages-as-people-use-them.md)
 - [Proxies and browsers lost subscriptions, and balancers failed their probes](bugs/proxies-and-browsers-lose-subscriptions.md)
+- [Python overlooked a second cluster in its list when both were slow](bugs/python-overlooks-a-slow-second-cluster.md)
 - [A frozen leader cost a Python client three seconds](bugs/python-waits-for-a-frozen-leader.md)
 - [Short reads waited behind subscribers that were catching up](bugs/reads-queue-behind-subscribers.md)
 - [`EventTypes` refused whole objects, and changed a path and a pattern](bugs/records-refused-by-field-names.md)
