@@ -135,8 +135,9 @@ public final class ConcurrencyLimit {
         if (nanos > TOLERATED_NANOS) toldToWaitNanos = Math.min(nanos, 2 * TOLERATED_NANOS);
     }
 
-    /** It is no excuse if the cluster was overloaded just before. */
+    /** It is no excuse if the cluster was overloaded just before, or a rise in demand was leading to that. */
     public void onNewLeader() {
+        if (growingPeriods > 1 && hasDemandRisen()) return;
         if (calmPeriods >= PERIODS_OF_GRACE / 2) growingPeriods = -PERIODS_OF_GRACE;
     }
 

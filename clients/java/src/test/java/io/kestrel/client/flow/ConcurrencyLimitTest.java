@@ -282,6 +282,17 @@ class ConcurrencyLimitTest {
     }
 
     @Test
+    void norOneThatWasStillBuildingUp() {
+        congest();
+        run(CAPACITY, 20);
+        assertThat(run(3 * CAPACITY, 11)).isZero();
+
+        limit.onNewLeader();
+
+        assertThat(run(3 * CAPACITY, 15)).isPositive();
+    }
+
+    @Test
     void aPauseOfTheClientItselfExcusesNoOverload() {
         congest();
         offer(1);
