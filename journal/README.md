@@ -61,6 +61,7 @@ decides nothing, and is true only of the builds that it names.
 | [index-compaction](index-compaction.md) | Why the index compacts in tiers | Holds |
 | [long-log](long-log.md) | 100 million events with cold caches, and reading it all | Holds |
 | [thirty-billion](thirty-billion.md) | Random keys, open files, filters and scrubbing on a log that long | Holds |
+| [capacity-arithmetic](capacity-arithmetic.md) | How the sizes for 30 and 100 billion events were extrapolated | Holds |
 | [cold-index](cold-index.md) | What a cold look-up reads | Holds |
 | [compression](compression.md) | Old segments are replaced by one rename, and made plain again for any write | Holds. It reverses its own first choice. |
 | [healing](healing.md) | Repair in place, entry by entry | Holds. [thirty-billion](thirty-billion.md) changed the order of scrubbing. |

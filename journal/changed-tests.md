@@ -26,6 +26,9 @@ Each now has its demand back, and its changed cases passed five runs of five. No
 | `RestartAfterCopyTest`, `UnfitLeaderTest` | `a90d60a4`, `ba0d29e7` | Founding is repeated while a peer is unavailable | It raced the nodes' start | As strict: it comes before the fault, and no assertion changed | Reading |
 | `FakeNode`, `FeederTest`, `PreAuthLimiterTest`, `ScriptedConsensus`, the tests of messages, and other fixtures | Several | New arguments, names, levers and ports | The code's own changed | As strict | Reading the whole difference from `a69ddc4f` |
 
+`PlantedBugTest` brings out an acknowledgement before sync by a power cut just after a commit, and no longer by one at a random
+moment. A review found it as strict: it plants the same bug and demands the same verdict, and the random cuts are as they were.
+
 ## Later changes
 
 | Test | Verdict of a second reader |

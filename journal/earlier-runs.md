@@ -126,7 +126,7 @@ build reached 154,431 on this one, before [compaction was rate-limited](index-co
 | | `c282de8` took in **842,669**, with a slowdown of **39**. The [cores are the limit](catching-up.md#on-one-machine). | |
 | `catchup`, scale 0.1, separate machines, earlier builds | **580,000 to 980,000** full-size events a second; **990,000** for 200M small ones; slowdown at most 1.4; longest pause 55 ms ([all runs](catching-up.md#figures)) | 1M, 2, 250 ms |
 | `history`, scale 0.35, 100M events, 4 GiB a node | Slowdown 1.08; ready in 2.8 s; index 25 bytes an event; every call answered | 1.5, 5 s, 60 |
-| `history --aged`, one voter on 8 cores | At scale 0.15, median 5.8 → 7.2 ms, p99 28 ms, ready in 2.8 s, 29 bytes an event. At 0.25 **calls were refused.** See [capacity](../docs/capacity.md#random-keys). | The full rate |
+| `history --aged`, one voter on 8 cores | At scale 0.15, median 5.8 → 7.2 ms, p99 28 ms, ready in 2.8 s, 29 bytes an event. At 0.25 **calls were refused.** See [capacity](../docs/capacity.md#keys). | The full rate |
 | `history` at the full rate, 1M events, 4 GiB a node | The rate held, with a p99 of 137 ms. The killed leader was ready after **24 s**, and **11,941** calls were refused meanwhile. It has not run on a long log. | 5 s |
 | | Earlier builds and one voter: slowdowns of 0.97 to 1.24 with cores to spare, and **1.5 to 3.3** without; ready in 2 s ([all runs](long-log.md#figures)) | |
 | `fleet`, 1,000 nodes on 30 machines ([all runs](read-replicas.md#measured)) | Slowdown 0.92, though the leader's host was busy; lag 88 ms (148 and **498** on earlier builds); egress ratio 1.02; at most 189 MiB; healed in 6.2 s | 1.5, 250 ms, 1.5, 200 MiB |
@@ -244,8 +244,6 @@ The fixed store holds the rate. In the last comparison it used 5% more CPU at th
 as long:** 565 ms against 98 ms. The runs vary much with the load of the host, and the old build's 1,246 ms came when it waited longest for its cores.
 But the later build was the slower one in five of the last six pairs, so that is probably a real cost. Which fix causes it is not known.
 Nothing on the path of an append has changed since `fa5256f1`.
-
-
 
 ## The main job on `84173cb4`
 
