@@ -31,5 +31,5 @@ The clocks and the last three options are in [paths/stretching](paths/stretching
 An append costs 157 to 176 µs. The kernel's sockets and naps take 46 of them, the index 21, and no other row stands out. The prototype, which has no index files
 and no protobuf, takes 52 on this machine. We see no single step that would reach 90.
 
-Spikes that remain come from the driver's JVM, which throws compiled code away when the crowd's first refusals take new branches. The serial step takes 4.7 µs
-an append, which caps one leader near 210,000 of the on-sale's appends a second. Copying, hashing and compressing a batch could move to the proposer's thread.
+Spikes that remain come from the driver's JVM, which throws compiled code away when the crowd's first refusals take new branches. The serial step took 4.7 µs
+an append, which capped one leader near 210,000 of the on-sale's appends a second, until [it was made cheaper](clearing-a-backlog.md).
