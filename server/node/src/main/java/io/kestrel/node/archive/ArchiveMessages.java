@@ -21,7 +21,7 @@ public final class ArchiveMessages {
     }
 
     static String endNotFound(ArchiveEnd end) {
-        return ("its archive reaches position %d, in entry %d, which none of the voters that answer holds. Start the other voters. "
+        return ("its archive reaches position %d, in entry %d, which none of the voters that answer holds. Start the other voters, on their own disks. "
                         + "If they are gone, restore from the archive, or give that up with `kestrel member vouch --all --accept-loss`. "
                         + "See docs/archive.md.")
                 .formatted(end.lastListed().chain().position(), end.index());

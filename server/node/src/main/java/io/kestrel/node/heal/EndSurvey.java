@@ -9,6 +9,6 @@ public enum EndSurvey {
     LOST,
     /** Another voter has it, and this one may only lag. */
     HELD,
-    /** Only a voter that has not answered can have it. */
+    /** Only a voter that has not answered can have it, or the disks that a majority has started without. */
     UNKNOWN
 }

@@ -46,7 +46,21 @@ record EndSurveyor(SegmentLog log, Consensus consensus, RepairPeers voters) {
                     ? EndSurvey.LOST
                     : EndSurvey.HELD;
         // A majority would not do: an empty disk and a laggard are one, beside a holder that is only down.
-        return roll.includesSelf() && lacking.containsAll(roll.others().values()) ? EndSurvey.LOST : EndSurvey.UNKNOWN;
+        if (!roll.includesSelf() || !lacking.containsAll(roll.others().values())) return EndSurvey.UNKNOWN;
+        boolean mayOnlyLag = log.lastIndex() < archived.index() && isMostlyEmpty(roll, heard);
+        return mayOnlyLag ? EndSurvey.UNKNOWN : EndSurvey.LOST;
+    }
+
+    /**
+     * Then the disks that are away may have committed the entry by themselves, and nothing shows that any other is old. No verdict is
+     * needed to stop such a cluster, and one would still discount a laggard once those disks are back.
+     */
+    private boolean isMostlyEmpty(RepairPeers.Roll roll, Map<String, ChainReport> heard) {
+        long others =
+                those(heard, other -> other.fingerprint() instanceof Fingerprint last && last.index() == 0).stream()
+                        .filter(roll.others()::containsValue)
+                        .count();
+        return others + (log.lastIndex() == 0 ? 1 : 0) > roll.size() / 2;
     }
 
     private static List<String> those(Map<String, ChainReport> heard, Predicate<ChainReport> test) {
