@@ -24,6 +24,7 @@ decides nothing, and is true only of the builds that it names.
 | [amounts](amounts.md) | Sums that cost what counts cost, and deadlines | Holds |
 | [follow-ups](follow-ups.md) | Events that the store appends later | Holds |
 | [where-a-purchase-waits](where-a-purchase-waits.md) | Each wait in a purchase, and what shortened it | Holds |
+| [clearing-a-backlog](clearing-a-backlog.md) | A leader that was slowest when it had most to do | Holds |
 | [hot-show](hot-show.md) | 50,000 buyers on one tag | Turns and groups hold. The gate and the waves were superseded by [limits-and-rules](limits-and-rules.md) and [client-path](client-path.md). |
 | [turns](turns.md) | How the losers on a hot tag take turns | Holds |
 | [overload](overload.md) | What happens when more is asked than can be done | Its first section holds. The later ones were superseded by it and by [client-path](client-path.md). |

@@ -25,6 +25,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.
 - [A disputed index went on answering](bugs/disputed-index-goes-on-answering.md)
 - [The interfaces of PostgreSQL's driver could commit behind a view](bugs/drivers-interfaces-commit-behind-a-view.md)
 - [Disks of an earlier membership elect a leader](bugs/earlier-voters-elect-a-leader.md)
+- [Two empty disks condemned an intact laggard](bugs/empty-disks-condemned-a-laggard.md)
 - [An `EventSource` resumed in another history, and Axon told replays by the clock](bugs/event-source-resumes-in-another-history.md)
 - [A false vouch missed a reader, and a true one stopped a voter](bugs/false-vouch-misses-a-reader.md)
 - [The fault run's read replicas lacked the bucket's credentials](bugs/fault-run-replicas-lack-the-buckets-credentials.md)
