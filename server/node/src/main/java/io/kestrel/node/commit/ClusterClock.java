@@ -49,6 +49,9 @@ public final class ClusterClock implements AutoCloseable {
     private boolean hasLoggedStep;
     private final Set<String> othersHoldingBack = ConcurrentHashMap.newKeySet();
 
+    /** The voters that may yet tell of a step from before this process began. Any one of them may be the only one that saw it. */
+    private final Set<String> unheard = ConcurrentHashMap.newKeySet();
+
     public ClusterClock(
             InstantSource own,
             AppliedLog applied,
@@ -66,7 +69,7 @@ public final class ClusterClock implements AutoCloseable {
     /** Only for a voter. */
     public void start() {
         network.serve(PeerServices.CLOCK, request -> {
-            if (Arrays.equals(request, ACCEPT_AND_READ)) own.accept();
+            if (Arrays.equals(request, ACCEPT_AND_READ)) acceptStep();
             SteadyClock.Reading now = own.read();
             return CompletableFuture.completedFuture(new Encoder()
                     .number(now.millis())
@@ -115,8 +118,13 @@ public final class ClusterClock implements AutoCloseable {
         if (!voter.id().equals(network.self().id()))
             return network.call(
                     voter.peerAddress(), PeerNetwork.Lane.CONTROL, PeerServices.CLOCK, ACCEPT_AND_READ, ASK_LIMIT);
-        own.accept();
+        acceptStep();
         return CompletableFuture.completedFuture(null);
+    }
+
+    private void acceptStep() {
+        unheard.clear();
+        own.accept();
     }
 
     public Optional<String> warning() {
@@ -153,6 +161,8 @@ public final class ClusterClock implements AutoCloseable {
         List<String> ids = others.stream().map(Member::id).toList();
         readings.keepOnly(ids);
         othersHoldingBack.retainAll(ids);
+        if (compared) unheard.retainAll(ids);
+        else unheard.addAll(ids);
         CompletableFuture.allOf(
                         others.stream().map(voter -> ask(voter, others.size())).toArray(CompletableFuture<?>[]::new))
                 .join();
@@ -172,7 +182,7 @@ public final class ClusterClock implements AutoCloseable {
                     var in = new Decoder(reply);
                     long millis = in.number();
                     boolean holdsBack = in.hasMore() && in.number() > 0;
-                    if (holdsBack && !compared) own.holdBackTo(millis);
+                    if (unheard.remove(voter.id()) && holdsBack) own.holdBackTo(millis);
                     if (holdsBack) othersHoldingBack.add(voter.id());
                     else othersHoldingBack.remove(voter.id());
                     readings.add(voter.id(), millis, nowNanos);

@@ -1,0 +1,88 @@
+package io.kestrel.node;
+
+import static io.kestrel.node.ScriptedNode.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.node.config.NodeConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The clocks of n1 and n2 have stepped forward. n3's is right, so it has nothing to tell a voter that restarts. */
+class RestartDuringClockStepTest {
+    private static final Duration STEP = Duration.ofHours(1);
+
+    @TempDir
+    Path directory;
+
+    private WholeNodes nodes;
+    private volatile CompletableFuture<Void> pauseOfN2 = CompletableFuture.completedFuture(null);
+
+    @BeforeEach
+    void stepTwoClocks() {
+        nodes = new WholeNodes(directory, this::withPausingClock);
+        nodes.found();
+        await(() -> nodes.leader().equals("n3")
+                || nodes.node(nodes.leader())
+                        .administration()
+                        .transferLeadership("n3")
+                        .handle((_, failure) -> failure == null)
+                        .join());
+        nodes.clockErrors.put("n1", STEP);
+        nodes.clockErrors.put("n2", STEP);
+        await(() -> holdsBack("n1") && holdsBack("n2"));
+    }
+
+    @AfterEach
+    void stop() {
+        pauseOfN2.complete(null);
+        nodes.close();
+    }
+
+    @Test
+    void aVoterLearnsOfTheStepFromOneThatAnswersLate() {
+        restartN1WhileN2IsPaused();
+        pauseOfN2.complete(null);
+        await(() -> holdsBack("n1"));
+
+        nodes.stop("n2");
+        nodes.start("n2");
+        await(() -> holdsBack("n2"));
+
+        assertThat(timeOfASale("seat:A1")).isBefore(Instant.now().plusSeconds(60));
+    }
+
+    private void restartN1WhileN2IsPaused() {
+        nodes.stop("n1");
+        pauseOfN2 = new CompletableFuture<>();
+        nodes.start("n1");
+        await(() -> warnings("n1").contains("ahead of the other voters'"));
+    }
+
+    private NodeConfig withPausingClock(NodeConfig config) {
+        if (!config.peer().self().id().equals("n2")) return config;
+        return config.withClock(() -> {
+            pauseOfN2.join();
+            return config.clock().instant();
+        });
+    }
+
+    private Instant timeOfASale(String seat) {
+        nodes.sellThrough("n3", seat);
+        await(() -> nodes.status("n3").head().value() > 0);
+        return Instant.ofEpochMilli(nodes.node("n3").state().applied().head().timestampMillis());
+    }
+
+    private boolean holdsBack(String id) {
+        return warnings(id).contains("confirm-clock");
+    }
+
+    private String warnings(String id) {
+        return String.valueOf(nodes.status(id).details().get("warnings"));
+    }
+}
