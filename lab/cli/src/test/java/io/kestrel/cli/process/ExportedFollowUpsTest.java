@@ -69,6 +69,31 @@ class ExportedFollowUpsTest extends RealProcessTest {
         kestrel("verify").succeeded();
     }
 
+    @Test
+    void aSourceOfNothingButEndsCanBeImportedAgain() throws IOException {
+        Path hold = Files.writeString(dir.resolve("hold"), """
+                {"type":"Held","timestamp":"2024-05-17T09:30:00Z","key":"k","followUp":{"afterMillis":1,"events":[{"type":"Released"}]}}
+                """);
+        Path end = Files.writeString(dir.resolve("end"), """
+                {"followUpEnded":1,"outcome":"dropped"}
+                """);
+        importing(hold);
+
+        String once = importing(end);
+
+        assertThat(importing(end)).contains("with hash").isEqualTo(once);
+    }
+
+    private String importing(Path source) {
+        return CommandRun.of(
+                        "import",
+                        source.toString(),
+                        "--data",
+                        dir.resolve("data").toString())
+                .succeeded()
+                .out();
+    }
+
     private static Append hold(String seat, Duration time) {
         return Append.of(Event.of("Held", seat))
                 .followedBy(FollowUp.after(time, Event.of("Released", seat).withData("é"))

@@ -73,6 +73,7 @@ public final class Importer implements AutoCloseable {
     private BatchBuilder builder;
     private long appendBytes;
     private boolean begun;
+    private boolean sawAnEnd;
     private boolean tookAnEnd;
     private volatile boolean reachedNewEvents;
     private @Nullable Batch compared;
@@ -286,6 +287,7 @@ public final class Importer implements AutoCloseable {
     private void endFollowUp(SourceLine.FollowUpEnd end) {
         if (!append.isEmpty())
             throw malformed("followUpEnded", "belongs between appends, but " + describeUnfinishedAppend(position));
+        sawAnEnd = true;
         if (followUps.end(end, builder::add)) {
             tookAnEnd = true;
             if (builder.sizeBytes() >= ImportedLog.BATCH_BYTES) endBatch();
@@ -302,7 +304,7 @@ public final class Importer implements AutoCloseable {
     private void requireComplete(OptionalLong expected) {
         if (!append.isEmpty())
             throw new ImportException("The source ends, but " + describeUnfinishedAppend(position) + ".");
-        if (!begun && !tookAnEnd && expected.isEmpty())
+        if (!begun && !sawAnEnd && expected.isEmpty())
             throw new ImportException("The source is empty. If that is right, say so with --expect " + held + ".");
         if (begun && position < held) {
             throw new ImportException(
