@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,10 @@ class FrameCompressionTest {
             var frame = new Frame(Frame.Type.REQUEST, ECHO, 1, payload);
             assertThat(FrameCompression.pack(frame)).isSameAs(frame);
         }
+        var reply = new Frame(Frame.Type.REPLY, ECHO, 1, new byte[FrameCompression.LEAST_BYTES - 1]);
+        assertThat(FrameCompression.pack(reply)).isSameAs(reply);
+        var entries = new Frame(Frame.Type.REQUEST, ECHO, 1, new byte[0], List.of(ByteBuffer.wrap(reply.payload())));
+        assertThat(FrameCompression.pack(entries)).isSameAs(entries);
     }
 
     @Test

@@ -187,7 +187,10 @@ class CompressedBatchTest {
         var writer = new BatchWriter();
 
         for (int round = 0; round < 20; round++) {
-            appends.forEach(append -> append.addTo(writer));
+            for (EncodedAppend append : appends) {
+                append.addTo(writer);
+                writer.packAhead();
+            }
             assertThat(writer.seal(ChainHead.EMPTY, 1, 1, 4).bytes()).isEqualTo(expected);
         }
         Batch parsed = Batch.parse(expected);
