@@ -17,6 +17,7 @@ refusing, frozen, another program, a wrong certificate, a node that is not ready
 
 A peer that goes by another address than the one that was called may have been given the old host of the node that was meant. That connection stays
 healthy, so its name is looked up each second, and it is closed once the name leads elsewhere.
+If that peer is known as another voter, the connection is refused at once, since it [counted twice](bugs/one-voter-answers-for-two.md).
 
 ## Options that lost
 

@@ -92,6 +92,7 @@ final class Voter implements Consensus {
                 new LocalVoterState(log, options.diskStallLimit(), new Rejoin<>(id, incarnation, quorum)),
                 new PauseAwareClock(),
                 newPool(id));
+        network.refuseAnswersWhere(context.addresses()::isAnothers);
         ticker = new ConsensusTicker(context, folder, log, onFatal);
         notReadyReason = new NotReadyReason(this, context, ticker);
         var fence = new HistoryFence(options.directory(), options.voters(), folder, network, context.addresses());

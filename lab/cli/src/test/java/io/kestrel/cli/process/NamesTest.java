@@ -1,6 +1,7 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.JvmFlags;
@@ -8,6 +9,7 @@ import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.tools.Programs;
+import io.kestrel.model.UnavailableException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -19,6 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Names with several addresses, and with changing ones. A hosts file of the processes' own is the name service. */
@@ -105,6 +108,51 @@ class NamesTest extends RealProcessTest {
         second.kill();
         buyers.awaitMoreSales();
         audit(buyers);
+    }
+
+    @Test
+    void aVoterWhoseNameAlsoListsAnothersAddressIsFoundAgainAfterARestart() throws IOException {
+        startNamedVoters();
+        Buyers buyers = startBuyers();
+        List<LocalNode> followers = cluster.allBut(cluster.leader());
+        LocalNode first = followers.getFirst();
+        LocalNode second = followers.getLast();
+        hosts("11 n1", "12 n2", "13 n3", (10 + second.spec().number()) + " " + first.id());
+
+        first.kill();
+        buyers.awaitMoreSales();
+        first.start();
+        first.awaitReady();
+
+        second.kill();
+        buyers.awaitMoreSales();
+        audit(buyers);
+    }
+
+    @Test
+    void aVoterThatAnothersNameLeadsToCountsOnce() throws IOException {
+        startNamedVoters();
+        var admin = client().admin();
+        admin.confirmClock();
+        hosts("11 n1", "11 n2", "13 n3");
+
+        cluster.node("n2").kill();
+        cluster.node("n3").kill();
+
+        // Longer than a node keeps a name's addresses.
+        long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(3);
+        for (boolean isLast = false; !isLast; ) {
+            isLast = System.nanoTime() > endNanos;
+            assertThatThrownBy(admin::confirmClock).isInstanceOf(UnavailableException.class);
+        }
+    }
+
+    private void startNamedVoters() throws IOException {
+        hosts("11 n1", "12 n2", "13 n3");
+        cluster = closedAfterwards(LocalCluster.prepare(options(3).customise(this::named)));
+        cluster.startAll();
+        cluster.found();
+        cluster.awaitReady();
     }
 
     /** All on one port, as pods are. */

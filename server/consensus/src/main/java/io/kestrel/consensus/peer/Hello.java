@@ -29,6 +29,10 @@ record Hello(
         String leaderZone) {
     private static final int MAX_BYTES = 4096;
 
+    Hello on(Lane other) {
+        return new Hello(cluster, history, member, other, versions, formatInUse, leaderZone);
+    }
+
     Frame toFrame() {
         Encoder out =
                 new Encoder().text(cluster).optionalUuid(history).member(member).choice(lane);

@@ -17,6 +17,8 @@ final class HostChoice {
     /** The latest is last. */
     private final List<Failure> failures = new ArrayList<>();
 
+    private final List<Failure> ledToAnother = new ArrayList<>();
+
     /** @param from where the connection leaves from. Unless that is a wildcard, it reaches only its own family. */
     InetSocketAddress next(String address, InetAddress from) throws UnknownHostException {
         Comparator<InetSocketAddress> ownFamilyFirst = Comparator.comparing(
@@ -38,10 +40,22 @@ final class HostChoice {
 
     /** @param succeeded whether the peer that was meant introduced itself there */
     synchronized void note(String address, InetSocketAddress host, boolean succeeded) {
-        var failure = new Failure(address, host);
-        failures.remove(failure);
-        if (!succeeded) failures.add(failure);
-        if (failures.size() > MOST_REMEMBERED) failures.removeFirst();
+        remember(failures, new Failure(address, host), !succeeded);
+    }
+
+    synchronized void noteWhoAnswered(String address, InetSocketAddress host, boolean wasAnother) {
+        remember(ledToAnother, new Failure(address, host), wasAnother);
+    }
+
+    /** Whether the last node that answered there is known not to be the one meant. */
+    synchronized boolean ledToAnother(String address, InetSocketAddress host) {
+        return ledToAnother.contains(new Failure(address, host));
+    }
+
+    private static void remember(List<Failure> latestLast, Failure failure, boolean holds) {
+        latestLast.remove(failure);
+        if (holds) latestLast.add(failure);
+        if (latestLast.size() > MOST_REMEMBERED) latestLast.removeFirst();
     }
 
     /** False if it was given as an IP address. */

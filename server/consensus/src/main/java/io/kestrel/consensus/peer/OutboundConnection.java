@@ -1,5 +1,6 @@
 package io.kestrel.consensus.peer;
 
+import io.kestrel.model.Member;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that this node made, and the calls that wait on it. It is never reused after it fails. */
@@ -37,6 +39,7 @@ final class OutboundConnection {
     private final AtomicLong lastCall = new AtomicLong();
     private volatile long usedNanos = System.nanoTime();
     private volatile @Nullable InetSocketAddress host;
+    private volatile @Nullable Member peer;
     private volatile long failedNanos;
     private volatile @Nullable String failure;
 
@@ -46,18 +49,34 @@ final class OutboundConnection {
         link = new Link(socket, options);
     }
 
-    /** @param vetting says why the peer is not acceptable, or returns null */
-    void run(HostChoice hosts, InetAddress from, Hello own, Function<Hello, @Nullable String> vetting) {
+    /**
+     * @param isAnother whether a node is known not to be the one that this address stands for
+     * @param vetting says why the peer is not acceptable, or returns null
+     */
+    void run(
+            HostChoice hosts,
+            InetAddress from,
+            Hello own,
+            Predicate<Member> isAnother,
+            Function<Hello, @Nullable String> vetting) {
         try {
             InetSocketAddress to = hosts.next(address, from);
             host = to;
             boolean isTheOneMeant = false;
             try {
                 connect(socket, from, to);
-                Hello peer = link.exchange(own, true);
-                String objection = vetting.apply(peer);
+                // That other node would take the end of each control connection for this one's death.
+                boolean onlyAsksWho = hosts.ledToAnother(address, to);
+                Hello hello = link.exchange(onlyAsksWho ? own.on(PeerNetwork.Lane.CALLS) : own, true);
+                peer = hello.member();
+                boolean leadsToAnother = isAnother.test(hello.member());
+                hosts.noteWhoAnswered(address, to, leadsToAnother);
+                if (leadsToAnother)
+                    throw new ProtocolException("it leads to " + hello.member().id());
+                if (onlyAsksWho) throw new ProtocolException("it led to another node until now");
+                String objection = vetting.apply(hello);
                 if (objection != null) throw new ProtocolException(objection);
-                isTheOneMeant = peer.member().peerAddress().equals(address) || !HostChoice.isNamed(to);
+                isTheOneMeant = hello.member().peerAddress().equals(address) || !HostChoice.isNamed(to);
             } finally {
                 hosts.note(address, to, isTheOneMeant);
             }
@@ -72,6 +91,12 @@ final class OutboundConnection {
         }
     }
 
+    /** Null until it has introduced itself. */
+    @Nullable
+    Member peer() {
+        return peer;
+    }
+
     /** Null until its name has been looked up. */
     @Nullable
     InetSocketAddress host() {
@@ -79,8 +104,8 @@ final class OutboundConnection {
     }
 
     /**
-     * The peer goes by another address than the one that was called. That is either a second name for it, or it has been given the
-     * old host of the node that was meant. Such a connection never fails, so only the name can tell that it is the wrong one.
+     * The peer goes by another address than the one that was called. That is either a second name for it, or it is no known voter and
+     * has the old host of the node that was meant. Such a connection never fails, so only the name can tell that it is the wrong one.
      */
     private void closeOnceTheNameLeadsElsewhere(HostChoice hosts, InetSocketAddress reached) {
         while (!ended.isDone()) {

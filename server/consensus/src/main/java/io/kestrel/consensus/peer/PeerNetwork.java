@@ -29,7 +29,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +106,7 @@ public final class PeerNetwork implements AutoCloseable {
     private volatile @Nullable UUID history;
     private volatile int formatInUse = EntryFormat.OLDEST;
     private volatile Consumer<String> onControlLaneClosed = id -> {};
+    private volatile BiPredicate<String, String> isAnothersAddress = (_, _) -> false;
     private volatile boolean closed;
 
     private PeerNetwork(PeerOptions options, ServerSocketChannel listener, InetAddress host) {
@@ -332,12 +335,30 @@ public final class PeerNetwork implements AutoCloseable {
         onControlLaneClosed = observer;
     }
 
+    /**
+     * A name may lead to another voter than the one meant, which would then count twice wherever answers make a majority.
+     *
+     * @param isAnothers is given the address that was called, and the id of a node that answered but goes by a different one
+     */
+    public void refuseAnswersWhere(BiPredicate<String, String> isAnothers) {
+        isAnothersAddress = isAnothers;
+        outgoing.forEach((route, connection) -> {
+            if (connection.peer() instanceof Member peer && isAnother(route.address, peer))
+                connection.close("it leads to " + peer.id());
+        });
+    }
+
+    private boolean isAnother(String address, Member peer) {
+        return !peer.peerAddress().equals(address) && isAnothersAddress.test(address, peer.id());
+    }
+
     private OutboundConnection connect(Route route) {
         try {
             OutboundConnection connection = new OutboundConnection(route.address, options);
             Hello own = hello(route.history, route.lane);
+            Predicate<Member> isAnother = peer -> isAnother(route.address, peer);
             thread(route.lane + "-to-" + route.address)
-                    .start(() -> connection.run(hostChoice, host, own, peer -> {
+                    .start(() -> connection.run(hostChoice, host, own, isAnother, peer -> {
                         if (peer.cluster().equals(options.cluster())) heardAt.put(route.address, peer);
                         else heardAt.remove(route.address);
                         String objection = route.acrossHistories ? objectionTo(peer, null) : objectionTo(peer);

@@ -53,6 +53,13 @@ public final class AddressBook {
         return ids;
     }
 
+    /** Whether this is some voter's address, and that node is known at a different one. */
+    public boolean isAnothers(String address, String id) {
+        return of(id) instanceof String own
+                && !own.equals(address)
+                && ids().stream().map(this::of).anyMatch(address::equals);
+    }
+
     /** Whether that node has been a voter at any time, as far as this log has been applied. */
     public boolean hasVoted(String id) {
         return founders.containsKey(id) || everVoters.contains(id);
