@@ -12,6 +12,7 @@ import io.kestrel.lab.net.Link;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.model.Append;
+import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.StoredEvent;
@@ -46,6 +47,22 @@ class CompressionTest extends RealProcessTest {
         start(compressing(options(3).replicas(1))
                 .customise(spec -> spec.plusArguments(PLAIN_BATCHES.toArray(String[]::new))));
         fill(32);
+        readRepairCopyAndVerify();
+    }
+
+    @Test
+    void soAreThoseOfBatchesInBlocks() throws IOException {
+        start(compressing(options(3).replicas(1)));
+        cluster.leader()
+                .await(
+                        "the format of blocks",
+                        status -> status.details().get("entryFormat") instanceof Number format
+                                && format.intValue() >= EntryFormat.COMPRESSED_BATCHES);
+        fillWithRepeatedBlocks(32);
+        readRepairCopyAndVerify();
+    }
+
+    private void readRepairCopyAndVerify() throws IOException {
         cluster.nodes().forEach(CompressionTest::awaitCompressed);
         assertEveryNodeHasEverything();
 
@@ -122,6 +139,21 @@ class CompressionTest extends RealProcessTest {
         for (int append = 0; append < 16 * mebibytes; append++) {
             List<Event> posters = IntStream.range(written.size(), written.size() + 16)
                     .mapToObj(n -> Event.of("Poster", "wall:" + n).withData(poster()))
+                    .toList();
+            committed(client.append(Append.of(posters)));
+            written.addAll(posters);
+        }
+    }
+
+    /** Each event is a block that does not shrink. But a batch's three are alike, so their segment does. */
+    private void fillWithRepeatedBlocks(int mebibytes) {
+        KestrelClient client = client();
+        int posterBytes = 8 << 10;
+        while (written.size() < (mebibytes << 20) / posterBytes) {
+            byte[] poster = new byte[posterBytes];
+            random.nextBytes(poster);
+            List<Event> posters = IntStream.range(written.size(), written.size() + 3)
+                    .mapToObj(n -> Event.of("Poster", "wall:" + n).withData(Data.wrap(poster)))
                     .toList();
             committed(client.append(Append.of(posters)));
             written.addAll(posters);
