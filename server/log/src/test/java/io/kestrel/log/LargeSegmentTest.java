@@ -13,7 +13,9 @@ import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.model.Event;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +23,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A segment of many events gets its offset index while the log goes on. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -45,6 +49,23 @@ class LargeSegmentTest {
         try (var restarted = SegmentLog.openUnwatched(folder.resolve("log"), OPTIONS)) {
             assertThat(restarted.event(MANY).event().tags()).containsExactly("seat:" + MANY);
             assertThat(restarted.repair().rebuiltOffsetIndexes()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "4096, 4096", "4099, 4099", "0, 320012", "4096, 320012"})
+    void aCrashBeforeItsOffsetIndexIsWholeLosesNothing(int writtenBytes, int fileBytes) throws IOException {
+        gate.complete(true);
+        openWithAFinishedSegment().close();
+        Path offsets = new Segment(1, 1).offsetIndex(folder.resolve("log"));
+        Files.write(offsets, Arrays.copyOf(Arrays.copyOf(Files.readAllBytes(offsets), writtenBytes), fileBytes));
+
+        try (var restarted = SegmentLog.openUnwatched(folder.resolve("log"), OPTIONS)) {
+            assertThat(restarted.head().position()).isEqualTo(MANY + 1);
+            for (int seat : List.of(1, 512, 513, MANY))
+                assertThat(restarted.event(seat).event().tags()).containsExactly("seat:" + seat);
+            assertThat(restarted.repair().rebuiltOffsetIndexes()).isOne();
+            assertThat(restarted.repair().damagedSegments()).isEmpty();
         }
     }
 
