@@ -46,18 +46,7 @@ class ExportedFollowUpsTest extends RealProcessTest {
         cluster.killAllAndLoseSeals();
 
         Path source = Files.writeString(dir.resolve("export"), exported.replace("86400000", "2"));
-        cluster = closedAfterwards(LocalCluster.prepare(
-                ClusterOptions.in(dir.resolve("imported")).nodes(1).light()));
-        CommandRun.of(
-                        "import",
-                        source.toString(),
-                        "--data",
-                        cluster.node("n1").dataDir().toString())
-                .succeeded();
-        cluster.startAll();
-        cluster.node("n1").await("an answer", _ -> true);
-        kestrel("init").succeeded();
-        cluster.awaitReady();
+        foundOn(source);
 
         awaitTotals(0, 2);
         assertThat(logOfEveryNode())
@@ -66,6 +55,37 @@ class ExportedFollowUpsTest extends RealProcessTest {
                 .containsExactly("seat:A1", "seat:A3");
         assertThat(committed(client().append(paid)).duplicate()).isTrue();
         assertThat(kestrel("read", "--export").succeeded().out().lines()).containsAll(Files.readAllLines(source));
+        kestrel("verify").succeeded();
+    }
+
+    @Test
+    void anImportedFollowUpIsJudgedByTheRulesOfItsSource() throws IOException {
+        start(1);
+        kestrel("rule", "set", "gone", "--tag", "card:9", "--taken", "Loaded", "--at-most", "1")
+                .succeeded();
+        kestrel("rule", "set", "cards", "--tag-prefix", "card:", "--sum", "--taken", "Loaded", "--returned", "Charged")
+                .succeeded();
+        assertThat(kestrel("read", "--export").succeeded().out()).isEmpty();
+        committed(client().append(Append.of(Event.of("Loaded", "card:9").withAmount("card:9", 5))
+                .followedBy(FollowUp.after(
+                        Duration.ofDays(1), Event.of("Charged", "card:9").withAmount("card:9", 50)))));
+        Path bulk = Files.writeString(
+                dir.resolve("bulk"),
+                kestrel("read", "--export").succeeded().out().replace("86400000", "2"));
+        await("the follow-up in the status", () -> kestrel("status").out().contains("1 pending"));
+        kestrel("rule", "remove", "gone").succeeded();
+        Path last = Files.writeString(
+                dir.resolve("last"),
+                kestrel("read", "--export", "--after", "1").succeeded().out());
+        var rules = client().admin().rules();
+        cluster.killAllAndLoseSeals();
+
+        foundOn(bulk, last, last);
+
+        await("its end", () -> kestrel("status").out().contains("Follow-ups: 0 pending"));
+        assertThat(kestrel("status").out()).contains("0 committed, 0 dropped, 1 declined");
+        assertThat(logOfEveryNode()).hasSize(1);
+        assertThat(client().admin().rules()).hasSize(1).isEqualTo(rules);
         kestrel("verify").succeeded();
     }
 
@@ -82,6 +102,22 @@ class ExportedFollowUpsTest extends RealProcessTest {
         String once = importing(end);
 
         assertThat(importing(end)).contains("with hash").isEqualTo(once);
+    }
+
+    private void foundOn(Path... sources) {
+        cluster = closedAfterwards(LocalCluster.prepare(
+                ClusterOptions.in(dir.resolve("imported")).nodes(1).light()));
+        for (Path source : sources)
+            CommandRun.of(
+                            "import",
+                            source.toString(),
+                            "--data",
+                            cluster.node("n1").dataDir().toString())
+                    .succeeded();
+        cluster.startAll();
+        cluster.node("n1").await("an answer", _ -> true);
+        kestrel("init").succeeded();
+        cluster.awaitReady();
     }
 
     private String importing(Path source) {

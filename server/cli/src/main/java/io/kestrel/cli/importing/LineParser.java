@@ -13,8 +13,11 @@ import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
 import io.kestrel.node.importing.SourceEvent;
 import io.kestrel.node.importing.SourceLine;
 import io.kestrel.protocol.text.TextFiles;
@@ -60,6 +63,7 @@ final class LineParser {
     private static final List<String> NOT_IN_A_FOLLOW_UP =
             List.of("position", "timestamp", "key", "appendSize", "followUp", "writer");
     private static final String ENDED = "followUpEnded";
+    private static final String RULES = "rules";
     private static final int LONGEST_ECHO = 200;
     private static final char BYTE_ORDER_MARK = 0xFEFF;
 
@@ -93,7 +97,11 @@ final class LineParser {
         try (JsonParser json = factory.createParser(line, 0, text.position())) {
             if (json.nextToken() == null) return null;
             expect(json, JsonToken.START_OBJECT, "line", "a JSON object");
-            SourceLine event = ENDED.equals(json.nextFieldName()) ? followUpEnd(json) : sourceEvent(json);
+            SourceLine event = switch (json.nextFieldName()) {
+                case ENDED -> followUpEnd(json);
+                case RULES -> rules(json);
+                case null, default -> sourceEvent(json);
+            };
             if (json.nextToken() != null)
                 throw malformed("line", "has more after its event; give each a line of its own");
             return event;
@@ -214,6 +222,50 @@ final class LineParser {
                 return new SourceLine.FollowUpEnd(position, outcome, texts.getOrDefault("reason", ""));
         }
         throw malformed("outcome", "must be committed, dropped or declined");
+    }
+
+    private static SourceLine rules(JsonParser json) throws IOException {
+        Map<String, Rule> rules = new HashMap<>();
+        for (var fields = new LineFields(json, List.of(RULES)); fields.next() != null; ) {
+            expect(json, JsonToken.START_ARRAY, RULES, "a list of rules");
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                Rule rule = rule(json);
+                Limits.validate(new RuleChange(rule.name(), rule, RULES));
+                if (rules.put(rule.name(), rule) != null) throw malformed(RULES, "has " + rule.name() + " twice");
+                if (rules.size() > Limits.RULES) throw malformed(RULES, "may number " + Limits.RULES + " at most");
+            }
+        }
+        return new SourceLine.Rules(List.copyOf(rules.values()));
+    }
+
+    private static Rule rule(JsonParser json) throws IOException {
+        Map<String, String> texts = new HashMap<>();
+        Map<String, List<String>> types = new HashMap<>();
+        Long atMost = null;
+        boolean sum = false;
+        var fields = LineFields.ofObject(json, RULES, "name", "tag", "tagPrefix", "taken", "returned", "atMost", "sum");
+        for (String field = fields.next(); field != null; field = fields.next()) {
+            switch (field) {
+                case "taken", "returned" -> types.put(field, strings(json, field));
+                case "sum" -> sum = json.getBooleanValue();
+                case "atMost" -> {
+                    expect(json, JsonToken.VALUE_NUMBER_INT, field, "a whole number");
+                    atMost = json.getLongValue();
+                }
+                default -> texts.put(field, string(json, field));
+            }
+        }
+        String prefix = texts.get("tagPrefix");
+        if (texts.containsKey("tag") == (prefix != null)) throw malformed(RULES, "each needs either tag or tagPrefix");
+        if (atMost == null && !sum) throw malformed("atMost", "is missing; say how high a balance may go");
+        return new Rule(
+                texts.getOrDefault("name", ""),
+                prefix != null ? prefix : texts.getOrDefault("tag", ""),
+                prefix != null,
+                types.getOrDefault("taken", List.of()),
+                types.getOrDefault("returned", List.of()),
+                atMost == null ? Limit.UNBOUNDED : atMost,
+                sum);
     }
 
     /** An object or a list is taken as the line spells it, which spares an exporter the quoting. */

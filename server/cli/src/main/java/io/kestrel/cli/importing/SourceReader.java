@@ -25,8 +25,8 @@ final class SourceReader implements AutoCloseable {
     /** The largest event fits, even if JSON spells each of its bytes with six. */
     private static final int MOST_LINE_BYTES = 8 << 20;
 
-    /** An export begins a line so if it may hold a whole append, which is eight times the largest event. */
-    private static final byte[] WITH_FOLLOW_UP = "{\"followUp\":".getBytes(StandardCharsets.UTF_8);
+    /** An export begins a line so if it may hold a whole append, which is eight times the largest event, or all rules. */
+    private static final List<String> LONG_LINE_STARTS = List.of("{\"followUp\":", "{\"rules\":");
 
     private final Importer importer;
     private final ExecutorService parsers;
@@ -133,9 +133,8 @@ final class SourceReader implements AutoCloseable {
         }
 
         private int mostLineBytes() {
-            return Arrays.equals(buffer, 0, WITH_FOLLOW_UP.length, WITH_FOLLOW_UP, 0, WITH_FOLLOW_UP.length)
-                    ? 8 * MOST_LINE_BYTES
-                    : MOST_LINE_BYTES;
+            String start = new String(buffer, 0, 16, StandardCharsets.UTF_8);
+            return LONG_LINE_STARTS.stream().anyMatch(start::startsWith) ? 8 * MOST_LINE_BYTES : MOST_LINE_BYTES;
         }
 
         private int endOfWholeLines() {

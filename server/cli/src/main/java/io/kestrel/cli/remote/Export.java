@@ -2,6 +2,7 @@ package io.kestrel.cli.remote;
 
 import static io.kestrel.model.Invariants.check;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
@@ -15,6 +16,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.FollowUp;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
@@ -38,17 +40,21 @@ record Export(ConnectOptions connection, Output output) {
         long head;
         UUID history;
         BatchSource source;
+        boolean hasFollowUps;
+        var lastLine = new StringBuilder();
         try (KestrelClient client = connection.open()) {
             head = client.read(Read.of(Selection.count(Query.ALL)).with(consistency))
                     .head()
                     .value();
             history = client.history()
                     .orElseGet(() -> Objects.requireNonNull(client.status().history()));
+            ObjectNode rules = JsonNodeFactory.instance.objectNode();
+            NodeStatus status = client.status();
+            client.admin().rules().stream().map(RuleCommand::toJson).forEach(rules.putArray("rules")::add);
+            lastLine.append(rules).append('\n');
+            hasFollowUps = hasHadFollowUps(status);
             source = new BatchSource(
-                    connection,
-                    BatchSource.addressesOf(connection, client.status()),
-                    history,
-                    connection.timeoutOr(TIMEOUT));
+                    connection, BatchSource.addressesOf(connection, status), history, connection.timeoutOr(TIMEOUT));
         }
         try (source) {
             // This is later than every real head at its position, so the first batch is the one with the event at
@@ -66,7 +72,7 @@ record Export(ConnectOptions connection, Output output) {
                             "the batch at %d does not follow position %d",
                             batch.firstPosition(),
                             reached.position());
-                    print(batch, after, head, output);
+                    hasFollowUps |= print(batch, after, head, output);
                     reached = batch.head();
                 }
                 more = reached.position() < head
@@ -75,11 +81,18 @@ record Export(ConnectOptions connection, Output output) {
                                 && !page.headHash().equals(reached.hash().toString()));
             }
         }
+        // An imported follow-up may be due before anyone could set the rules. Other exports hold nothing but events.
+        if (hasFollowUps) write(lastLine, output);
         output.note("head " + head);
     }
 
-    /** The events of that batch that lie after {@code after}, and not beyond {@code head}, and then the ends of follow-ups. */
-    static void print(Batch batch, long after, long head, Output output) {
+    private static boolean hasHadFollowUps(NodeStatus status) {
+        return status.details().get("followUps") instanceof Map<?, ?> totals
+                && totals.values().stream().anyMatch(total -> total instanceof Number count && count.longValue() > 0);
+    }
+
+    /** The events of that batch that lie after {@code after}, and not beyond {@code head}, and then the ends of follow-ups. Returns whether it schedules any. */
+    static boolean print(Batch batch, long after, long head, Output output) {
         Map<Long, AppendKey> keys = AppendKey.allIn(batch).stream()
                 .collect(Collectors.toMap(AppendKey::firstPosition, Function.identity()));
         Map<Long, FollowUp> followUps = new HashMap<>();
@@ -103,6 +116,11 @@ record Export(ConnectOptions connection, Output output) {
                     lines.append(FollowUpFormat.toJson(ended)).append('\n');
             });
         }
+        write(lines, output);
+        return !followUps.isEmpty();
+    }
+
+    private static void write(StringBuilder lines, Output output) {
         output.jsonLines(lines);
         if (output.isClosed())
             throw new CommandFailure(

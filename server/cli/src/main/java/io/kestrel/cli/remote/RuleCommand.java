@@ -172,7 +172,7 @@ public final class RuleCommand {
         return json;
     }
 
-    private static ObjectNode toJson(Rule rule) {
+    static ObjectNode toJson(Rule rule) {
         ObjectNode json = json().put("name", rule.name()).put(rule.isPrefix() ? "tagPrefix" : "tag", rule.tag());
         rule.taken().forEach(json.putArray("taken")::add);
         rule.returned().forEach(json.putArray("returned")::add);

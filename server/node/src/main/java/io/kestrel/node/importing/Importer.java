@@ -10,6 +10,7 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.AppendKey;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.BatchBuilder;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EncodedEvent;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
@@ -62,6 +63,7 @@ public final class Importer implements AutoCloseable {
     private final EventIndex index;
     private final BatchPipeline pipeline;
     private final ImportedFollowUps followUps;
+    private final ImportedRules rules;
     private final KeyCheck keys = new KeyCheck();
 
     /** The last position that earlier runs took. */
@@ -73,8 +75,8 @@ public final class Importer implements AutoCloseable {
     private BatchBuilder builder;
     private long appendBytes;
     private boolean begun;
-    private boolean sawAnEnd;
-    private boolean tookAnEnd;
+    private boolean sawARecord;
+    private boolean tookARecord;
     private volatile boolean reachedNewEvents;
     private @Nullable Batch compared;
     private List<EncodedEvent> comparedEvents = List.of();
@@ -100,6 +102,7 @@ public final class Importer implements AutoCloseable {
         index = folder.index.openAt(folder.batches.endOfFullBatches());
         try {
             followUps = new ImportedFollowUps(index.view(), folder.batches.shortBatch());
+            rules = new ImportedRules(index.view().end().rules().all(), folder.batches.shortBatch());
         } catch (RuntimeException failure) {
             index.close();
             throw failure;
@@ -121,7 +124,8 @@ public final class Importer implements AutoCloseable {
         for (int i = 0; i < events.size(); i++) {
             try {
                 if (!(events.get(i) instanceof SourceEvent event)) {
-                    endFollowUp((SourceLine.FollowUpEnd) events.get(i));
+                    if (events.get(i) instanceof SourceLine.Rules line) setRules(line);
+                    else endFollowUp((SourceLine.FollowUpEnd) events.get(i));
                     continue;
                 }
                 long millis = place(event);
@@ -154,7 +158,7 @@ public final class Importer implements AutoCloseable {
 
     /** Syncs every whole append that has been taken. Nothing can be added afterwards. */
     public void save() {
-        if ((taken > held || tookAnEnd) && !builder.isEmpty()) endBatch();
+        if ((taken > held || tookARecord) && !builder.isEmpty()) endBatch();
         pipeline.drain();
         check(
                 folder.head().position() == taken,
@@ -285,15 +289,34 @@ public final class Importer implements AutoCloseable {
 
     /** Where the source overlaps what earlier runs took, they may have taken this end too. */
     private void endFollowUp(SourceLine.FollowUpEnd end) {
-        if (!append.isEmpty())
-            throw malformed("followUpEnded", "belongs between appends, but " + describeUnfinishedAppend(position));
-        sawAnEnd = true;
+        requireNoOpenAppend("followUpEnded");
+        sawARecord = true;
         if (followUps.end(end, builder::add)) {
-            tookAnEnd = true;
-            if (builder.sizeBytes() >= ImportedLog.BATCH_BYTES) endBatch();
+            onRecordTaken();
         } else if (position > held || end.position() > held) {
             throw malformed("followUpEnded", "names position " + end.position() + ", which has no pending follow-up");
         }
+    }
+
+    /** Those from before the end of what earlier runs took are out of date. */
+    private void setRules(SourceLine.Rules line) {
+        requireNoOpenAppend("rules");
+        sawARecord = true;
+        if (begun && position < held) return;
+        for (ControlRecord change : rules.changeTo(line.all())) {
+            builder.add(change);
+            onRecordTaken();
+        }
+    }
+
+    private void requireNoOpenAppend(String field) {
+        if (!append.isEmpty())
+            throw malformed(field, "belongs between appends, but " + describeUnfinishedAppend(position));
+    }
+
+    private void onRecordTaken() {
+        tookARecord = true;
+        if (builder.sizeBytes() >= ImportedLog.BATCH_BYTES) endBatch();
     }
 
     private void endBatch() {
@@ -304,7 +327,7 @@ public final class Importer implements AutoCloseable {
     private void requireComplete(OptionalLong expected) {
         if (!append.isEmpty())
             throw new ImportException("The source ends, but " + describeUnfinishedAppend(position) + ".");
-        if (!begun && !sawAnEnd && expected.isEmpty())
+        if (!begun && !sawARecord && expected.isEmpty())
             throw new ImportException("The source is empty. If that is right, say so with --expect " + held + ".");
         if (begun && position < held) {
             throw new ImportException(
