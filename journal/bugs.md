@@ -38,6 +38,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.
 - [Nodes and the console said "healthy" when they were not](bugs/healthy-when-it-was-not.md)
 - [A retry of a parked event that hung held its partition for good](bugs/hung-retry-holds-its-partition.md)
 - [A client that was idle during a vouch refused every later position](bugs/idle-client-refuses-positions-after-a-vouch.md)
+- [An imported follow-up escaped the rules](bugs/imported-follow-up-escapes-the-rules.md)
 - [A copy of a running node could forget idempotency keys](bugs/key-journals-ahead-of-rocksdb.md)
 - [Usual keys were refused, and some unusable ones accepted](bugs/keys-as-usual-tools-write-them.md)
 - [A right disk that only lagged took a wrong disk's verdict](bugs/lagging-right-disk-takes-a-verdict.md)
@@ -48,6 +49,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.
 - [A new `traceparent` made a retry a reuse of its key](bugs/new-trace-made-a-retry-a-reuse.md)
 - [A temporary folder mounted noexec was blamed on the disk](bugs/noexec-tmp-is-blamed-on-the-disk.md)
 - [One call's long header ended every call on its connection](bugs/one-calls-headers-end-its-neighbours.md)
+- [One voter answered for two](bugs/one-voter-answers-for-two.md)
 - [An operator's JVM flags stopped the start](bugs/operators-jvm-flags-stop-the-start.md)
 - [A voter offered the outline of entries that it had given up](bugs/outline-of-entries-that-were-given-up.md)
 - [A foreign log with no owner passes for a sole voter's](bugs/ownerless-log-passes-for-a-sole-voters.md)
@@ -57,8 +59,10 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.
 - [A frozen leader cost a Python client three seconds](bugs/python-waits-for-a-frozen-leader.md)
 - [Short reads waited behind subscribers that were catching up](bugs/reads-queue-behind-subscribers.md)
 - [`EventTypes` refused whole objects, and changed a path and a pattern](bugs/records-refused-by-field-names.md)
+- [Importing follow-ups' ends a second time blocked the folder](bugs/repeated-import-of-ends-blocks-the-folder.md)
 - [A read replica gave up the archive after one failed listing](bugs/replica-gives-up-the-archive-at-once.md)
 - [A restart began the build of the tag summaries again](bugs/restart-begins-the-summaries-again.md)
+- [A voter that restarted could miss a step that the others held back](bugs/restarted-voter-misses-a-held-back-step.md)
 - [A right disk gave way when the wrong ones had kept a leftover entry](bugs/right-disk-gives-way-behind-a-leftover-entry.md)
 - [A test's right disk lacked an archived election](bugs/right-disk-lacked-an-archived-election.md)
 - [A right disk that returned lost its last events](bugs/right-disk-lost-its-last-events.md)

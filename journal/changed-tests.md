@@ -98,17 +98,29 @@ The middle column is the author's account. A verdict is that of a review which d
 
 | Test | What changed | Verdict |
 |---|---|---|
-| The fault run's `Workload` | Edition `v7` gains gift cards, so its seeds draw other calls, in `ShortTortureTest` too. Earlier editions get none. | Not reviewed |
-| `Cap`, `DeclineCheck`, `ReadCheck`, `RuleHistory`, `FinalLog` | They also judge sums and deadlines. `wasLate` has no upper bound for a key that was never sent. `FinalLog.timestampAt` returns extremes outside the log. | Not reviewed |
-| `Bug`, `CheckerTest` | Two more planted bugs and 18 more lies; none removed | Not reviewed |
-| The fault run's `Rig` | In `v7`, even-numbered replicas are small. From `v3` on, replicas get the bucket's credentials, which they [had lacked](bugs/fault-run-replicas-lack-the-buckets-credentials.md). | Not reviewed |
-| The fault run's `PROMOTION` | New in `v7`, only with replicas. It draws nothing from the dice. | Not reviewed |
-| `ForkTest.amongTheEventsThatNoDiskProvesCommitted…` | It expected a subscription to stop over identical events. It now expects it to carry on, and a bare checkpoint there to be refused. A new case of `HistoryScenarios` covers differing events in every client. | Not reviewed |
-| `RightDiskTest.rollBack` | It stops the leader last, since [a hand-over got archived](bugs/right-disk-lacked-an-archived-election.md). No assertion or limit changed. | Not reviewed |
-| `TokensTest` | `Health/Check` without a token must now succeed. | Not reviewed |
-| `LifelineTest`, `FramingFuzzTest`, `TlsTest`, `MutualTlsTest`, `Http2Test` | Signatures only; the last one's builder splits long blocks | Not reviewed |
-| `NamesTest`, `test_names.py`, `names.test.ts` | New, and corrected after failing: the hosts file lists each case of the name, and stand-in nodes list their members. | Not reviewed |
+| The fault run's `Workload` | Edition `v7` gains gift cards, so its seeds draw other calls, in `ShortTortureTest` too. Earlier editions get none. | As strict: the additions are only in `v7` |
+| `Cap`, `DeclineCheck`, `ReadCheck`, `RuleHistory`, `FinalLog` | They also judge sums and deadlines. `wasLate` has no upper bound for a key that was never sent. `FinalLog.timestampAt` returns extremes outside the log. | As strict: counts are judged as before. The new `FollowUpCheck` would excuse a wrong drop if `unless` matches later. |
+| `Bug`, `CheckerTest` | Two more planted bugs and 18 more lies; none removed | As strict |
+| The fault run's `Rig` | In `v7`, even-numbered replicas are small. From `v3` on, replicas get the bucket's credentials, which they [had lacked](bugs/fault-run-replicas-lack-the-buckets-credentials.md). | As strict or stricter |
+| The fault run's `PROMOTION` | New in `v7`, only with replicas. It draws nothing from the dice. | As strict or stricter |
+| `ForkTest.amongTheEventsThatNoDiskProvesCommitted…` | It expected a subscription to stop over identical events. It now expects it to carry on, and a bare checkpoint there to be refused. A new case of `HistoryScenarios` covers differing events in every client. | It expects the newly documented behaviour, as exactly. So does `VouchTest`. |
+| `RightDiskTest.rollBack` | It stops the leader last, since [a hand-over got archived](bugs/right-disk-lacked-an-archived-election.md). No assertion or limit changed. | Sound. The cause was another: the wait for a voter that is down is promised. |
+| `TokensTest` | `Health/Check` without a token must now succeed. | As strict: only that check, and `Top` for readers, are opened |
+| `LifelineTest`, `FramingFuzzTest`, `TlsTest`, `MutualTlsTest`, `Http2Test` | Signatures only; the last one's builder splits long blocks | As strict |
+| `NamesTest`, `test_names.py`, `names.test.ts` | New, and corrected after failing: the hosts file lists each case of the name, and stand-in nodes list their members. | `NamesTest` is as strict. **`test_names.py` is weaker than its first form, and not restored:** it avoids the open case of an unready node behind a shared name. `names.test.ts` was not read. |
 | `TimesTest` (was `TimestampsTest`), `ReleaseTest`, `TestCredentials`, `S3StoreTest` | The same seed and more cases; a build from a clone that types the README's sale; no look-up of machine metadata | Not reviewed |
-| `SickDiskTest.ifTheLaggardHasRebootedTheOthersElectALeader` | The expected failure is now an assertion, with the same limit. | Not reviewed |
+| `SickDiskTest.ifTheLaggardHasRebootedTheOthersElectALeader` | The expected failure is now an assertion, with the same limit. | Stricter |
 | `ShortTortureTest` | It draws from `v5`, a superset of `v4`, which is the new default. | Not reviewed |
-| `ConsumersScenario` (a benchmark) | It measures the sale alone at both ends, and takes the lower p99. Workers must catch up in 30 s under load, not five idle minutes. Its audit covers holds up to the end of the phase with the kill. | Not reviewed |
+| `ConsumersScenario` (a benchmark) | It measures the sale alone at both ends, and takes the lower p99. Workers must catch up in 30 s under load, not five idle minutes. Its audit covers holds up to the end of the phase with the kill. | As strict, though holds after the phase with the kill are not audited |
+| `OwnAuthorityTest`, `PackedEventsTest`, `ClientScenarios`, `OperatorsGuidesTest` | The first is new, and was corrected twice. The others gained checks. | As strict |
+| `ForkSimulation`, and `N1` of `lab/blackbox` | They follow the new rule for `sharedThrough`. | As strict or stricter |
+| `P149` of `lab/blackbox` | `sharedThrough` may be 3 s short of the fork point. | **Looser,** like the promise |
+| `lab/blackbox`'s least counts | Four were lowered from 100 to 20 during a failing run, though only one fell short. | **Looser.** Three are restored. `summaryFiles` stays at 20; at 100, `B2x3` would fail with 69 and 71 files. |
+| `CompressedBatchTest`, the import's hash | Pinned anew twice, each time with a change of format 4 | As strict. The case that packs while it gathers had become **looser, and is mended.** |
+| `FrameCompressionTest`, `CompressionTest` | The first had lost its threshold of 128 KiB, and the second a case of format 4. | **Looser, and mended** |
+| `ExpensiveQueryTest` | See the section before. | As strict in what it compares |
+| `FILTER_MISSES_KEYS`, `DIRECTORY_MISSES_TAGS` | The planted bugs are grosser. | **Not mended.** Nothing shows that a passing miss, or a wrong tag filter alone, is caught. |
+| The views' `LayeringTest` | It allows the driver's subpackages. | As strict: the driver stays confined to one class |
+| The log's `SickDiskTest` | 908 bytes, where it had 400 | **Still looser** |
+
+No second reader has checked those mends, or the reviews' own new cases.
