@@ -130,6 +130,9 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
      * compresses to that length, only its time and its hash differ.
      */
     static Batch altered(Batch batch, ChainHead after) {
+        Batch first = altered(batch, after, 1);
+        // Writers' names and the further parts of appends are not copied, and no search makes up for those.
+        if (first.plainBytes() != batch.plainBytes()) return first;
         return IntStream.range(1, MASKS)
                 .mapToObj(mask -> altered(batch, after, mask))
                 .filter(other -> other.bytes().length == batch.bytes().length)
