@@ -4,11 +4,12 @@ import asyncio
 import subprocess
 import sys
 import threading
+from datetime import timedelta
 
 from opentelemetry import baggage, context, trace
 from opentelemetry.sdk.trace import TracerProvider
 
-from kestrel_client import AsyncClient, Client, Event, Message, Query, resume_trace
+from kestrel_client import AsyncClient, Client, Event, FollowUp, Message, Query, resume_trace
 
 address = sys.argv[1]
 tracer = TracerProvider().get_tracer("shop")
@@ -38,6 +39,11 @@ with Client(address, timeout=120) as kestrel:
     with tracer.start_as_current_span("retry"):
         assert kestrel.append(Event("Paid", "traced:py"), key="traced").duplicate
         kestrel.append(Event("Odd", "traced:py", metadata={"traceparent": "nonsense"}))
+    with tracer.start_as_current_span("no room for the context"):
+        kestrel.append(Event("Full", metadata={f"m{n}": "" for n in range(64)}))
+        kestrel.append(Event("Full", metadata={"mm": "é" * (2**15 - 1)}))
+        large = [Event("Full", "t", b"x" * (2**20 - 14), amounts={"t": 1})] * 4
+        kestrel.append(large, follow_up=FollowUp(large, after=timedelta(days=1)))
 
     stop = threading.Event()
 

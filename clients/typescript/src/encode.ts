@@ -6,7 +6,6 @@ import { isDate } from "node:util/types";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { showsAllItHolds, wholeJson } from "./json.js";
 import type { Clause, FollowUp, Limit, NewEvent, Query, ReadOptions, Receipt } from "./model.js";
-import { addTrace } from "./traces.js";
 
 /** A Map or a Promise has no fields, and would pass for an empty object. */
 export function plain<T extends object>(name: string, value: T): T {
@@ -88,7 +87,7 @@ export function event(value: NewEvent): wire.Event {
     tags: texts("tags", value.tags),
     data: data(value.data),
     id: text("id", value.id ?? "").toLowerCase(),
-    metadata: addTrace(metadata(value.metadata ?? {})),
+    metadata: metadata(value.metadata ?? {}),
     amounts: value.amounts === undefined ? undefined : amounts(value.amounts),
   });
 }

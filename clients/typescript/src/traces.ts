@@ -1,7 +1,12 @@
 // Carries W3C trace context in the events' metadata. It does nothing unless the application has OpenTelemetry's API.
 import type * as OpenTelemetry from "@opentelemetry/api";
 import { createRequire } from "node:module";
+import type * as wire from "./generated/kestrel/v1/store_pb.js";
 import type { StoredEvent } from "./model.js";
+
+const MOST_METADATA_ENTRIES = 64;
+const MOST_METADATA_BYTES = 64 << 10;
+const AMOUNT_BYTES = 8;
 
 const api = load();
 
@@ -14,15 +19,33 @@ function load(): typeof OpenTelemetry | undefined {
   }
 }
 
-/** Adds the active span to an event's metadata. Baggage is left out, since the log would keep it for good. */
-export function addTrace(metadata: Record<string, string>): Record<string, string> {
-  if (api === undefined || "traceparent" in metadata) return metadata;
-  api.propagation.inject(api.context.active(), metadata, {
+/** Adds the active span to an append's events, unless that would make it too large for the store. */
+export function addTrace(events: wire.Event[], mostBytes: number): void {
+  if (api === undefined) return;
+  const trace: Record<string, string> = {};
+  api.propagation.inject(api.context.active(), trace, {
     set(_, name, value) {
-      if (name === "traceparent" || name === "tracestate") metadata[name] = value;
+      // Baggage is left out, since the log would keep it for good.
+      if (name === "traceparent" || name === "tracestate") trace[name] = value;
     },
   });
-  return metadata;
+  if (trace.traceparent === undefined) return;
+  const traced = ({ metadata }: wire.Event) => ("traceparent" in metadata ? metadata : { ...metadata, ...trace });
+
+  let bytes = 0;
+  for (const event of events) {
+    const entries = Object.entries(traced(event));
+    const metadataBytes = utf8Bytes(entries.flat());
+    if (entries.length > MOST_METADATA_ENTRIES || metadataBytes > MOST_METADATA_BYTES) return;
+    const amounts = Object.keys(event.amounts);
+    bytes += event.data.length + metadataBytes + AMOUNT_BYTES * amounts.length;
+    bytes += utf8Bytes([event.type, ...event.tags, ...amounts]);
+  }
+  if (bytes <= mostBytes) for (const event of events) event.metadata = traced(event);
+}
+
+function utf8Bytes(texts: string[]): number {
+  return Buffer.byteLength(texts.join(""));
 }
 
 /**

@@ -8,6 +8,7 @@ import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { home, type Node } from "./homes.js";
 import type { AbandonResult, AppendResult, Invalid } from "./model.js";
+import { addTrace } from "./traces.js";
 
 const MOST_DATA_BYTES = 8 << 20;
 
@@ -20,6 +21,7 @@ export async function append(cluster: Cluster, request: Append, deadline: Deadli
   if (events.reduce((bytes, event) => bytes + event.data.length, 0) > MOST_DATA_BYTES) {
     return invalid(request.key, new InvalidError("TOO_LARGE", "events", "events: hold over 8 MiB; split the append"));
   }
+  addTrace(events, MOST_DATA_BYTES);
   return settle(cluster, wire.Store.method.append, request, deadline);
 }
 

@@ -20,6 +20,14 @@ await tracer.startActiveSpan("retry", async () => {
   assert.equal((await kestrel.append({ type: "Paid", tags }, { key: "traced" })).kind, "committed");
   await kestrel.append({ type: "Odd", tags, metadata: { traceparent: "nonsense" } });
 });
+await tracer.startActiveSpan("no room for the context", async () => {
+  const entries = Object.fromEntries(Array.from({ length: 64 }, (_, n) => [`m${n}`, ""]));
+  for (const metadata of [entries, { mm: "é".repeat(2 ** 15 - 1) }])
+    assert.equal((await kestrel.append({ type: "Full", metadata })).kind, "committed");
+  const large = { type: "Full", tags: ["t"], data: new Uint8Array(2 ** 20 - 14), amounts: { t: 1 } };
+  const events = [large, large, large, large];
+  assert.equal((await kestrel.append(events, { followUp: { afterMillis: 86_400_000, events } })).kind, "committed");
+});
 
 const stop = new AbortController();
 const stale: unknown[] = [];

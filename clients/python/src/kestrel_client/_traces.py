@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from ._model import StoredEvent
+from ._proto import store_pb2 as pb
 
 try:
     from opentelemetry import context
@@ -15,14 +16,40 @@ else:
     _propagator = TraceContextTextMapPropagator()
 
 PARENT = "traceparent"
+_MOST_METADATA_ENTRIES = 64
+_MOST_METADATA_BYTES = 64 << 10
+_MOST_APPEND_BYTES = 8 << 20
+_AMOUNT_BYTES = 8
 
 
-def current() -> dict[str, str]:
-    """Empty outside a span."""
-    metadata: dict[str, str] = {}
+def add_to(request: pb.Append) -> None:
+    """Gives the current span to its events, unless that would make it too large for the store."""
+    trace: dict[str, str] = {}
     if _propagator is not None:
-        _propagator.inject(metadata)
-    return metadata
+        _propagator.inject(trace)
+    if not trace:
+        return
+    events = [*request.events, *request.follow_up.events]
+    if _has_room(events, trace):
+        for event in events:
+            if PARENT not in event.metadata:
+                event.metadata.update(trace)
+
+
+def _has_room(events: list[pb.Event], trace: dict[str, str]) -> bool:
+    size = 0
+    for event in events:
+        metadata = event.metadata if PARENT in event.metadata else {**event.metadata, **trace}
+        metadata_size = _utf8_size(*metadata, *metadata.values())
+        if len(metadata) > _MOST_METADATA_ENTRIES or metadata_size > _MOST_METADATA_BYTES:
+            return False
+        size += len(event.data) + metadata_size + _AMOUNT_BYTES * len(event.amounts)
+        size += _utf8_size(event.type, *event.tags, *event.amounts)
+    return size <= _MOST_APPEND_BYTES
+
+
+def _utf8_size(*texts: str) -> int:
+    return len("".join(texts).encode())
 
 
 @contextmanager

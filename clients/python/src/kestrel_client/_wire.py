@@ -51,6 +51,7 @@ def append(
     for limit in limits:
         returned = None if limit.returned is None else query(limit.returned)
         request.limits.add(taken=query(limit.taken), returned=returned, at_most=limit.at_most, sum=limit.sum)
+    _traces.add_to(request)
     # gRPC itself would cut this one off, which looks like a fault of the network.
     if request.ByteSize() > MAX_MESSAGE_BYTES:
         raise Invalid("TOO_LARGE", "events", "an append may hold at most 8 MiB")
@@ -66,11 +67,8 @@ def _millis(deadline: datetime | None) -> int | None:
 
 
 def _add_events(message: pb.Append | pb.FollowUp, events: Event | Iterable[Event]) -> None:
-    trace = _traces.current()
     for e in listed(events):
         added = message.events.add(type=e.type, tags=e.tags, data=e.data, id=str(e.id or ""), metadata=e.metadata)
-        if trace and _traces.PARENT not in e.metadata:
-            added.metadata.update(trace)
         if e.amounts:
             added.amounts.update(e.amounts)
 

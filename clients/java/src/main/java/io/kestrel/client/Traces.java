@@ -4,10 +4,13 @@ import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limits;
 import io.kestrel.model.StoredEvent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -40,15 +43,28 @@ public final class Traces {
     /** Gives an append this thread's trace context as it is now. Any thread may use the result. */
     static UnaryOperator<Append> capture() {
         Map<String, String> context = current();
-        return context.isEmpty() ? UnaryOperator.identity() : append -> add(context, append);
+        return context.isEmpty()
+                ? UnaryOperator.identity()
+                : append -> ifValid(add(context, append), append, Limits::validate);
     }
 
     static Group addTo(Group group) {
         Map<String, String> context = current();
         if (context.isEmpty()) return group;
-        return new Group(
+        var traced = new Group(
                 group.shared(),
                 group.members().stream().map(member -> add(context, member)).toList());
+        return ifValid(traced, group, Limits::validate);
+    }
+
+    /** The context must never be what makes a request too large. */
+    private static <T> T ifValid(T traced, T plain, Consumer<T> validation) {
+        try {
+            validation.accept(traced);
+            return traced;
+        } catch (InvalidRequestException e) {
+            return plain;
+        }
     }
 
     private static Map<String, String> current() {

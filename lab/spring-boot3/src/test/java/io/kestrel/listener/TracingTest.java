@@ -8,6 +8,7 @@ import io.kestrel.client.Subscription;
 import io.kestrel.client.Traces;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
+import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Verdict;
 import io.kestrel.junit.EmbeddedKestrel;
 import io.kestrel.junit.WithKestrel;
@@ -16,9 +17,11 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Condition;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerMessage;
+import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
+import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -38,6 +41,8 @@ import io.opentelemetry.context.Context;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -154,6 +159,28 @@ class TracingTest {
             }
         }
         assertThat(seen).containsExactly(traceId(1), traceId(3), traceId(0), traceId(0));
+    }
+
+    @Test
+    void anAppendWithNoRoomForTheContextGoesWithoutIt(EmbeddedKestrel node) {
+        KestrelClient kestrel = node.client();
+        Event event = Event.of("Full");
+        Map<String, String> entries = new HashMap<>();
+        while (entries.size() < Limits.METADATA_ENTRIES) entries.put("m" + entries.size(), "");
+        Event large = Event.of("Full", List.of(), Data.of("x".repeat(Limits.DATA_BYTES - "Full".length())));
+
+        for (List<Event> events : List.of(
+                List.of(event.withMetadata(entries)),
+                List.of(event.withMetadata(Map.of("m", "x".repeat(Limits.METADATA_BYTES - 1)))),
+                Collections.nCopies(Limits.APPEND_BYTES / Limits.DATA_BYTES, large))) {
+            try (var scope = span(1).makeCurrent()) {
+                assertThat(kestrel.append(Append.of(events))).isInstanceOf(AppendResult.Committed.class);
+                List<Append> members = events.stream().map(Append::of).toList();
+                assertThat(kestrel.append(new Group(Condition.NONE, members)))
+                        .hasOnlyElementsOfType(AppendResult.Committed.class);
+                assertThat(kestrel.decide(Decision.toAppend(events))).isInstanceOf(Outcome.Accepted.class);
+            }
+        }
     }
 
     /** They are made on the client's thread, and travel in groups. */
