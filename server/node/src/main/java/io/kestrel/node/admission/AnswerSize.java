@@ -17,6 +17,7 @@ public final class AnswerSize {
     public static final int COPIES = 2;
 
     private static final int EVENT_OVERHEAD_BYTES = 128;
+    private static final int PACKING_BYTES = 16;
     private static final int RULE_OVERHEAD_BYTES = 128;
     private static final int SHORT_MEMBERS = 64;
     private static final int SHORT_BYTES = 8 << 10;
@@ -96,6 +97,11 @@ public final class AnswerSize {
             for (String type : rule.returned()) bytes += Limits.utf8Bytes("returned", type);
         }
         return bytes;
+    }
+
+    /** At least what {@link #of(List)} counts for an event that has so many bytes in its block, with its writer's name. */
+    public static int ofUnread(int storedBytes) {
+        return EVENT_OVERHEAD_BYTES + PACKING_BYTES + storedBytes;
     }
 
     public static long of(List<StoredEvent> events) {

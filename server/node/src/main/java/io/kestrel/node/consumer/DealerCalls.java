@@ -80,9 +80,10 @@ final class DealerCalls {
         long serial = in.number();
         for (var numbers = new Varints.Reader(in.bytes()); numbers.hasNext(); ) {
             int attempt = (int) numbers.next();
+            int eventBytes = (int) numbers.next();
             long[] positions = new long[(int) numbers.next()];
             for (int i = 0; i < positions.length; i++) positions[i] = numbers.next() + (i == 0 ? 0 : positions[0]);
-            dealt.add(new Dealt(positions, serial + numbers.next(), attempt));
+            dealt.add(new Dealt(positions, serial + numbers.next(), attempt, eventBytes));
         }
         return dealt;
     }
@@ -92,7 +93,7 @@ final class DealerCalls {
         var numbers = new Varints.Writer();
         for (Dealt one : dealt) {
             long[] positions = one.positions();
-            numbers.add(one.attempt()).add(positions.length);
+            numbers.add(one.attempt()).add(one.eventBytes()).add(positions.length);
             for (int i = 0; i < positions.length; i++) numbers.add(positions[i] - (i == 0 ? 0 : positions[0]));
             numbers.add(one.serial() - serial);
         }

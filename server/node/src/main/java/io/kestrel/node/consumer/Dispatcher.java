@@ -42,8 +42,7 @@ final class Dispatcher {
     private static final String TIMED_OUT = "it was not acknowledged in time";
 
     private final TreeMap<Long, OpenMessage> open = new TreeMap<>();
-    private final TreeSet<OpenMessage> ready =
-            new TreeSet<>((one, other) -> Long.compare(one.position, other.position));
+    private final ReadyMessages ready = new ReadyMessages();
     private final TreeSet<OpenMessage> timers = new TreeSet<>((one, other) -> one.dueNanos == other.dueNanos
             ? Long.compare(one.position, other.position)
             : Long.signum(one.dueNanos - other.dueNanos));
@@ -86,7 +85,10 @@ final class Dispatcher {
     void restore(MessageOutline outline, StateChanges.Entry stored) {
         OpenMessage message = enter(outline);
         message.failures = stored.failures();
-        if (stored.held()) move(message, State.HELD);
+        // The log does not say how its attempts failed.
+        message.isSuspect = hasFailedOften(message);
+        if (message.state == State.READY) move(message, stored.held() ? State.HELD : State.READY);
+        else check(!stored.held(), "a parked message waits for an earlier one on its key");
         changedPages.clear();
     }
 
@@ -112,7 +114,7 @@ final class Dispatcher {
     }
 
     boolean wantsMore() {
-        return ready.size() < READ_AHEAD && heapBytes() < mostBytes && goingAlone == 0;
+        return ready.backlog() < READ_AHEAD && heapBytes() < mostBytes && goingAlone == 0;
     }
 
     /** Takes as many as it has room for. They are all the messages between the frontier and {@code searchedThrough}. */
@@ -173,23 +175,27 @@ final class Dispatcher {
         mustRecord |= isDone && found.isEmpty();
     }
 
-    /** The oldest messages that may go out. The first may be of any size. */
+    /** The oldest messages that may go out, or the suspects of one turn. The first may be of any size. */
     List<Dealt> deal(int mostMessages, long mostEventBytes, long nowNanos) {
         List<Dealt> dealt = new ArrayList<>();
         long dueNanos = nowNanos + definition.ackWithin().toNanos();
-        for (long bytes = 0; dealt.size() < mostMessages && !ready.isEmpty(); ) {
-            OpenMessage message = ready.first();
+        long bytes = 0;
+        for (var message = ready.next();
+                message != null && dealt.size() < mostMessages;
+                message = ready.nextInAnswer(message, dealt.size(), definition.maxAttempts())) {
             bytes += message.outline.eventBytes();
             if (bytes > mostEventBytes && !dealt.isEmpty()) break;
             message.serial = ++lastSerial;
             schedule(message, State.LEASED, dueNanos);
-            dealt.add(new Dealt(message.outline.positions(), message.serial, message.failures + 1));
+            ready.onDealt(message, nowNanos);
+            dealt.add(new Dealt(
+                    message.outline.positions(), message.serial, message.failures + 1, message.outline.eventBytes()));
         }
         return dealt;
     }
 
     boolean hasReady() {
-        return !ready.isEmpty();
+        return ready.next() != null;
     }
 
     boolean holds(Lease lease) {
@@ -217,7 +223,10 @@ final class Dispatcher {
         if (!(leased(lease) instanceof OpenMessage message)) return false;
         message.serial = OpenMessage.NO_RECEIPT;
         // If its time was up, this attempt has been counted.
-        if (nack.failed() && message.state == State.LEASED && !survivesFailure(message, nack.error())) return true;
+        if (nack.failed() && message.state == State.LEASED) {
+            message.isSuspect = false;
+            if (!survivesFailure(message, nack.error())) return true;
+        }
         if (nack.delay().isZero()) move(message, State.READY);
         else schedule(message, State.DELAYED, nowNanos + nack.delay().toNanos());
         return true;
@@ -225,14 +234,30 @@ final class Dispatcher {
 
     /** It may leave some that are due to the next call. */
     void onTime(long nowNanos) {
-        for (int fired = 0; fired < MOST_TIMERS_AT_ONCE && nanosToNextTimer(nowNanos) <= 0; fired++) {
+        for (int fired = 0; fired < MOST_TIMERS_AT_ONCE && nanosToNextDue(nowNanos) <= 0; fired++) {
             OpenMessage message = timers.first();
-            if (message.state == State.DELAYED || survivesFailure(message, TIMED_OUT)) move(message, State.READY);
+            if (message.state == State.LEASED) {
+                if (!survivesFailure(message, TIMED_OUT)) continue;
+                message.isSuspect = hasFailedOften(message);
+            }
+            move(message, State.READY);
         }
+        ready.onTime(nowNanos, definition.ackWithin().toNanos());
+    }
+
+    /** Any kill of a worker explains one failure, and its messages are best handled side by side, if they can spare another. */
+    private boolean hasFailedOften(OpenMessage message) {
+        return message.failures >= (definition.maxAttempts() > 2 ? 2 : 1);
     }
 
     /** {@link Long#MAX_VALUE} if nothing waits for a time. */
     long nanosToNextTimer(long nowNanos) {
+        return Math.min(
+                nanosToNextDue(nowNanos),
+                ready.nanosToNextTurn(nowNanos, definition.ackWithin().toNanos()));
+    }
+
+    private long nanosToNextDue(long nowNanos) {
         return timers.isEmpty() ? Long.MAX_VALUE : timers.first().dueNanos - nowNanos;
     }
 
@@ -266,7 +291,7 @@ final class Dispatcher {
     }
 
     boolean wantsToReplay() {
-        return replayAfter < replayThrough && hasRoomToReplay() && ready.size() < 2 * READ_AHEAD;
+        return replayAfter < replayThrough && hasRoomToReplay() && ready.backlog() < 2 * READ_AHEAD;
     }
 
     /** No message through here is left for {@link #replayAll}. */
@@ -281,6 +306,7 @@ final class Dispatcher {
         if (definition.strict()) {
             OpenMessage message = held(outline.first());
             message.failures = 0;
+            message.isSuspect = false;
             move(message, State.READY);
             record(message);
         } else {
@@ -384,8 +410,8 @@ final class Dispatcher {
 
     private void move(OpenMessage message, State next) {
         check(message.keysAwaited == 0, "a message would pass an earlier one on its key");
-        if (message.state == State.READY) ready.remove(message);
-        else if (message.state == State.LEASED || message.state == State.DELAYED) timers.remove(message);
+        ready.remove(message);
+        if (message.state == State.LEASED || message.state == State.DELAYED) timers.remove(message);
         message.state = next;
         if (next == State.READY) ready.add(message);
     }

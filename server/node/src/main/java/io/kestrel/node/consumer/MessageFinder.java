@@ -4,8 +4,10 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.EventBlock;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Query;
+import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.state.AppliedLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -110,7 +112,8 @@ final class MessageFinder {
         var keys = new KeyCollector();
         int bytes = 0;
         for (long position : positions) {
-            bytes += batch.blockAt(position).length(position);
+            EventBlock block = batch.blockAt(position);
+            bytes += AnswerSize.ofUnread(block.length(position) + block.writerLength(position));
             if (orderBy.length > 0) batch.scan(keys, position - 1, () -> false);
         }
         boolean goesAlone = keys.found.size() > MOST_ORDER_KEYS;

@@ -92,9 +92,11 @@ public final class NodeConsumers implements Consumers {
     }
 
     private List<ConsumerMessage> fetch(String consumer, List<Dealt> dealt, Caller caller) {
+        // Unlike a page, a message cannot be cut short, so it is charged for before it is read.
+        long bytes = dealt.stream().mapToLong(Dealt::eventBytes).sum();
+        if (!AnswerSize.tryCharge(caller.charge(), bytes)) throw Unavailable.overloaded();
         List<StoredEvent> events =
                 await(reads.appends(dealt.stream().map(Dealt::positions).toList(), caller));
-        if (!AnswerSize.tryCharge(caller.charge(), AnswerSize.of(events))) throw Unavailable.overloaded();
         List<ConsumerMessage> messages = new ArrayList<>(dealt.size());
         int from = 0;
         for (Dealt one : dealt) {

@@ -31,6 +31,8 @@ final class OpenMessage {
     int keysAwaited;
 
     int failures;
+    /** It keeps timing out, so it may be what kills its workers. */
+    boolean isSuspect;
     /** Of the one receipt that holds for it. */
     long serial = NO_RECEIPT;
     /** While it is LEASED or DELAYED. */

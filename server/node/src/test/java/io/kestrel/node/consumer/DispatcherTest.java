@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DispatcherTest {
@@ -108,6 +109,63 @@ class DispatcherTest {
         assertThat(world.acknowledge(first.get(1).lease())).isTrue();
         assertThat(world.acknowledge(again.lease())).isTrue();
         assertThat(world.acknowledge(again.lease())).isFalse();
+    }
+
+    /** A worker takes all that it can get, and handles it within a second. It dies if the poison is among that. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "5, false", "5, true"})
+    void aMessageThatKillsItsWorkersIsParkedAlone(int maxAttempts, boolean changesLeader) {
+        for (int poisonAt = 0; poisonAt < 16; poisonAt++) {
+            var world = new DispatcherSimulation(BY_FAN.maxAttempts(maxAttempts), 1 << 20);
+            for (int i = 0; i < 16; i++) world.append(1, false);
+            long poison = List.copyOf(world.log.keySet()).get(poisonAt);
+
+            for (int second = 0; second < 300; second++) {
+                if (changesLeader && second == 60) world.changeLeader();
+                world.append(1, false);
+                world.feed(100);
+                List<Lease> held = new ArrayList<>();
+                for (var some = world.deal(16); !some.isEmpty(); some = world.deal(16))
+                    some.forEach(one -> held.add(one.lease()));
+                if (held.stream().noneMatch(lease -> lease.position() == poison)) held.forEach(world::acknowledge);
+                world.pass(1);
+                world.commitAll();
+            }
+
+            assertThat(world.parked).containsOnlyKeys(poison);
+            assertThat(world.unacknowledged).containsExactly(poison);
+        }
+    }
+
+    @Test
+    void thousandsThatTimedOutInAnOutageGoOutInFewAnswers() {
+        var world = new DispatcherSimulation(BY_FAN.maxAttempts(5), 2 << 20);
+        for (int i = 0; i < 4000; i++) world.append(1, false);
+        world.feed(4000);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(world.deal(4000)).hasSize(4000);
+            for (int second = 0; second < 60; second++) world.pass(1);
+        }
+
+        for (int answer = 0; answer < 150; answer++) world.deal(4000).forEach(one -> world.acknowledge(one.lease()));
+
+        world.commitAll();
+        assertThat(world.unacknowledged).isEmpty();
+    }
+
+    @Test
+    void manyMessagesThatAlwaysTimeOutAreSoonParkedAndHoldUpNoOther() {
+        var world = new DispatcherSimulation(BY_FAN.maxAttempts(5), 1 << 20);
+        for (int i = 0; i < 50; i++) world.append(1, false);
+
+        for (int second = 0; second < 450; second++) {
+            long healthy = world.append(1, false);
+            world.workOff(position -> position == healthy);
+            assertThat(world.unacknowledged).doesNotContain(healthy);
+            world.pass(1);
+        }
+
+        assertThat(world.parked).hasSize(50);
     }
 
     @ParameterizedTest

@@ -1,0 +1,20 @@
+# A message that crashed its workers had their other messages parked too
+
+All that a dead worker holds times out together, and went out again together, oldest first. So they died together until
+all were parked. In the simulation one such message parked its 15 neighbours, and some that came later.
+
+| Option | Verdict |
+|---|---|
+| A message that has timed out gets an answer to itself | Not enough: a worker asks again at once, and the leader does not know which calls come from one process. |
+| Only one such message is out at a time | 100 messages that hang would take 100 × 3 × 30 s to park, and hold up any other that timed out. |
+| The workers run retries one by one | Three clients to change, and nothing for HTTP. |
+| **Both of the first two, but a turn ends after `ackWithin / (waiting + 1)`** | Chosen (`ReadyMessages`). Those that are spared leave, so the next round's turns are longer. |
+
+Turns begin after the second failure, or the first if only two are allowed, so that an ordinary kill's messages are still
+handled side by side. Nothing new is stored: a new leader suspects every message with so many failures.
+An outage can so make thousands of suspects, and one call for each would be slow. So a turn takes a sixteenth of those that wait,
+except at a last attempt.
+
+**What is left.** Whatever is in the process when it dies is handled again, and loses an attempt. With `maxAttempts` 1 it is parked.
+
+**Tests.** `DispatcherTest.aMessageThatKillsItsWorkersIsParkedAlone`, and the two after it.
