@@ -35,8 +35,9 @@ record OrderForm(
         return order.withPromo(code);
     }
 
-    static String checkedFan(@Nullable String fan) {
-        if (fan == null || !NAME.matcher(fan).matches()) throw new BadRequest("Give a name of up to 100 characters.");
+    static boolean isName(@Nullable String fan) { return fan != null && NAME.matcher(fan).matches(); }
+
+static String checkedFan(@Nullable String fan) { if (fan == null || !isName(fan)) throw new BadRequest("Give a name of up to 100 characters.");
         return fan;
     }
 
