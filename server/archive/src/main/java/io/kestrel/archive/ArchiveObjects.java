@@ -15,10 +15,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,8 +79,30 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience, boolean
     /** The content of that object, for any number of threads. */
     ByteSource open(String name) throws IOException {
         ByteSource stored = (offset, length) -> store.read(root + name, offset, length);
-        ByteSource content = headerOf(name, stored).contentIn(stored);
-        return (offset, length) -> retrying(() -> content.read(offset, length));
+        CompressedFile header = headerOf(name, stored);
+        return (offset, length) -> read(header, stored, offset, length);
+    }
+
+    /** A damaged object gives the same bytes each time. If they keep changing, it is the store or the way there that fails. */
+    private byte[] read(CompressedFile header, ByteSource stored, long offset, int length) throws IOException {
+        Set<Long> damagedAnswers = new HashSet<>();
+        return retrying(() -> {
+            var answer = new CRC32C();
+            ByteSource watched = (from, count) -> {
+                byte[] bytes = stored.read(from, count);
+                answer.update(bytes);
+                return bytes;
+            };
+            try {
+                return header.contentIn(watched).read(offset, length);
+            } catch (DamagedBlockException damage) {
+                boolean keepsChanging =
+                        damagedAnswers.add(answer.getValue()) && damagedAnswers.size() > MOST_DAMAGED_READS / 2;
+                if (keepsChanging && patience.isPositive())
+                    throw new IOException("its answers are damaged on their way", damage);
+                throw damage;
+            }
+        });
     }
 
     private CompressedFile headerOf(String name, ByteSource stored) throws IOException {
