@@ -35,9 +35,12 @@ record OrderForm(
         return order.withPromo(code);
     }
 
-    static boolean isName(@Nullable String fan) { return fan != null && NAME.matcher(fan).matches(); }
+    static boolean isName(@Nullable String fan) {
+        return fan != null && NAME.matcher(fan).matches();
+    }
 
-static String checkedFan(@Nullable String fan) { if (fan == null || !isName(fan)) throw new BadRequest("Give a name of up to 100 characters.");
+    static String checkedFan(@Nullable String fan) {
+        if (fan == null || !isName(fan)) throw new BadRequest("Give a name of up to 100 characters.");
         return fan;
     }
 

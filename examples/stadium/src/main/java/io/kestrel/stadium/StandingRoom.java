@@ -50,7 +50,8 @@ record StandingRoom(KestrelClient client, String show) {
     }
 
     /** The page keeps looking while a name is half typed. Nobody can have the card with no name, so that one is empty. */
-State look(Form form) { Limit card = balanceOf(OrderForm.isName(form.fan()) ? cardOf(form) : "card:");
+    State look(Form form) {
+        Limit card = balanceOf(OrderForm.isName(form.fan()) ? cardOf(form) : "card:");
         Read sums =
                 Read.of(Selection.sum(places().taken()), Selection.sum(card.taken()), Selection.sum(card.returned()));
         List<Long> found = client.read(sums.with(Consistency.ANY)).matches().stream()
