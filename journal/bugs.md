@@ -5,6 +5,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.
 
 ## Since `2f8ca06c`
 
+- [A message that crashed its workers had their other messages parked too](bugs/a-crashing-message-parks-its-neighbours.md)
 - [A segment could hold any amount of plain data](bugs/a-segment-holds-any-amount-of-plain-data.md)
 - [The Java client left appends at a cut-off home until their deadline](bugs/appends-stay-at-a-cut-off-home.md)
 - [An audit that began before the first event could condemn a sound index](bugs/audit-before-the-first-event.md)
@@ -21,6 +22,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.
 - [Clients stored something other than they were given](bugs/clients-store-something-else.md)
 - [A command or a new client went to another cluster](bugs/command-believes-a-stranger.md)
 - [Very compressible events filled a read replica's heap](bugs/compressible-events-fill-a-replicas-heap.md)
+- [A burst of damaged answers condemned a sound archive](bugs/damaged-answers-condemned-a-sound-archive.md)
 - [A front with a disputed index was trusted by the next leader](bugs/disputed-front-is-trusted-by-the-next-leader.md)
 - [A disputed index went on answering](bugs/disputed-index-goes-on-answering.md)
 - [The interfaces of PostgreSQL's driver could commit behind a view](bugs/drivers-interfaces-commit-behind-a-view.md)
@@ -32,6 +34,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.
 - [Files and times were refused as the usual tools write them](bugs/files-and-times-as-tools-write-them.md)
 - [A follower whose reads hung held its clients' appends](bugs/follower-whose-reads-hang-holds-its-appends.md)
 - [A header in a client's data could become the end of the log](bugs/forged-header-becomes-the-end-of-the-log.md)
+- [The fault run's forgery searched in vain](bugs/forgery-searched-in-vain.md)
 - [A look-up in a fresh file read the first rule whole](bugs/fresh-file-holds-a-rule-uncompressed.md)
 - [H2 could lose a view's file, and apply an event twice](bugs/h2-loses-a-views-file.md)
 - [A handler that committed behind the view's back took effect twice](bugs/handler-commits-behind-the-views-back.md)
@@ -43,6 +46,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.
 - [Usual keys were refused, and some unusable ones accepted](bugs/keys-as-usual-tools-write-them.md)
 - [A right disk that only lagged took a wrong disk's verdict](bugs/lagging-right-disk-takes-a-verdict.md)
 - [An operator's command followed its address to another cluster](bugs/member-command-follows-its-address.md)
+- [Consumers could crash a small node, or get nothing from it for ever](bugs/messages-outgrow-a-small-node.md)
 - [A misread setting started a node on another folder](bugs/misread-setting-names-another-folder.md)
 - [A voter at a new address stayed out for 25 s](bugs/moved-voter-stays-out.md)
 - [After a burst, new keys read files until the whole filter had grown](bugs/new-keys-read-files-after-a-burst.md)
@@ -75,6 +79,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.
 - [The status asks to adopt a disk that is known to be old](bugs/status-asks-to-adopt-a-disk-known-to-be-old.md)
 - [An audit of tags kept replaced files on a full disk](bugs/tag-audit-holds-a-full-disk.md)
 - [A token from a pipe was read twice](bugs/token-from-a-pipe-is-read-twice.md)
+- [Trace context made a valid append Invalid](bugs/trace-context-makes-an-append-too-large.md)
 - [A retry under a new trace was stored twice if it had no condition](bugs/traced-retry-without-a-condition.md)
 - [The head of an UmaDB read was no safe `after`](bugs/umadb-head-was-no-safe-after.md)
 - [`kestrel up` does not resume a folder of `2f8ca06c`](bugs/up-does-not-resume-an-earlier-folder.md)

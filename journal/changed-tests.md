@@ -122,5 +122,10 @@ The middle column is the author's account. A verdict is that of a review which d
 | `FILTER_MISSES_KEYS`, `DIRECTORY_MISSES_TAGS` | The planted bugs are grosser. | **Not mended.** Nothing shows that a passing miss, or a wrong tag filter alone, is caught. |
 | The views' `LayeringTest` | It allows the driver's subpackages. | As strict: the driver stays confined to one class |
 | The log's `SickDiskTest` | 908 bytes, where it had 400 | **Still looser** |
+| The independent check's balances, and `lost` in `check.py` | Both were mended; balances are now folded by append. | Right, and as strict |
+| The fault run's `Forgery` | It [skips a futile search](bugs/forgery-searched-in-vain.md), in which a run of seed 288602644 had stuck. | Not reviewed |
 
 No second reader has checked those mends, or the reviews' own new cases.
+
+Seed 90139103 of `v7` broke `ANSWERED_IN_TIME` once, at a load average of 294, where a thread waited 2.8 s for a core. No test was
+changed for it, and it was not run again.
