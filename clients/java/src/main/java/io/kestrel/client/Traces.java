@@ -19,7 +19,7 @@ import java.util.function.UnaryOperator;
  */
 public final class Traces {
     private static final String PARENT = "traceparent";
-    private static final boolean HAS_OPEN_TELEMETRY = isPresent("io.opentelemetry.api.trace.Span");
+    static final boolean HAS_OPEN_TELEMETRY = isPresent("io.opentelemetry.api.trace.Span");
     private static final Scope UNTRACED = () -> {};
 
     /** Close it on the thread that opened it. */

@@ -6,6 +6,8 @@ import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.RunningNodes;
 import io.kestrel.cli.local.TrainedClasses;
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,7 @@ class ReleaseTest extends RealProcessTest {
 
         String kestrel = release.resolve("kestrel").toString();
         run(kestrel, "up", "--detach", "--secure", "--base-port", "0").succeeded();
+        keepOtherTestsOffItsPorts();
         List<String> sale = new Guide("README.md")
                 .fenced("sh")
                 .getFirst()
@@ -92,6 +96,17 @@ class ReleaseTest extends RealProcessTest {
         run(kestrel, "up", "--detach").succeeded();
         run(kestrel, "down").succeeded();
         assertThat(Guide.read(dir.resolve("data/logs/n1.log"))).contains("It has no ahead-of-time cache that fits");
+    }
+
+    /** The command that claimed them has ended, and the cluster will be down for a while. */
+    private void keepOtherTestsOffItsPorts() throws IOException {
+        List<Integer> ports = Pattern.compile("127\\.0\\.0\\.1:(\\d+)")
+                .matcher(Guide.read(dir.resolve("data/cluster.json")))
+                .results()
+                .map(found -> Integer.valueOf(found.group(1)))
+                .distinct()
+                .toList();
+        for (int port : ports) closedAfterwards(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
     }
 
     private Path makeAndUnpack() throws IOException {
