@@ -60,9 +60,21 @@ def test_two_clusters_in_one_list_are_noticed_though_both_answer_slowly(blocking
 
 
 def test_a_names_first_address_may_be_a_node_that_is_not_ready() -> None:
+    sell_beside_an_unready_node(lists_members=True, timeout=60)
+
+
+@pytest.mark.xfail(reason="expected failure: the client stays at an unready node behind a shared name", strict=False)
+def test_also_if_only_the_name_leads_to_the_ready_node() -> None:
+    # Which address a client begins with is a matter of chance.
+    for _ in range(20):
+        sell_beside_an_unready_node(lists_members=False, timeout=5)
+
+
+def sell_beside_an_unready_node(lists_members: bool, timeout: float) -> None:
     ready = admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(uuid4()))
     healthy, port = serve("127.0.0.1:0", ready, pb.AppendResult(committed=pb.Committed(first=5, last=5)))
-    ready.members.add(id="n1", grpc_address=f"127.0.0.1:{port}", voter=True)
+    if lists_members:
+        ready.members.add(id="n1", grpc_address=f"127.0.0.1:{port}", voter=True)
     empty, _ = serve(f"127.0.0.2:{port}", admin_pb2.NodeStatus(node="n2"), pb.AppendResult(refused=pb.Refused()))
 
     class Named(k.Client):
@@ -70,7 +82,7 @@ def test_a_names_first_address_may_be_a_node_that_is_not_ready() -> None:
             return super()._dial(f"ipv4:127.0.0.2:{port},127.0.0.1:{port}" if "test" in address else address)
 
     try:
-        with Named(f"voters.test:{port}", timeout=60) as client:
+        with Named(f"voters.test:{port}", timeout=timeout) as client:
             assert isinstance(client.append(k.Event("SeatSold", "seat:A1")), k.Committed)
     finally:
         healthy.stop(0)

@@ -16,7 +16,7 @@ async function named(t: TestContext, addresses: string[]) {
   t.mock.method(dns, "lookup", async () => addresses.map((address) => ({ address, family: 4 })));
   const kestrel = new Kestrel(`voters.test:${port}`, { timeout: 60_000 });
   t.after(() => kestrel.close());
-  return { kestrel, port };
+  return { kestrel, port, node };
 }
 
 async function frozenAt(t: TestContext, port: number) {
@@ -36,6 +36,22 @@ test("a name's first address may be a node that is not ready", async (t) => {
   Object.assign(empty.status, { ready: false, history: "" });
 
   assert.equal((await kestrel.append(SALE)).kind, "committed");
+});
+
+const STAYS = "expected failure: the client stays at an unready node behind a shared name";
+
+test("also if only the name leads to the ready node", { todo: STAYS }, async (t) => {
+  const { kestrel, port, node } = await named(t, ["127.0.0.2", "127.0.0.3", "127.0.0.1"]);
+  node.status.members = [];
+  for (const host of ["127.0.0.2", "127.0.0.3"]) {
+    const empty = await scripted(t, { append: [answer("refused")] }, {}, {}, { host, port });
+    Object.assign(empty.status, { ready: false, history: "" });
+  }
+
+  // Calls go to each address in turn, so a sale gets through by chance, and often only after seconds.
+  await kestrel.append(SALE, { timeout: 5_000 }); // It connects.
+  for (let sale = 0; sale < 30; sale++)
+    assert.equal((await kestrel.append(SALE, { timeout: 1_000 })).kind, "committed");
 });
 
 test("a name's first address may be frozen", async (t) => {
