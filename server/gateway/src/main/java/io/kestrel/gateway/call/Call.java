@@ -273,6 +273,12 @@ public final class Call {
         return new ConsumerCalls(new ScopedStore(admission, permit, caller), this::requireOpen);
     }
 
+    /** Whether this node serves, but in a cluster that may still have voters of the previous release. */
+    public boolean awaitsUpgrade() {
+        var ping = admission.store().ping();
+        return ping.ready() && !ping.isUpgraded();
+    }
+
     public Position changeRule(Administration admin, RuleChange change) {
         Limits.validate(change);
         if (!permit.readsEverything()) {

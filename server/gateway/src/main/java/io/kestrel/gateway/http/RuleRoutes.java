@@ -16,6 +16,7 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Administration;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -87,9 +88,15 @@ record RuleRoutes(Administration admin) {
 
     private void change(@Nullable Rule rule, Request request, Call call, Response response) {
         String key = Objects.requireNonNullElseGet(request.idempotencyKey(), Keys::next);
+        var change = new RuleChange(request.lastSegment(), rule, key);
+        if (rule != null && rule.sum() && call.awaitsUpgrade()) {
+            Limits.validate(change);
+            // The store would refuse it too, but below that cannot be told from a change that is in doubt.
+            throw new UnavailableException("sums need every voter to be upgraded first", Duration.ofSeconds(1));
+        }
         Position position;
         try {
-            position = call.changeRule(admin, new RuleChange(request.lastSegment(), rule, key));
+            position = call.changeRule(admin, change);
         } catch (RuntimeException e) {
             if (!(Causes.unwrap(e) instanceof UnavailableException unsettled)) throw e;
             // It may have reached the log, so a 503 would promise too much.
