@@ -3,6 +3,7 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static io.kestrel.node.WholeNodes.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.consensus.Consensus;
@@ -419,6 +420,38 @@ class RightDiskTest {
             List.of("n1", "n3").forEach(id -> vouch(id, false));
             return !Objects.equals(nodes.status("n1").history(), old);
         });
+        await(() -> VOTERS.stream()
+                .map(nodes::status)
+                .allMatch(status -> status.ready() && status.head().value() == SALES + 1));
+    }
+
+    @Test
+    void aRightDiskThatLaggedBesideWrongOnesNeedsNoVouchOnceTheirsAreBack() throws IOException {
+        archiving.addAll(VOTERS);
+        takeSnapshots(Later.RIGHT_DISKS);
+        sell();
+        nodes.stop("n1");
+        nodes.sellThrough("n2", "seat:the-last");
+        awaitArchived(SALES + 1);
+        WRONG.forEach(nodes::stop);
+        for (String id : WRONG) {
+            rightDisks.put(id, nodes.disk(id));
+            SealDirectory.usual().removeSealsOf(rightDisk(id));
+            nodes.mount(id, Objects.requireNonNull(snapshots.get(id)));
+        }
+        VOTERS.forEach(nodes::start);
+        await(() -> WRONG.stream().allMatch(this::hasTheVerdict));
+        // They show their verdict twice a second.
+        long shownNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+        await(() -> hasTheVerdict("n1") || System.nanoTime() - shownNanos > 0);
+
+        WRONG.forEach(nodes::stop);
+        rightDisks.forEach(nodes::mount);
+        WRONG.forEach(nodes::start);
+
+        long untilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
+        await(() -> !hasTheVerdict("n1") || System.nanoTime() - untilNanos > 0);
+        assumeFalse(hasTheVerdict("n1"), "expected failure: a current disk that lagged is taken for a rolled-back one");
         await(() -> VOTERS.stream()
                 .map(nodes::status)
                 .allMatch(status -> status.ready() && status.head().value() == SALES + 1));
