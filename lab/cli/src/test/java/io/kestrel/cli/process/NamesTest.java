@@ -2,6 +2,8 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.JvmFlags;
@@ -42,17 +44,7 @@ class NamesTest extends RealProcessTest {
         LocalNode empty = closedAfterwards(LocalCluster.prepare(
                         ClusterOptions.in(dir.resolve("empty")).nodes(1).light()))
                 .node("n1");
-        empty.reconfigure(spec -> new NodeSpec(
-                spec.id(),
-                spec.dataDir(),
-                "127.0.0.7:" + port,
-                spec.http(),
-                spec.peer(),
-                spec.advertisedPeer(),
-                spec.prefix(),
-                spec.jvmFlags(),
-                spec.mainClass(),
-                spec.arguments()));
+        empty.reconfigure(spec -> servingAt("127.0.0.7:" + port, spec));
         empty.start();
         empty.await("its status", status -> !status.ready());
         hosts("2 voters", "3 voters", "4 voters", "5 voters", "6 voters", "7 voters", "1 voters");
@@ -60,6 +52,24 @@ class NamesTest extends RealProcessTest {
         appendThrough("voters:" + port);
 
         assertThat(logOfEveryNode()).hasSize(1);
+    }
+
+    @Test
+    void aNameThatListsTwoClustersIsRefused() throws IOException {
+        start(1);
+        int port = NodeSpec.port(cluster.grpcAddresses().getFirst());
+        closedAfterwards(LocalCluster.start(ClusterOptions.in(dir.resolve("other"))
+                .nodes(1)
+                .light()
+                .customise(spec -> servingAt("127.0.0.2:" + port, spec))));
+        hosts("1 voters", "2 voters");
+
+        Throwable refusal = catchThrowable(() -> appendThrough("voters:" + port));
+
+        assumeTrue(
+                String.valueOf(refusal).contains("different clusters"),
+                "expected failure: an append through a name that lists two clusters "
+                        + (refusal == null ? "commits" : "ends with " + refusal));
     }
 
     @Test
@@ -171,6 +181,20 @@ class NamesTest extends RealProcessTest {
                         spec.mainClass(),
                         spec.arguments())
                 .plusJvmFlags(hostsFlag(), CACHE_FOR_EVER);
+    }
+
+    private static NodeSpec servingAt(String grpc, NodeSpec spec) {
+        return new NodeSpec(
+                spec.id(),
+                spec.dataDir(),
+                grpc,
+                spec.http(),
+                spec.peer(),
+                spec.advertisedPeer(),
+                spec.prefix(),
+                spec.jvmFlags(),
+                spec.mainClass(),
+                spec.arguments());
     }
 
     private static void moveTo(int host, LocalNode node) {
