@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaLog implements AutoCloseable {
     private static final long WRITE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A full or hung disk must not hold up a stop for longer. */
+    private static final long LAST_WRITE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     record Received(LogEntry entry, Fingerprint fingerprint) {}
 
@@ -144,8 +148,14 @@ final class ReplicaLog implements AutoCloseable {
         return bytes;
     }
 
+    /** Writes the rest first. If the voters are lost and this folder is promoted, it may be the only copy. */
     @Override
     public void close() {
+        long beganNanos = System.nanoTime();
+        while (unwrittenBytes > 0 && System.nanoTime() - beganNanos < LAST_WRITE_NANOS) {
+            writer.wake();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        }
         writer.close();
     }
 }
