@@ -41,6 +41,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.
 - [Nodes and the console said "healthy" when they were not](bugs/healthy-when-it-was-not.md)
 - [A retry of a parked event that hung held its partition for good](bugs/hung-retry-holds-its-partition.md)
 - [A client that was idle during a vouch refused every later position](bugs/idle-client-refuses-positions-after-a-vouch.md)
+- [A stopped replica dropped its newest entries](bugs/stopped-replica-drops-its-newest-entries.md)
 - [An imported follow-up escaped the rules](bugs/imported-follow-up-escapes-the-rules.md)
 - [A copy of a running node could forget idempotency keys](bugs/key-journals-ahead-of-rocksdb.md)
 - [Usual keys were refused, and some unusable ones accepted](bugs/keys-as-usual-tools-write-them.md)
