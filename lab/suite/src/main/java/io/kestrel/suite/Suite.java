@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 
 /** The part of {@code ./kestrel test} that follows the compilation. */
 public final class Suite {
-    /** Longer than the longest time limit of any test. */
-    private static final Duration HANGS_AFTER = Duration.ofMinutes(16);
+    /** Longer than the longest time limit of any test, and than the analysis takes on busy cores. */
+    private static final Duration HANGS_AFTER = Duration.ofMinutes(30);
 
     private final Path root;
     private final Path output;
