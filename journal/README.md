@@ -167,6 +167,8 @@ decides nothing, and is true only of the builds that it names.
 | [check-after-the-fronts](check-after-the-fronts.md) | Every run of the independent check after the request path and the index changed | Record of runs |
 | [baseline](baseline.md) | The figures before the speed work, and where an append's time went | Record of runs |
 | [earlier-runs](earlier-runs.md) | The figures of earlier builds, for every scenario | Record of runs |
+| [figures-at-the-fronts](figures-at-the-fronts.md) | Every scenario's figures when the fronts were new | Record of runs |
+| [full-runs](full-runs.md) | The full on-sale against `2f8ca06c` and the first version, with storms and kills | Record of runs |
 | [gains](gains.md) | Ten steps timed against their parents, and which of them show | Record of runs |
 | [first-version](first-version.md) | The first version that sold tickets, against which later ones are measured | Record of runs |
 | [first-use](first-use.md) | The demo and each quickstart, tried from a fresh clone | Record of runs |

@@ -43,13 +43,13 @@ None is known to lose data or give a wrong answer, within [the promises](../docs
 
 ## The hot show and overload
 
-1. With a killed leader, overload commits [73% of the survivors' peak](../docs/performance.md#faults-and-overload), not 80%, and
+1. With a killed leader, overload commits [73% of the survivors' peak](figures-at-the-fronts.md#faults-and-overload), not 80%, and
    takes 3.5 s to recover. The new leader is [still compiling](overload.md#after-a-kill). Clients also resend
    up to 200,000 calls a second then.
 2. Unary calls collapse after a kill under overload, to 11% of their peak. They recover once the load falls. A refusal
    over HTTP costs over half as much as a small append, so little is committed while a backlog is shed.
    An append of 8 MB holds others up for about 45 ms.
-3. In a first storm, bystanders' p99 is [3 to 7 times](../docs/performance.md#storms) the usual, not 2. The crowd is answered in
+3. In a first storm, bystanders' p99 is [3 to 7 times](figures-at-the-fronts.md#storms) the usual, not 2. The crowd is answered in
    0.35 to 0.44 s, not 0.25. See [the journal](client-path.md#one-limit-on-calls-in-flight). The storms miss
    their targets on 8 cores too, and nothing but that limit paces a crowd that arrives over a second, as in `onsale`.
 4. Voters with 4 cores that all restart under load needed 16 s to be back at their rate, not one second.
@@ -79,7 +79,7 @@ Its [one limit on calls in flight](client-path.md#one-limit-on-calls-in-flight) 
 
 - With its ahead-of-time cache, JDK 25 [sometimes compiles one method over and over](warm-up.md#a-compiler-that-never-finishes). Less inlining should make that cheap, but does not end it.
 - Every group's p99, and `spread`: see [performance](../docs/performance.md) and the next steps in [the journal](tail-latency.md).
-- Both 60 s runs of `onsale` on the final build, on a busy host, slowed down near their end, and one refused half a million calls. Whether the host alone did that is not known. Twice the peak is [not carried](../docs/performance.md#the-main-job).
+- Both 60 s runs of `onsale` on the final build, on a busy host, slowed down near their end, and one refused half a million calls. Whether the host alone did that is not known. Twice the peak is [not carried](figures-at-the-fronts.md#the-main-job).
 - When the host takes about half of the cores, the on-sale [commits 51,000 to 92,000 a second](page-cache-reads.md#at-full-size) and leaves up to 1.2 million calls unanswered.
 - `failover` has up to 10 slow seconds, not 1, and one polite stop in five paused commits for 140 ms, not 100. `spread` has had no full search on a quiet host since `42792f3`, and the limits of etcd and UmaDB need a new one.
 - The ten-minute run has not been repeated with the tag summaries.
@@ -99,7 +99,7 @@ Its [one limit on calls in flight](client-path.md#one-limit-on-calls-in-flight) 
   been taken to its end. On separate machines, at 7,200 appends a second, the targets were met. A copy has no pace: a fixed one [lowered the p99 and doubled the time](copying-files.md#a-pace).
 - A copy's source is a voter or the archive, and not yet a replica's parent. A voter that is needed for commits gives up the segments that it has not yet put in place. If its log
   has passed its floor, it counts again after putting them there only once a barrier has committed. An index without a digest gets one only by a rebuild.
-- `history --aged` [does not carry the full rate](../docs/performance.md#scale) with three voters on 32 cores. Each cold look-up is handed to a pool's thread by itself.
+- `history --aged` [does not carry the full rate](figures-at-the-fronts.md#scale) with three voters on 32 cores. Each cold look-up is handed to a pool's thread by itself.
 - After a burst of writes, new keys read files until the filter of keys has grown.
 - Saving the filter of keys ignores the free space, and an audit of tags keeps replaced files on a full disk. Segments of backups and archives are cut by stored bytes, so very compressible ones are slow to hash.
 - The filter of keys and the tag summaries are built anew after an index is copied or restored, and a restart begins the summaries' build again. That takes about six hours at 30 billion events, by extrapolation, and the node may lead meanwhile.
@@ -124,7 +124,7 @@ Its [one limit on calls in flight](client-path.md#one-limit-on-calls-in-flight) 
 - [The Spring Boot starter](../docs/spring.md) has no timers for calls and no metadata for editors, and JPA cannot join a view's transaction. Its tests run on SQLite and on Java 25 only, and none checks that the launcher's build fetches no Spring.
   The shaded jars come with no sources, and are untried in a native image. Records cannot be migrated from an older shape, except by a mapper of your own.
 - [Read views](../docs/views.md) run on PostgreSQL and SQLite only, and are not in `torture`. Nobody takes over from a retry of a parked event that hangs, or from a statement that hangs inside SQLite.
-  Each instance receives the whole query, and at the full rate `bench views` [falls behind](../docs/performance.md#scale), as PostgreSQL takes fewer events than arrive.
+  Each instance receives the whole query, and at the full rate `bench views` [falls behind](figures-at-the-fronts.md#scale), as PostgreSQL takes fewer events than arrive.
   Parked events can be retried only from Java. A read replica's console shows no views.
   A rebuild that is given up keeps its tables until a later version goes live.
 - The repository has no licence, so no client can be published yet.

@@ -1,0 +1,57 @@
+# Full runs against two earlier builds
+
+Three series, each on a fresh virtual machine of 32 AMD EPYC hardware threads that ran nothing else. Every command is `./kestrel bench … --json` at its default length,
+after `./kestrel train` where the build has it. Each build ran its own driver. Every run is here, in order, and each with figures passed its audit.
+"Stolen" is how long all cores together waited for the host, from `/proc/stat`, in seconds. An `onsale` has about 5,800.
+
+## The main job
+
+Times are in ms. The first six runs are one series, and the next six another.
+
+| Build | Seed | Stolen | Commits a second | Unanswered | Floor | p99: hot sale | Hot refusal | In the rush | Bystander | Subscriber | Bystanders' p50 | µs: all; leader | Bytes allocated |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `2f8ca06c` | 8855656 | 594 | 116,998 | 209,587 | 11.9 | ∞ | ∞ | ∞ | ∞ | 1,020 | 538 | 197; 68 | 30,742 |
+| `7f8a45c2` | 1988054523 | 11 | 121,011 | 0 | 4.7 | 22.6 | 70.2 | 59.3 | 16.4 | 22.3 | 6.8 | 175; 47 | 14,256 |
+| `2f8ca06c` | 1261130332 | 3 | 120,942 | 0 | 3.1 | 58.9 | 63.5 | 55.6 | 40.1 | 37.6 | 9.9 | 205; 64 | 26,131 |
+| `7f8a45c2` | 1901127994 | 8 | 120,910 | 0 | 3.6 | 24.7 | 32.8 | 29.0 | 15.1 | 14.3 | 6.9 | 176; 47 | 14,304 |
+| `2f8ca06c` | 255963071 | 52 | 120,880 | 0 | 4.0 | 89.0 | 83.9 | 58.7 | 51.0 | 39.7 | 10.2 | 204; 65 | 26,334 |
+| `7f8a45c2` | 2128108208 | 11 | 120,956 | 0 | 3.6 | 49.9 | 73.1 | 64.2 | 19.5 | 19.2 | 6.7 | 174; 47 | 14,324 |
+| `0ab8097` | 1634511637 | 39 | 48,830 | 2,719,850 | 1,965 | ∞ | ∞ | | ∞ | 36,143 | 26,116 | | |
+| `71d7ab40` | 2073815525 | 47 | 120,918 | 0 | 3.8 | 29.7 | 50.1 | 42.4 | 17.7 | 17.6 | 7.5 | 178; 48 | 14,275 |
+| `0ab8097` | 437327325 | 6 | 61,416 | 2,066,468 | 2.4 | ∞ | ∞ | | ∞ | 34,373 | 11,436 | | |
+| `71d7ab40` | 2124716205 | 13 | 120,886 | 0 | 3.7 | 21.8 | 38.7 | 34.9 | 16.1 | 15.1 | 7.0 | 177; 47 | 14,334 |
+| `0ab8097` | 1161406361 | 68 | 46,547 | 2,736,984 | 3.1 | ∞ | ∞ | | ∞ | 39,157 | 27,426 | | |
+| `71d7ab40` | 82728714 | 18 | 120,929 | 0 | 4.2 | 20.7 | 31.6 | 28.1 | 16.9 | 17.1 | 7.0 | 177; 47 | 14,291 |
+
+Against `2f8ca06c`, an append costs 14% less, and bystanders' p99 is under half. The worst group's p99 shows no gain: 33 to 73 ms against 63 and 89. The run in which
+`2f8ca06c` collapsed had nearly nine times the stolen time of any other, so it compares with none. We did not look into the first version's floor of two seconds.
+
+## Storms
+
+One run each on `71d7ab40`, between the runs of the second series, with at most 1 s stolen. Every call was answered, and each code was used exactly as often as it may be.
+
+| | Seed | All answered, s | Attempts a sale | Bystanders' p99 before; during, ms | Slowdown | The p99 of a "no", ms |
+|---|--:|--:|--:|--:|--:|--:|
+| `storm` | 195876441 | 0.282 | 1.0 | 5.3; 64.8 | 12.2 | 273 |
+| `storm-plain` | 1798694015 | 2.675 | 1.12 | 5.3; 26.3 | 5.0 | 2,670 |
+| `storm --rules` | 1561663192 | 0.204 | 1.0 | 4.2; 53.9 | 12.9 | 197 |
+| `storm --stock` | 1525931886 | 0.241 | 1.0 | 4.5; 109 | 24.2 | 228 |
+| `storm-plain --moving` | 555621176 | | | 5.2; 7.7 | 1.5 | 683 |
+
+The crowd is answered sooner than on [`84173cb4`](figures-at-the-fronts.md#storms), which took 0.35 and 4.1 s. The bystanders' slowdown in `storm` is worse: it was 3.3, and 5.4 with rules.
+
+## The third series
+
+One run each on `7aa19acb`. The host took many cores during the first two, and there was no time to repeat them.
+
+| | Seed | Stolen | Result |
+|---|--:|--:|---|
+| `onsale --expiry` | | 1,728 in 134 s | **No figures.** It ended with "A hold of the burst could not be placed", as the client refused it for overload. Buyers had waited 25 s. In its last 20 s it had 30,000 commits and 100,000 refusals a second, at a p99 of 127 to 197 ms. |
+| `consumers` | | 1,060 in 281 s | **No figures.** Our own limit of 280 s ended it, and we did not keep how far it had come. |
+| `spread --rate 300000` | 1623121345 | 3 | 291,222 commits a second for 30 s, all answered. p50 16 ms, p99 283. 86 µs a purchase, 30 of them on the leader. |
+| `onsale --rules` | 1729326992 | 3 | 120,843 a second, all answered. Floor 3.9 ms. p99: hot sale 17.3, hot refusal 12.3, in the rush 14.0, bystander 13.3, subscriber 13.7. p50 6.3. 157 µs. |
+| `failover --faults kill` | 1772717803 | 3 | 120,551 a second, all answered. Gaps of 41, 37, 45, 32 and 32 ms, one slow second, and a p99 of 55 ms. No election without a fault. |
+
+We suspect the host in both failures, but have not shown it. The refusals in `--expiry` went on after the waits had fallen, which deserves a look of its own.
+
+The search of `spread --peers` did not fit the time, so one rate stands in for it. `fleet`, `onsale --rate 250000` and the other faults of `failover` were not run.
