@@ -5,7 +5,7 @@ import { byId, cell, element, figure, numberCell, redraw } from "./dom.js";
 
 const PARKED_SHOWN = 3;
 
-export function startConsumers() {
+export function startConsumers(latestStatus) {
   const rows = element("tbody", { id: "consumers" });
   const figures = ["Position", "Lag, events", "Lag, s", "Parked"].map(name => element("th", { class: "number" }, name));
   const headings = element("tr", {}, element("th", {}, "Consumer"), ...figures, element("th", {}, "Oldest parked"));
@@ -14,11 +14,12 @@ export function startConsumers() {
     element("table", {}, element("thead", {}, headings), rows));
   byId("rules-card").after(card);
 
+  // The status has them, and unlike a listing it needs no leader.
   repeat(2000, async () => {
-    const answer = await call("v1/consumers").catch(() => null);
-    if (!answer) return;
-    redraw(rows, ...await Promise.all(answer.consumers.map(row)));
-    card.hidden = answer.consumers.length === 0;
+    const consumers = latestStatus()?.details.consumers;
+    if (!consumers) return;
+    redraw(rows, ...await Promise.all(consumers.map(row)));
+    card.hidden = consumers.length === 0;
   });
 }
 

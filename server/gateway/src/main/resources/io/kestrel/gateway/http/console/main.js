@@ -59,7 +59,7 @@ async function listRules() {
 onSignIn(showLinkedPage);
 startEvents();
 startViews(reported => (views = reported));
-startConsumers();
+startConsumers(() => previous?.nodes[0]);
 startExplain();
 startLinks({ cluster() {}, events: showEvents, explain: showExplanation });
 startTop();
