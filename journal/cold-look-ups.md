@@ -25,7 +25,7 @@ A hint also leaves one way of reading, with its checksums and its handling of da
 
 | Step | Why | Its own gain |
 |---|---|---|
-| A look-up that may not read names the page that it lacks. One thread prefetches 16 such pages, finishes the batch before, and tries those requests again from memory. | Above | About 30 µs a read on that thread, the second try included. [On one machine](#on-one-machine) it is measured together with the next step. |
+| A look-up that may not read names the page that it lacks. One thread prefetches 16 such pages, finishes the batch before, and tries those requests again from memory. | Above | About 30 µs a read on that thread, the second try included. On one machine it is measured together with the next step. |
 | Up to three such threads. A further one gets work only when a batch is waiting. | One was busy for 0.56 to 0.67 of a core, besides its waits. Where the host took cores away it fell behind, and after 250 ms its appends went to the leader, which read up to 18,000 pages a second for them. | This and the next two were measured together, below. The leader's reads fell from 6,800 a second to 950. |
 | A flush asks a term's summary before it reads the tail, and skips one that must be short. | Sealing was a third of the flusher's time. | 1.3 µs an append on a follower before, and 0.5 after; one profile each |
 | If one block is all that a summary lacks, its load completes the summary. | The second try searched every run again, for 7 µs. | **Not shown.** Searches were 23% of those threads' time before, and 15% after, in profiles of different loads. |
