@@ -25,7 +25,7 @@ The last could not be forged there, since no sum had passed 64 bits. The load no
 
 ## The runs
 
-Each had three voters and three cores, where the check asks for four. "Load" is the machine's, on 32 cores, at the start and the end.
+Each had three voters and three cores, where the check asks for four. "Load" is the machine's, on 32 cores, near the start and the end.
 In the first trial the JIT compilers of nodes that kept restarting took about half of the processor time, and a start took 25 s. So all runs but those marked "C2"
 had `-XX:TieredStopAtLevel=1`. They say nothing about code that only C2 makes.
 
@@ -47,6 +47,8 @@ had `-XX:TieredStopAtLevel=1`. They say nothing about code that only C2 makes.
 | XF | `01c5ebd4` | 80313 | checkout | 97, 115 | | never | **VIOLATION**, stopped and not judged (6) |
 | L2, [the hour](#the-hour) | `01c5ebd4` | 80360 | | 80, 144 | 1,281,649 | 36 | **SLOW**: 24 late appends, the worst 5.0 s |
 | E5 | `7aa19acb` | 91502 | | 115, 111 | 75,393 | 48 | ok |
+| E1 | `7aa19acb` | 91502 | | 111, 83 | 168,542 | 23 | ok |
+| E4 | `7aa19acb` | 91502 | | 83 | | | Under way when this was written |
 
 1. The recorder gave three kinds of Declined another shape over gRPC than over HTTP.
 2. `P178`, 5 times. The new fold judged a balance after each event, but the contract counts an append as a whole. Judged after each append, the same record has no complaint.
@@ -74,7 +76,7 @@ Its record has 475 MB, and took under two minutes to judge. L1x5, with five vote
 
 ## Left open
 
-- Only the rows with `7aa19acb` ran after the reviews' fixes. No run covers a later commit.
+- Only the rows with `7aa19acb` ran after the reviews' fixes. Full disks and changes of members were not repeated there, and no run covers a later commit.
 - No run had five voters. Not run: U2, D7, failed syncs, damage to voters' files, and the A, B, C, G, H, I, K, M, N, O and Y schedules.
 - No promotion lost an append, no parked message was replayed, no clock stepped and no token had a rate. `PROMISES.md` lists the rest.
 
