@@ -123,6 +123,7 @@ The middle column is the author's account. A verdict is that of a review which d
 | The views' `LayeringTest` | It allows the driver's subpackages. | As strict: the driver stays confined to one class |
 | The log's `SickDiskTest` | 908 bytes, where it had 400 | **Still looser** |
 | The independent check's balances, and `lost` in `check.py` | Both were mended; balances are now folded by append. | Right, and as strict |
+| `FrontsTest`, a front whose reads hang | Once the front answered rightly, but by itself. By reading, the page had come back into memory during the set-up. That step is now last. | Same assertions and limits. Not reviewed |
 | The fault run's `Forgery` | It [skips a futile search](bugs/forgery-searched-in-vain.md), in which a run of seed 288602644 had stuck. | As strict up to `v6`. In `v7` most forged batches change their length, which is easier to notice. |
 
 No second reader has checked those mends, or the reviews' own new cases.

@@ -207,6 +207,11 @@ class FrontsTest {
         var hung = new CompletableFuture<Void>();
         byte[] seat = "seat:0".getBytes(StandardCharsets.UTF_8);
         IndexedLog indexed = front.node.state().indexed();
+        for (int thread = 0; thread < 100; thread++) {
+            var _ = front.node.workers().resolves().submit(Caller.within(100 + thread, PATIENCE), hung::join);
+        }
+        HungRead.holdUp(front.node.workers().coldLookUps(), hung);
+        // Last, since upkeep may bring the page back into memory.
         for (int i = 0;
                 indexed.view().withoutFileReads().summarize(seat, 0, seat.length, new TagSummary())
                         != TagSummary.Outcome.NEEDS_DISK;
@@ -217,10 +222,6 @@ class FrontsTest {
                     .toList())));
             giveTheFront(lastBatch);
         }
-        for (int thread = 0; thread < 100; thread++) {
-            var _ = front.node.workers().resolves().submit(Caller.within(100 + thread, PATIENCE), hung::join);
-        }
-        HungRead.holdUp(front.node.workers().coldLookUps(), hung);
 
         try {
             assertThat(front.send(buy("seat:0"), Duration.ofSeconds(10)).join()).isInstanceOf(Conflict.class);
