@@ -23,6 +23,9 @@ public final class Pacer implements AutoCloseable {
     /** After this many, whatever else the thread has to do gets its turn. Enough for a backlog to share messages. */
     private static final int TASKS_PER_TURN = 2_048;
 
+    /** A longer gap is drawn again from there, or one drawn at the foot of a ramp could outlast the run. Arrivals have no memory. */
+    private static final long LONGEST_DRAW_NANOS = 250_000_000;
+
     private final ScheduledExecutorService executor;
     private final SplittableRandom random;
     private final boolean sparse;
@@ -123,9 +126,13 @@ public final class Pacer implements AutoCloseable {
 
     private void run(TimerWheel.Entry entry) {
         entry.task.accept(entry.dueNanos);
-        if (entry.perSecondAt == null) return;
-        long gapNanos = Math.round(random.nextExponential() * 1e9 / entry.perSecondAt.applyAsDouble(entry.dueNanos));
-        add(new TimerWheel.Entry(entry.dueNanos + gapNanos, entry.task, entry.perSecondAt));
+        if (entry.perSecondAt != null) planNext(entry.dueNanos, entry.task, entry.perSecondAt);
+    }
+
+    private void planNext(long fromNanos, LongConsumer task, LongToDoubleFunction perSecondAt) {
+        long gapNanos = Math.round(random.nextExponential() * 1e9 / perSecondAt.applyAsDouble(fromNanos));
+        if (gapNanos <= LONGEST_DRAW_NANOS) add(new TimerWheel.Entry(fromNanos + gapNanos, task, perSecondAt));
+        else at(fromNanos + LONGEST_DRAW_NANOS, later -> planNext(later, task, perSecondAt));
     }
 
     private void turn() {
