@@ -48,7 +48,8 @@ had `-XX:TieredStopAtLevel=1`. They say nothing about code that only C2 makes.
 | L2, [the hour](#the-hour) | `01c5ebd4` | 80360 | | 80, 144 | 1,281,649 | 36 | **SLOW**: 24 late appends, the worst 5.0 s |
 | E5 | `7aa19acb` | 91502 | | 115, 111 | 75,393 | 48 | ok |
 | E1 | `7aa19acb` | 91502 | | 111, 83 | 168,542 | 23 | ok |
-| E4 | `7aa19acb` | 91502 | | 83 | | | Under way when this was written |
+| E4 | `7aa19acb` | 91502 | | 83, 56 | 52,498 | 12 | ok |
+| X3 | `7aa19acb` | 91502 | | 56 | | | Stopped as it began, for lack of time |
 
 1. The recorder gave three kinds of Declined another shape over gRPC than over HTTP.
 2. `P178`, 5 times. The new fold judged a balance after each event, but the contract counts an append as a whole. Judged after each append, the same record has no complaint.
