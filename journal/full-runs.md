@@ -55,3 +55,12 @@ One run each on `7aa19acb`. The host took many cores during the first two, and t
 We suspect the host in both failures, but have not shown it. The refusals in `--expiry` went on after the waits had fallen, which deserves a look of its own.
 
 The search of `spread --peers` did not fit the time, so one rate stands in for it. `fleet`, `onsale --rate 250000` and the other faults of `failover` were not run.
+
+## Expiry and consumers, again
+
+Once each on `0b8cd05e`, with passing audits and every call answered.
+
+| Scenario | Seed | Stolen, s | Result |
+|---|---|--:|---|
+| `onsale --expiry` | 496740599 | 4 | 44,500 expiries a second, with a lag p99 of 47 ms. 500,000 due together ended in 11 s, with a slowdown of 0.91. |
+| `consumers` | 1773599530 | 222 | Lag p99 36 ms; slowdown **1.26**; 4.5 million messages, none handled twice |
