@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -26,6 +27,9 @@ import java.util.function.Supplier;
  *
  * <p>Streams that are catching up first queue among themselves, and only as many of them go on as can read at once. So however many
  * they are, a short read or a live subscriber finds at most a page of theirs ahead of it, for room and for a turn.
+ *
+ * <p>Each stuck reader keeps its room for a second, so a crowd of them can outlast any deadline. The first page of a read, which has
+ * one, therefore waits for room behind only one of the pages that have none.
  */
 final class PagePool {
     /** The store ends a page at its size, with one event of up to a megabyte beyond that. */
@@ -40,6 +44,8 @@ final class PagePool {
     private final MemoryAccount.Group group;
     /** Whoever holds it is the next to get room. */
     private final ReentrantLock firstInLine = new ReentrantLock(true);
+    /** Taken before {@link #firstInLine}, for a page that has no deadline. */
+    private final ReentrantLock firstOfTheStreams = new ReentrantLock(true);
     /** Reading a page never gives up its carrier thread, so one carrier is kept free for the calls that are brief. */
     private final Semaphore readers;
     /** Taken before room and a turn, by a stream whose last page was not the end. */
@@ -74,23 +80,38 @@ final class PagePool {
     }
 
     /** Returns false if the reader should see to its call, and try again. */
-    private boolean tryReserve(Charge page) {
+    private boolean tryReserve(Charge page, OptionalLong deadlineNanos) {
         if (!firstInLine.isLocked() && page.tryGrow(LARGEST_PAGE_BYTES)) return true;
+        BooleanSupplier inLine = () -> atTheHeadOf(firstInLine, () -> makeRoomFor(page, deadlineNanos));
+        return deadlineNanos.isPresent() ? inLine.getAsBoolean() : atTheHeadOf(firstOfTheStreams, inLine);
+    }
+
+    private static boolean atTheHeadOf(ReentrantLock line, BooleanSupplier attempt) {
         try {
-            if (!firstInLine.tryLock(STUCK_NANOS, TimeUnit.NANOSECONDS)) return false;
+            if (!line.tryLock(STUCK_NANOS, TimeUnit.NANOSECONDS)) return false;
         } catch (InterruptedException e) {
             throw new IllegalStateException("calls are never interrupted", e);
         }
         try {
-            for (int tries = 0; tries < STUCK_NANOS / RETRY_NANOS; tries++) {
-                if (page.tryGrow(LARGEST_PAGE_BYTES) || tryTakeLastResort(page)) return true;
-                cutOffTheSlowest();
-                LockSupport.parkNanos(RETRY_NANOS);
-            }
-            return false;
+            return attempt.getAsBoolean();
         } finally {
-            firstInLine.unlock();
+            line.unlock();
         }
+    }
+
+    /** It tries for long enough to cut off the reader that was ahead of it, or the room would go to the one behind it. */
+    private boolean makeRoomFor(Charge page, OptionalLong deadlineNanos) {
+        long beganNanos = System.nanoTime();
+        while (!page.tryGrow(LARGEST_PAGE_BYTES) && !tryTakeLastResort(page)) {
+            if (System.nanoTime() - beganNanos > 2 * STUCK_NANOS || nanosUntil(deadlineNanos) <= 0) return false;
+            cutOffTheSlowest();
+            LockSupport.parkNanos(RETRY_NANOS);
+        }
+        return true;
+    }
+
+    private static long nanosUntil(OptionalLong deadlineNanos) {
+        return deadlineNanos.isPresent() ? deadlineNanos.getAsLong() - System.nanoTime() : Long.MAX_VALUE;
     }
 
     /**
@@ -178,18 +199,14 @@ final class PagePool {
             return matches;
         }
 
-        private long mostWaitNanos() {
-            return beginByNanos.isPresent() ? beginByNanos.getAsLong() - System.nanoTime() : Long.MAX_VALUE;
-        }
-
         private Matches readWithRoom(Supplier<Matches> page) {
-            while (!tryReserve(charge)) {
+            while (!tryReserve(charge, beginByNanos)) {
                 requireOpen.run();
-                if (mostWaitNanos() <= 0) throw AdmissionControl.waitedTooLong();
+                if (nanosUntil(beginByNanos) <= 0) throw AdmissionControl.waitedTooLong();
             }
             long heldBytes = 0;
             try {
-                Matches matches = inTurn(page, mostWaitNanos());
+                Matches matches = inTurn(page, nanosUntil(beginByNanos));
                 heldBytes = heldBy(AnswerSize.of(matches.events()));
                 readAtNanos = System.nanoTime();
                 sending = heldBytes > 0;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -73,6 +74,39 @@ class PagePoolTest {
 
         assertThat(pagesAhead).hasValue(1);
         assertThat(longPages).hasValue(slots.size());
+    }
+
+    /** The pool has room for one page. A reader that has its turn keeps it until the test has seen who it is. */
+    @Test
+    @Timeout(60)
+    void aReadWaitsForOnePageHoweverManySubscribersWaitForRoom() throws InterruptedException {
+        var pool = new PagePool(new MemoryAccount(1 << 20, 0).newGroup(false), 31);
+        var mayFinish = new Semaphore(0);
+        var theirPages = new AtomicInteger();
+        List<Thread> threads = new ArrayList<>();
+        for (int subscriber = 0; subscriber < 30; subscriber++) {
+            threads.add(startAndAwaitWaiting(
+                    () -> pool.open(() -> {}, () -> {}, () -> {}).read(() -> {
+                        mayFinish.acquireUninterruptibly();
+                        theirPages.incrementAndGet();
+                        return PAGE;
+                    })));
+        }
+        var pagesAhead = new AtomicInteger(-1);
+        PagePool.Slot read = pool.open(() -> {}, () -> {}, () -> {});
+        read.beginBy(System.nanoTime() + TimeUnit.MINUTES.toNanos(1));
+        threads.add(startAndAwaitWaiting(() -> read.read(() -> {
+            pagesAhead.set(theirPages.get());
+            return PAGE;
+        })));
+
+        mayFinish.release(30);
+        for (Thread thread : threads) thread.join();
+
+        assertThat(pagesAhead)
+                .as("the page that had the room, and one that waited")
+                .hasValueBetween(1, 2);
+        assertThat(theirPages).hasValue(30);
     }
 
     @Test
