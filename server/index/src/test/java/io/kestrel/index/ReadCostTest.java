@@ -8,6 +8,7 @@ import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.files.IndexFiles;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -46,19 +48,23 @@ class ReadCostTest {
     /** Every event is on one show. Only the first and the last two are refunds. */
     @BeforeAll
     static void sellOutAShow() {
-        var history = new History(ChainHead.EMPTY);
         try (var index = open()) {
-            index.add(history.append(FAR_FUTURE_KEY, Event.of("Refunded", "show:1", "fan:rare")));
-            index.add(history.append(NEAR_FUTURE_KEY, Event.of("Held", "show:1")));
-            for (int n = 3; n < EVENTS - 1; n++) {
-                String key = n % 100 == 0
-                        ? new UUID(n, n).toString()
-                        : RandomTraffic.timedKey(RandomTraffic.START_MILLIS + n, n);
-                index.add(history.append(key, Event.of(n % 2 == 0 ? "Held" : "Sold", "show:1", "fan:" + n % 500)));
-            }
-            index.add(
-                    history.append("last", Event.of("Refunded", "show:1", "fan:rare"), Event.of("Refunded", "show:1")));
+            sellOut(index::add);
         }
+    }
+
+    private static void sellOut(Consumer<Batch> index) {
+        var history = new History(ChainHead.EMPTY);
+        index.accept(history.append(FAR_FUTURE_KEY, Event.of("Refunded", "show:1", "fan:rare")));
+        index.accept(history.append(NEAR_FUTURE_KEY, Event.of("Held", "show:1")));
+        for (int n = 3; n < EVENTS - 1; n++) {
+            String key = n % 100 == 0
+                    ? new UUID(n, n).toString()
+                    : RandomTraffic.timedKey(RandomTraffic.START_MILLIS + n, n);
+            index.accept(history.append(key, Event.of(n % 2 == 0 ? "Held" : "Sold", "show:1", "fan:" + n % 500)));
+        }
+        index.accept(
+                history.append("last", Event.of("Refunded", "show:1", "fan:rare"), Event.of("Refunded", "show:1")));
     }
 
     private static EventIndex open() {
@@ -226,9 +232,22 @@ class ReadCostTest {
                 .isEqualTo(EVENTS - 4);
     }
 
-    /** The show sold faster than the filter grew, so it must catch up first. Its seed is random, so a key may still get through. */
+    /**
+     * The last page lets up to 1.1% through, by how full it is. So the whole show sells before the filter grows, which leaves that page
+     * two fifths full every time. Then one key in 70,000 gets through, and three of these in under one run of a million.
+     */
     @Test
-    void aNewKeySeldomReadsAFileDespiteKeysFromTheFuture() {
+    void aNewKeySeldomReadsAFileDespiteKeysFromTheFuture(@TempDir Path own) {
+        var random = new SplittableRandom(1);
+        try (var burst = EventIndex.openWithoutFlushing(own, OPTIONS, () -> ALL, ChainHead.EMPTY)) {
+            sellOut(batch -> {
+                burst.add(batch);
+                burst.flusher().flushOne(random);
+            });
+        }
+        index.close();
+        index = EventIndex.open(own, OPTIONS, () -> ALL);
+        view = index.view();
         index.keyFilter().settle();
         int letThrough = 0;
         for (long millis = NOW + 1; millis < NOW + 1000; millis++) {

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.TagOptions;
 import io.kestrel.index.api.TagSummary;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -202,28 +205,35 @@ class FrontsTest {
                 .isEqualTo(new Committed(Position.of(3), Position.of(3), true));
     }
 
+    /** With no memory for the directory and no scrubber, nothing brings the sale back once it has left memory. */
     @Test
-    void aFrontWhoseReadsHangLeavesItsAppendsToTheLeader() throws InterruptedException {
-        var hung = new CompletableFuture<Void>();
-        byte[] seat = "seat:0".getBytes(StandardCharsets.UTF_8);
+    void aFrontWhoseReadsHangLeavesItsAppendsToTheLeader(@TempDir Path folder) throws InterruptedException {
+        front.close();
+        NodeSize forgetful = NodeSize.tiny()
+                .withIndex(IndexOptions.TINY.withTags(TagOptions.DEFAULT.withMostBytes(0)))
+                .withLog(LogOptions.tiny().withScrubbing(1, Duration.ofHours(1)));
+        front = new ScriptedNode(folder, forgetful, voter("n2"));
+        front.consensus.follow(leader.consensus.self);
+        giveTheFront(lastBatch);
         IndexedLog indexed = front.node.state().indexed();
-        for (int thread = 0; thread < 100; thread++) {
-            var _ = front.node.workers().resolves().submit(Caller.within(100 + thread, PATIENCE), hung::join);
-        }
-        HungRead.holdUp(front.node.workers().coldLookUps(), hung);
-        // Last, since upkeep may bring the page back into memory.
-        for (int i = 0;
-                indexed.view().withoutFileReads().summarize(seat, 0, seat.length, new TagSummary())
-                        != TagSummary.Outcome.NEEDS_DISK;
-                i++) {
+        for (int i = 0; indexed.view().memoryStart() == 0; i++) {
             assertThat(i).as("appends until the sale has left memory").isLessThan(5000);
             commit(leader.send(Append.of(IntStream.range(100 * i, 100 * i + 100)
                     .mapToObj(fan -> Event.of("Seen", "fan:" + fan))
                     .toList())));
             giveTheFront(lastBatch);
         }
+        byte[] seat = "seat:0".getBytes(StandardCharsets.UTF_8);
 
+        var hung = new CompletableFuture<Void>();
         try {
+            for (int thread = 0; thread < 100; thread++) {
+                var _ = front.node.workers().resolves().submit(Caller.within(100 + thread, PATIENCE), hung::join);
+            }
+            HungRead.holdUp(front.node.workers().coldLookUps(), hung);
+            assertThat(indexed.view().withoutFileReads().summarize(seat, 0, seat.length, new TagSummary()))
+                    .isEqualTo(TagSummary.Outcome.NEEDS_DISK);
+
             assertThat(front.send(buy("seat:0"), Duration.ofSeconds(10)).join()).isInstanceOf(Conflict.class);
             assertThat(fronts("adopted")).isEqualTo(0L);
         } finally {
