@@ -17,14 +17,14 @@ interface Circumstances {
 /**
  * Sends a request once. It is given up as soon as a better node is known, as when its own has frozen or is cut
  * off. Otherwise each retry may take twice as long as the last, so that a costly request gets its time in the end.
- * @param reach the furthest position that a reply proves to be committed
+ * @param reach the furthest position that a reply proves to be committed; undefined if it is true in any history
  */
 export async function attempt<I extends DescMessage, O extends DescMessage>(
   cluster: Cluster,
   node: Node,
   method: Method<I, O>,
   request: MessageInitShape<I>,
-  reach: (reply: MessageShape<O>) => bigint,
+  reach: (reply: MessageShape<O>) => bigint | undefined,
   { deadline, failures, avoided, firstTimeout = FIRST_TIMEOUT_MILLIS }: Circumstances,
 ): Promise<MessageShape<O>> {
   const timeout = Math.min(deadline.remaining, firstTimeout * 2 ** Math.min(failures, 4));
@@ -37,7 +37,8 @@ export async function attempt<I extends DescMessage, O extends DescMessage>(
   }, REVIEW_MILLIS);
   try {
     const reply = await call.reply;
-    cluster.pin.see(reach(reply), history);
+    const position = reach(reply);
+    if (position !== undefined) cluster.pin.see(position, history);
     return reply;
   } finally {
     clearInterval(review);

@@ -33,7 +33,9 @@ export function invalid(key: string, { code, field, message }: InvalidError): In
   return { kind: "invalid", key, code, field, message };
 }
 
-function reach({ answer }: wire.AppendResult): bigint {
+function reach({ answer }: wire.AppendResult): bigint | undefined {
+  const isOfAnotherHistory = answer.case === "invalid" && answer.value.kind === wire.Invalid_Kind.OTHER_HISTORY;
+  if (isOfAnotherHistory || answer.case === "refused") return undefined;
   if (answer.case === "committed") return answer.value.last;
   if (answer.case === "declined") return answer.value.position;
   return answer.case === "conflict" ? (answer.value.cause.value as wire.BrokenClause).position : 0n;

@@ -100,6 +100,19 @@ for (const [shared, followers, appended, subscriptionGoesOn] of [
   });
 }
 
+test("an append that is turned away is not in doubt, though the client has moved on meanwhile", async (t) => {
+  let turnAway!: (reply: object) => void;
+  const { kestrel, status, received } = await scripted(t, { append: [new Promise((resolve) => (turnAway = resolve))] });
+  const result = kestrel.append(sale);
+  await received(1);
+  Object.assign(status, forked(5n, READERS));
+  while (kestrel.history !== NEW) await new Promise((resolve) => setTimeout(resolve, 5));
+
+  turnAway(answer("invalid", { kind: Invalid_Kind.OTHER_HISTORY }));
+
+  assert.equal((await result).kind, "invalid");
+});
+
 test("stored positions are judged in the history that the client was given", async (t) => {
   const script = { read: [{ head: 5n, matches: [{}] }], subscribe: [[{ through: 5n }, HANG]] };
   const { kestrel, status } = await scripted(t, script, { history: HISTORY });

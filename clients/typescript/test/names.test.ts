@@ -21,7 +21,7 @@ async function named(t: TestContext, addresses: string[]) {
 
 async function frozenAt(t: TestContext, port: number) {
   const sockets: Socket[] = [];
-  const server = createServer((socket) => sockets.push(socket)).listen(port, "127.0.0.2");
+  const server = createServer((socket) => sockets.push(socket.on("error", () => {}))).listen(port, "127.0.0.2");
   t.after(() => {
     sockets.forEach((socket) => socket.destroy());
     server.close();

@@ -4,6 +4,7 @@ import { Kestrel, type KestrelOptions } from "@kestrel/client";
 import type { TestContext } from "node:test";
 import { Admin, NodeStatus_Role } from "../src/generated/kestrel/v1/admin_pb.js";
 import { Store } from "../src/generated/kestrel/v1/store_pb.js";
+import { runClockDuring } from "./clock.js";
 
 export const HISTORY = "0194a3c0-0000-7000-8000-000000000001";
 
@@ -11,7 +12,7 @@ export const HISTORY = "0194a3c0-0000-7000-8000-000000000001";
 export const BREAK = Symbol("the call fails");
 export const HANG = Symbol("the call is never answered");
 
-/** For a stream, a step is the list of what that stream sends. */
+/** For a stream, a step is the list of what that stream sends. A promise is a reply that comes later. */
 type Step = object | typeof BREAK | typeof HANG;
 type Script = Partial<Record<keyof typeof Store.method, Step[]>>;
 
@@ -26,6 +27,7 @@ export async function scripted(
   serverOptions: grpc.ServerOptions = {},
   listen = { host: "127.0.0.1", port: 0 },
 ) {
+  runClockDuring(test);
   const status: Record<string, unknown> = { ready: true, role: NodeStatus_Role.LEADER, history: HISTORY };
   const requests: { method: string; request: any; headers: grpc.Metadata }[] = [];
   const server = new grpc.Server(serverOptions);
@@ -36,6 +38,7 @@ export async function scripted(
         const step = answer(call.request, call.metadata);
         const broken = { code: grpc.status.UNAVAILABLE, details: "broken" };
         if (step === HANG) return;
+        if (reply && step instanceof Promise) return void step.then((late) => reply(null, late));
         if (reply) return step === BREAK ? reply(broken) : reply(null, step);
         for (const message of step as Step[]) {
           if (message === HANG) return;

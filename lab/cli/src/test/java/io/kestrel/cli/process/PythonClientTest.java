@@ -24,7 +24,7 @@ final class PythonClientTest extends PythonScenarios {
         python("-m", "ruff", "format", "--check");
         python("-m", "ruff", "check");
         python("-m", "mypy");
-        python("-m", "pytest", "--quiet");
+        python("-m", "pytest", "-vv");
         python("-m", "build", "--no-isolation", "--outdir", dist.toString());
     }
 }
