@@ -12,12 +12,9 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
 import io.kestrel.sequencer.flat.NameHash;
-import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Every commit waits for the serial step, so no one append may hold it for long. Times are this thread's own. */
@@ -35,12 +32,14 @@ class CostlyClauseTest {
         }
         Query wide = new Query(Collections.nCopies(1000, new Query.Item(List.of(), tags)));
 
-        long onePass = leastNanos(() -> wide.items().stream()
-                .flatMap(item -> item.tags().stream())
-                .mapToLong(NameHash::of)
-                .sum());
+        long onePass = CpuTime.leastNanos(
+                3,
+                () -> wide.items().stream()
+                        .flatMap(item -> item.tags().stream())
+                        .mapToLong(NameHash::of)
+                        .sum());
 
-        assertThat(leastNanos(() -> window.exceeds(wide, 0, 0))).isLessThan(20 * onePass);
+        assertThat(CpuTime.leastNanos(3, () -> window.exceeds(wide, 0, 0))).isLessThan(20 * onePass);
         assertThat(window.exceeds(wide, 0, 0)).isZero();
     }
 
@@ -60,17 +59,5 @@ class CostlyClauseTest {
         assertThat(sequencer.admit(findings.advance(log, sequencer.rules())).answers())
                 .singleElement()
                 .isInstanceOf(Declined.class);
-    }
-
-    private static long leastNanos(LongSupplier work) {
-        var threads = ManagementFactory.getThreadMXBean();
-        return LongStream.range(0, 3)
-                .map(_ -> {
-                    long before = threads.getCurrentThreadCpuTime();
-                    var _ = work.getAsLong();
-                    return threads.getCurrentThreadCpuTime() - before;
-                })
-                .min()
-                .orElseThrow();
     }
 }

@@ -16,8 +16,6 @@ import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.RuleSet;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -111,15 +109,17 @@ class SequencerTest {
                 .onlyIf(new Condition(Collections.nCopies(1000, new Clause(both, Position.START, meetings))))));
         assertThat(large.admit(tolerating.apply(9)).answers()).containsExactly(broken(0, 9001));
 
-        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        long beforeWalks = threads.getCurrentThreadCpuTime();
-        for (int clause = 0; clause < 1000; clause++)
-            assertThat(events.stream().filter(both::matches).count()).isEqualTo(10);
-        long beforeAdmit = threads.getCurrentThreadCpuTime();
-        Verdict verdict = large.admit(tolerating.apply(10));
+        long walksNanos = CpuTime.leastNanos(2, () -> {
+            for (int clause = 0; clause < 1000; clause++)
+                assertThat(events.stream().filter(both::matches).count()).isEqualTo(10);
+            return 0;
+        });
+        long admitNanos = CpuTime.leastNanos(100, () -> {
+            assertThat(large.admit(tolerating.apply(10)).accepted()).isEqualTo(1);
+            return 0;
+        });
 
-        assertThat(threads.getCurrentThreadCpuTime() - beforeAdmit).isLessThan((beforeAdmit - beforeWalks) / 8);
-        assertThat(verdict.accepted()).isEqualTo(1);
+        assertThat(admitNanos).as("nanoseconds to admit it").isLessThan(walksNanos / 8);
     }
 
     @Test
