@@ -13,3 +13,16 @@
 | **Arrive at once, for a code with few uses** | Chosen. All read that there is room, all append, and all but ten must be told "no". |
 
 Each crowd has 2,000 buyers, five on each server, and waits run from its planned moment. The audit checks that each code sold exactly its uses, and that every "no" was true.
+
+## Why a "no" took 683 ms
+
+A log of the line's rounds showed that each code was gone after 150 ms. The rest went on four or five turns that nobody took, each as long as twice the rivals' usual time away.
+That time had been learnt from the **herd**: the 400 losers who were all answered at once before the line formed, and who were slow only because of each other.
+
+| Option | |
+|---|---|
+| Later rounds last twice the quickest rival's time | One near rival among distant ones would then release the whole line whenever somebody walks away. Not built. |
+| A client says that it passes its turn | A new message, which only our clients would send. Not built. |
+| **The herd prolongs the turn under way, and teaches nothing** | Chosen. The price: a new line of distant rivals can be released once more before their distance is known. |
+
+With the full crowd, 2,000 bystanders a second and five busy cores, one run each: the median "no" fell from 1,333 to 507 ms, and its p99 from 1,749 to 994.

@@ -38,8 +38,10 @@ final class Line<T> {
     private long nextReleaseNanos;
     private long usualAwayNanos;
     private long lastRetryNanos;
+    private long lastOfHerdNanos;
 
     private long round = 1;
+    private long turnBeganNanos;
     private long roundEndsNanos;
     private int roundSize = 1;
     private int leftInRound = 1;
@@ -54,6 +56,8 @@ final class Line<T> {
         this.release = release;
         this.nextReleaseNanos = nowNanos;
         this.lastRetryNanos = nowNanos;
+        this.lastOfHerdNanos = nowNanos;
+        this.turnBeganNanos = nowNanos;
     }
 
     void join(Waiter<T> waiter) {
@@ -77,10 +81,15 @@ final class Line<T> {
             deferred.add(attempt);
             return;
         }
-        // One that comes back late is let through as well. It has waited longer than whoever has the turn now.
-        usualAwayNanos += (Math.min(earlier.awayNanos, LONGEST_TURN_NANOS) - usualAwayNanos) / 8;
         lastRetryNanos = nowNanos;
-        anyCameBack = true;
+        if (earlier.hadATurn()) {
+            earlier.awayNanos = Math.clamp(nowNanos - lastOfHerdNanos, 1, earlier.awayNanos);
+            usualAwayNanos += (Math.min(earlier.awayNanos, LONGEST_TURN_NANOS) - usualAwayNanos) / 8;
+            anyCameBack = true;
+        } else {
+            waitForTheHerd(nowNanos);
+        }
+        // One that comes back late is let through as well. It has waited longer than whoever has the turn now.
         // The number alone proves nothing: it may be that of a round in an earlier line of this contest.
         letThrough(attempt, earlier.round == round && holders > 0, nowNanos);
     }
@@ -99,8 +108,10 @@ final class Line<T> {
         if (holders + others > 0 && nowNanos - roundEndsNanos >= 0) endRound(nowNanos);
         while (nextWaiter(nowNanos) instanceof Waiter<T> next) {
             long awayNanos = roundSize > 1 ? usualAwayNanos : Math.max(usualAwayNanos, next.awayNanos);
-            if (holders++ == 0)
+            if (holders++ == 0) {
+                turnBeganNanos = nowNanos;
                 roundEndsNanos = nowNanos + Math.clamp(2 * awayNanos, SHORTEST_TURN_NANOS, LONGEST_TURN_NANOS);
+            }
             next.round = round;
             release.accept(next);
         }
@@ -123,6 +134,16 @@ final class Line<T> {
 
     boolean isEmpty() {
         return length == 0 && deferred.isEmpty();
+    }
+
+    /**
+     * The herd are those who were answered without a turn, mostly all at once and before there was a line. They slow each other,
+     * and whoever has the turn, so it lasts while they keep coming. But their time away says nothing about later turns.
+     */
+    private void waitForTheHerd(long nowNanos) {
+        lastOfHerdNanos = nowNanos;
+        long endNanos = nowNanos + SHORTEST_TURN_NANOS;
+        if (endNanos - roundEndsNanos > 0 && endNanos - turnBeganNanos <= LONGEST_TURN_NANOS) roundEndsNanos = endNanos;
     }
 
     private void endRound(long nowNanos) {

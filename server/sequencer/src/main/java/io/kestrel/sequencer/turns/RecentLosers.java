@@ -26,6 +26,10 @@ final class RecentLosers {
             this.round = round;
             this.releasedNanos = releasedNanos;
         }
+
+        boolean hadATurn() {
+            return round != 0;
+        }
     }
 
     /** Each entry is here twice: under its client, and under its subject. */
@@ -62,9 +66,11 @@ final class RecentLosers {
         return found;
     }
 
-    /** How long the loser's client took to come back the last time, or 0. */
+    /** How long the loser's client took to come back the last time, if that was in a turn, or 0. */
     long awayNanosOf(Loss loss) {
-        return entries.get(clientKey(loss.contest(), loss.sender())) instanceof Entry last ? last.awayNanos : 0;
+        return entries.get(clientKey(loss.contest(), loss.sender())) instanceof Entry last && last.hadATurn()
+                ? last.awayNanos
+                : 0;
     }
 
     private static long clientKey(Contest contest, Sender sender) {

@@ -366,6 +366,38 @@ class LineTest {
     }
 
     @Test
+    void aTurnLastsWhileTheHerdComesBackAndTheNextTurnsAreShortAgain() {
+        for (int fan = 0; fan < 20; fan++) loseWithin(1, "fan" + fan);
+        pass(1);
+        answered.clear();
+        head++;
+
+        for (int fan = 0; fan < 20; fan++) {
+            pass(5);
+            attempt("fan" + fan);
+            lose("fan" + fan);
+        }
+        assertAnswered();
+
+        pass(25);
+        assertThat(answered).hasSize(20);
+    }
+
+    @Test
+    void aHerdThatNeverEndsProlongsATurnToAQuarterOfASecondAtMost() {
+        lose("bob");
+        for (int fan = 0; fan < 50; fan++) loseWithin(1, "fan" + fan);
+
+        for (int fan = 0; fan < 50; fan++) {
+            pass(5);
+            attempt("fan" + fan);
+            fail("fan" + fan);
+        }
+
+        assertThat(answered).contains("bob");
+    }
+
+    @Test
     void onlySoManyContestsHaveALine() {
         for (int promo = 0; promo < 1100; promo++) {
             for (int lostTo = 1; lostTo <= 2; lostTo++)
