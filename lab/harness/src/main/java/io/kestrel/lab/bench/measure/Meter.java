@@ -2,6 +2,8 @@ package io.kestrel.lab.bench.measure;
 
 import io.kestrel.lab.bench.measure.Timeline.Chart;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -35,15 +37,15 @@ public final class Meter {
     private record Rush(long fromNanos, long untilNanos) {}
 
     private volatile Rush rush = new Rush(System.nanoTime(), System.nanoTime() - 1_000_000_000);
-    private volatile Phase previous;
     private volatile Phase current;
+    private volatile List<Phase> currentAndPrevious;
 
     /** @param mostInFlight beyond this many open calls, new ones go unanswered rather than exhaust the memory */
     public Meter(Timeline timeline, ProcessUse processes, int mostInFlight) {
         this.processes = processes;
         this.mostInFlight = mostInFlight;
         current = new Phase(processes);
-        previous = current;
+        currentAndPrevious = Arrays.asList(current, current);
         timeline.rate(Chart.RATE, "committed", commits::sum);
         timeline.rate(Chart.RATE, "events", events::sum);
         timeline.rate(Chart.RATE, "refusals", refusals::sum);
@@ -58,7 +60,7 @@ public final class Meter {
     public Phase endPhase() {
         Phase ended = current;
         var next = new Phase(processes);
-        previous = ended;
+        currentAndPrevious = Arrays.asList(next, ended);
         current = next;
         ended.end(next.startNanos);
         return ended;
@@ -156,9 +158,10 @@ public final class Meter {
         recentLag.add(lagNanos, eventCount);
     }
 
+    /** With no branch, for the reason that {@link Audience} gives. */
     private Phase phaseAt(long nanos) {
-        Phase newest = current;
-        return nanos - newest.startNanos < 0 ? previous : newest;
+        List<Phase> both = currentAndPrevious;
+        return both.get((int) ((nanos - both.get(0).startNanos) >>> 63));
     }
 
     /** One purchase or other call, with all its retries. It ends in exactly one of three ways. */

@@ -4,18 +4,15 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
 
 /** How long one group of callers waited. A call with no answer counts as infinitely slow. Thread-safe. */
 public final class Waits {
-    private static final long LONGEST_MICROS = TimeUnit.HOURS.toMicros(1);
     private static final int DIGITS = 3;
 
-    private final Stripes<AtomicHistogram> micros = new Stripes<>(() -> new AtomicHistogram(LONGEST_MICROS, DIGITS));
+    private final Stripes micros = new Stripes(DIGITS);
     private final LongAdder unanswered = new LongAdder();
 
     public void answered(long waitNanos) {
@@ -23,7 +20,7 @@ public final class Waits {
     }
 
     public void answered(long waitNanos, int calls) {
-        micros.mine().recordValueWithCount(Math.clamp(waitNanos / 1000, 0, LONGEST_MICROS), calls);
+        micros.add(waitNanos, calls);
     }
 
     public void neverAnswered(long calls) {
@@ -32,7 +29,7 @@ public final class Waits {
 
     /** For another process to {@link #add}. */
     public String encode() {
-        Histogram copy = merged();
+        Histogram copy = micros.merged();
         ByteBuffer out = ByteBuffer.allocate(Long.BYTES + copy.getNeededByteBufferCapacity())
                 .putLong(unanswered.sum());
         copy.encodeIntoByteBuffer(out);
@@ -42,7 +39,7 @@ public final class Waits {
     public void add(String encoded) {
         ByteBuffer in = ByteBuffer.wrap(Base64.getDecoder().decode(encoded));
         unanswered.add(in.getLong());
-        micros.mine().add(Histogram.decodeFromByteBuffer(in, LONGEST_MICROS));
+        micros.add(Histogram.decodeFromByteBuffer(in, Stripes.LONGEST_MICROS));
     }
 
     /** A copy of both as they are now. */
@@ -50,7 +47,7 @@ public final class Waits {
         var both = new Waits();
         for (Waits part : List.of(this, other)) {
             both.unanswered.add(part.unanswered());
-            part.micros.all().forEach(both.micros.mine()::add);
+            both.micros.add(part.micros.merged());
         }
         return both;
     }
@@ -61,14 +58,14 @@ public final class Waits {
 
     /** Answered or not. */
     public long count() {
-        return micros.all().stream().mapToLong(Histogram::getTotalCount).sum() + unanswered.sum();
+        return micros.count() + unanswered.sum();
     }
 
     /** Infinite if the percentile falls among the unanswered, and 0 if there were no calls. */
     public double percentileMs(double percentile) {
         long rank = (long) Math.ceil(count() * percentile / 100);
         if (rank == 0) return 0;
-        for (HistogramIterationValue step : merged().recordedValues()) {
+        for (HistogramIterationValue step : micros.merged().recordedValues()) {
             if (step.getTotalCountToThisValue() >= rank) return step.getValueIteratedTo() / 1000.0;
         }
         return Double.POSITIVE_INFINITY;
@@ -76,11 +73,5 @@ public final class Waits {
 
     public double p99Ms() {
         return percentileMs(99);
-    }
-
-    private Histogram merged() {
-        var all = new Histogram(LONGEST_MICROS, DIGITS);
-        micros.all().forEach(all::add);
-        return all;
     }
 }
