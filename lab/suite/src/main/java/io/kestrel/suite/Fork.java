@@ -159,7 +159,7 @@ public final class Fork {
                 }
                 case ABORTED -> skip(test, String.valueOf(cause.getMessage()));
                 case FAILED -> {
-                    report.add(Kind.FAILED, className, name + ": " + cause);
+                    report.add(Kind.FAILED, className, name + Causes.describe(cause, className));
                     cause.printStackTrace(System.out);
                 }
             }

@@ -19,15 +19,15 @@ import java.util.TreeSet;
 final class Summary {
     private static final int LINES_OF_A_FAILED_LOG = 150;
     private static final int LONGEST_LINE = 400;
+    private static final int LONGEST_SKIP = 160;
 
     private final Path output;
     private final PrintStream out;
     private final long began = System.nanoTime();
-    private final List<String> failures = new ArrayList<>();
+    private final Failures failures = new Failures();
     private final Set<String> skips = new TreeSet<>();
     private final Map<String, Cost> costs = new HashMap<>();
     private int passed;
-    private int failed;
     private int skipped;
 
     Summary(Path output, PrintStream out) {
@@ -37,22 +37,22 @@ final class Summary {
 
     void add(Outcome outcome) throws IOException {
         Job job = outcome.job();
-        int failedBefore = failed;
+        int failedBefore = failures.count();
         List<Line> report = Job.report(output, job.name()).read();
         for (TestClass test : job.classes()) {
             List<Line> lines = report.stream()
                     .filter(line -> line.className().equals(test.name()))
                     .toList();
-            fail(test.id(), job, count(test, lines));
+            count(test, lines).forEach(reason -> fail(test.module().name() + " " + test.simpleName(), reason));
         }
-        if (!outcome.mishap().isEmpty()) fail(job.name(), job, List.of(outcome.mishap()));
+        if (!outcome.mishap().isEmpty()) fail(job.name(), outcome.mishap() + complaintsOf(job));
 
         long elapsed = (System.nanoTime() - began) / 1_000_000_000;
-        String verdict = failed == failedBefore ? "ok" : "FAILED";
+        String verdict = failures.count() == failedBefore ? "ok" : "FAILED";
         out.printf(
                 "%3d:%02d %-6s %4d s  %s%n",
                 elapsed / 60, elapsed % 60, verdict, outcome.took().toSeconds(), job.name());
-        if (failed > failedBefore) printEndOf(job.log(output));
+        if (failures.count() > failedBefore) printEndOf(job.log(output));
     }
 
     /** Returns what went wrong with the class. */
@@ -64,7 +64,7 @@ final class Summary {
                 case FAILED -> wrong.add(line.detail());
                 case SKIPPED -> {
                     skipped++;
-                    skips.add(test.name().replaceFirst(".*\\.", "") + "." + line.detail());
+                    skips.add(test.simpleName() + "." + line.detail().replace("Assumption failed: ", ""));
                 }
                 case ENDED -> {
                     Cost cost = Cost.parse(line.detail());
@@ -80,22 +80,26 @@ final class Summary {
     }
 
     void fail(String reason) {
-        failed++;
         failures.add(reason);
     }
 
-    private void fail(String what, Job job, List<String> reasons) {
-        if (reasons.isEmpty()) return;
-        failed += reasons.size();
-        failures.add("FAILED " + what + ", see " + job.log(output));
-        reasons.forEach(reason -> failures.add("    " + reason));
+    private void fail(String what, String reason) {
+        fail("FAILED " + what + ": " + reason);
+    }
+
+    /** A job without tests, such as the analysis, prints nothing but what is wrong. */
+    private String complaintsOf(Job job) throws IOException {
+        return job.classes().isEmpty() ? "\n" + read(job.log(output)).strip() : "";
+    }
+
+    private static String read(Path log) throws IOException {
+        return new String(Files.readAllBytes(log), StandardCharsets.UTF_8);
     }
 
     /** CI may keep nothing but what was printed. */
     private void printEndOf(Path log) throws IOException {
-        List<String> lines = new String(Files.readAllBytes(log), StandardCharsets.UTF_8)
-                .lines()
-                .toList();
+        List<String> lines = read(log).lines().toList();
+        out.println("    The end of " + log + ":");
         lines.stream().skip(Math.max(0, lines.size() - LINES_OF_A_FAILED_LOG)).forEach(line -> print("    | " + line));
     }
 
@@ -103,13 +107,14 @@ final class Summary {
     boolean finish() throws IOException {
         Cost.writeAll(costs, output.resolve("times.txt"));
         out.println();
-        skips.forEach(skip -> print("Skipped " + skip));
-        failures.forEach(this::print);
-        out.printf("%d passed, %d failed, %d skipped%n", passed, failed, skipped);
-        return failed == 0;
+        skips.forEach(skip ->
+                out.println(Failures.cut("Skipped " + skip, failures.count() == 0 ? LONGEST_LINE : LONGEST_SKIP)));
+        failures.fitted().forEach(out::println);
+        out.printf("%d passed, %d failed, %d skipped%n", passed, failures.count(), skipped);
+        return failures.count() == 0;
     }
 
     private void print(String line) {
-        out.println(line.length() > LONGEST_LINE ? line.substring(0, LONGEST_LINE) + " ..." : line);
+        out.println(Failures.cut(line, LONGEST_LINE));
     }
 }

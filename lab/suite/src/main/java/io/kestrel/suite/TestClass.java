@@ -18,6 +18,10 @@ record TestClass(MavenModule module, String name, Set<Trait> traits) {
         return traits.contains(trait);
     }
 
+    String simpleName() {
+        return name.substring(name.lastIndexOf('.') + 1);
+    }
+
     /** Unlike the name, it is unique: two modules may run the same class. */
     String id() {
         return module.name() + " " + name;

@@ -65,10 +65,34 @@ class SuiteTest {
         Path log = root.resolve("out/shop-SaleTest.log");
 
         assertThat(run("shop"))
-                .contains("FAILED shop SaleTest, see " + log, "FAILED shop SetUpTest", "FAILED shop TearDownTest")
+                .contains(
+                        "FAILED shop SaleTest",
+                        "The end of " + log,
+                        "FAILED shop SetUpTest",
+                        "FAILED shop TearDownTest")
                 .endsWith("\n2 passed, 3 failed, 0 skipped\n");
         assertThat(log).content().contains("AssertionError: sold twice");
         assertThat(passed).isFalse();
+    }
+
+    @Test
+    void theLastLinesSayWhereAndWhyEachTestFailedHoweverLongTheMessages() throws Exception {
+        compile("""
+                class SaleTest {
+                    @Test void wordy() { fail("sold twice " + "and again ".repeat(900)); }
+                    @Test void alsoWordy() { fail("lost a sale " + "and another ".repeat(900)); }
+                    @Test void wrapped() { throw new IllegalStateException("no node", new Error("port in use")); }
+                    @RepeatedTest(40) void skipped() { Assumptions.abort("no browser ".repeat(50)); }
+                }""");
+
+        String printed = run("shop");
+
+        assertThat(printed.substring(printed.length() - 2500))
+                .contains(
+                        "FAILED shop SaleTest: wordy() at Planted.java:6: AssertionFailedError: sold twice",
+                        "FAILED shop SaleTest: alsoWordy() at Planted.java:7: AssertionFailedError: lost a sale",
+                        "wrapped() at Planted.java:8: IllegalStateException: no node, caused by Error: port in use")
+                .endsWith("\n0 passed, 3 failed, 40 skipped\n");
     }
 
     @Test
