@@ -2,6 +2,7 @@ package io.kestrel.postgres;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -28,7 +29,8 @@ public final class PostgresServer implements AutoCloseable {
     private final PostgresPrograms programs;
     private final Path home;
     private final Path data;
-    private final int port = freePort();
+    private final DatagramSocket claim = claimPort();
+    private final int port = claim.getLocalPort();
     private int databases;
     private boolean closed;
 
@@ -92,6 +94,7 @@ public final class PostgresServer implements AutoCloseable {
         if (closed) return;
         closed = true;
         if (Files.exists(data.resolve("postmaster.pid"))) crash();
+        claim.close();
         try (Stream<Path> files = Files.walk(home)) {
             for (Path file : files.sorted(Comparator.reverseOrder()).toList()) Files.delete(file);
         } catch (IOException e) {
@@ -118,13 +121,20 @@ public final class PostgresServer implements AutoCloseable {
         }
     }
 
-    /** Below the range of outgoing connections, one of which could take the port while the server is down. */
-    private static int freePort() {
+    /**
+     * Below the range of outgoing connections, one of which could take the port while the server is down. Holding the UDP
+     * port of the same number keeps other servers away meanwhile.
+     */
+    private static DatagramSocket claimPort() {
         for (int attempt = 1; ; attempt++) {
             int port = ThreadLocalRandom.current().nextInt(5_500, 8_000);
-            try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return probe.getLocalPort();
+            DatagramSocket claim = null;
+            try {
+                claim = new DatagramSocket(port, InetAddress.getLoopbackAddress());
+                new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+                return claim;
             } catch (IOException taken) {
+                if (claim != null) claim.close();
                 if (attempt == 100) throw new UncheckedIOException(taken);
             }
         }

@@ -10,15 +10,17 @@ import java.util.Random;
 
 /** A node leaves its port free while it is down. Holding the even port before it keeps other JVMs' tests away. */
 public final class ClaimedPorts implements AutoCloseable {
-    private final List<ServerSocket> claims = new ArrayList<>();
+    /** Below the ephemeral range, and the ranges of the other helpers, which would not respect these claims. */
+    private static final int FIRST = 10_000;
 
-    /** Below the ephemeral range, which would steal a port from a node that restarts. */
-    private int next = 10_000 + 2 * new Random().nextInt(950);
+    private static final int PAIRS = 1_000;
+
+    private final List<ServerSocket> claims = new ArrayList<>();
+    private int nextPair = new Random().nextInt(PAIRS);
 
     public String freeAddress() {
-        while (true) {
-            int even = next;
-            next += 2;
+        for (int tries = 0; tries < PAIRS; tries++) {
+            int even = FIRST + 2 * (nextPair++ % PAIRS);
             try {
                 claims.add(listenOn(even));
                 listenOn(even + 1).close();
@@ -27,6 +29,7 @@ public final class ClaimedPorts implements AutoCloseable {
                 // Taken: try the next.
             }
         }
+        throw new IllegalStateException("all " + PAIRS + " pairs of ports from " + FIRST + " on are claimed");
     }
 
     private static ServerSocket listenOn(int port) throws IOException {

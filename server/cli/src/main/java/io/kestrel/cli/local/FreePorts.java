@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * Finds TCP ports that stay free while a node restarts. They lie below the range that outgoing connections draw from,
@@ -27,10 +28,15 @@ public final class FreePorts {
 
     /** A port that is ours until {@link #release} or the end of this process. */
     public static int claim() {
+        return claimConsecutive(1);
+    }
+
+    /** Returns the first. Each is released by itself. */
+    public static int claimConsecutive(int count) {
         int offset = ThreadLocalRandom.current().nextInt(END - FIRST);
         for (int i = 0; i < END - FIRST; i++) {
             int port = FIRST + (offset + i) % (END - FIRST);
-            if (tryClaim(port)) return port;
+            if (port + count <= END && tryClaimAll(port, count)) return port;
         }
         throw new ClusterException("No port between " + FIRST + " and " + END + " is free.");
     }
@@ -49,6 +55,15 @@ public final class FreePorts {
         } catch (IOException notLinux) {
             return USUAL_END;
         }
+    }
+
+    private static boolean tryClaimAll(int first, int count) {
+        for (int port = first; port < first + count; port++) {
+            if (tryClaim(port)) continue;
+            IntStream.range(first, port).forEach(FreePorts::release);
+            return false;
+        }
+        return true;
     }
 
     static boolean tryClaim(int port) {

@@ -10,6 +10,18 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FreePortsTest {
     @Test
+    void nobodyElseCanClaimAnyOfSeveralConsecutivePorts() {
+        int first = FreePorts.claimConsecutive(16);
+
+        for (int port = first; port < first + 16; port++) {
+            assertThat(FreePorts.tryClaim(port))
+                    .as("a second claim of %d", port)
+                    .isFalse();
+            FreePorts.release(port);
+        }
+    }
+
+    @Test
     void portsLieBelowThoseThatThisMachineGivesToOutgoingConnections(@TempDir Path dir) throws IOException {
         Path range = dir.resolve("range");
 

@@ -23,18 +23,21 @@ import org.junit.jupiter.api.io.TempDir;
 /** The scenarios that take {@code --hosts}, with a process for each of four machines: two for the voters, two for the load. */
 @Tag("slow")
 class BenchHostsTest {
+    /** The one at which the machines meet, and three for each of up to five nodes. */
+    private static final int PORTS = 1 + 3 * 5;
+
     private int machines = 4;
 
     @TempDir
     Path folder;
 
-    private final int port = FreePorts.claim();
+    private final int port = FreePorts.claimConsecutive(PORTS);
     private final List<Process> processes = new ArrayList<>();
 
     @AfterEach
     void endAll() {
         processes.forEach(process -> process.destroyForcibly().onExit().join());
-        FreePorts.release(port);
+        for (int i = 0; i < PORTS; i++) FreePorts.release(port + i);
     }
 
     @Test
