@@ -28,6 +28,15 @@ public record NodeSpec(
         List<String> arguments) {
     public static final String MAIN_CLASS = "io.kestrel.cli.Main";
 
+    /**
+     * The system property that names a file of {@code java} arguments, from which {@linkplain JvmFlags#light light} nodes
+     * take their class path and an ahead-of-time cache that fits it.
+     *
+     * <p>That halves the processor time of a start. Off because making the cache takes longer than a few starts save. The
+     * tests, which start over a thousand nodes, turn it on. See journal/test-time.md.
+     */
+    public static final String CACHED_CLASSES = "kestrel.cachedClasses";
+
     public NodeSpec {
         prefix = List.copyOf(prefix);
         jvmFlags = List.copyOf(jvmFlags);
@@ -99,7 +108,7 @@ public record NodeSpec(
         List<String> command = new ArrayList<>(prefix);
         command.add(java());
         command.addAll(OperatorFlags.inherited().withoutRivalCollector(jvmFlags));
-        if (!jvmFlags.contains("-cp")) command.addAll(List.of("-cp", classPath()));
+        if (!jvmFlags.contains("-cp")) command.addAll(classFlags());
         command.addAll(List.of(mainClass, "node"));
         command.addAll(List.of("--id", id, "--cluster", cluster, "--data", dataDir.toString()));
         command.addAll(List.of("--grpc", grpc, "--http", http, "--peer", peer));
@@ -108,6 +117,14 @@ public record NodeSpec(
                 isReplica() ? List.of("--replica-of", voters.replaceAll("[^,=]*=", "")) : List.of("--voters", voters));
         command.addAll(arguments);
         return List.copyOf(command);
+    }
+
+    /** A JVM with an agent refuses the cache, and then goes without the JDK's own as well. */
+    private List<String> classFlags() {
+        String cached = System.getProperty(CACHED_CLASSES);
+        boolean fits = jvmFlags.containsAll(JvmFlags.light())
+                && jvmFlags.stream().noneMatch(flag -> flag.startsWith("-javaagent"));
+        return cached != null && fits ? List.of("@" + cached) : List.of("-cp", classPath());
     }
 
     public static String java() {
