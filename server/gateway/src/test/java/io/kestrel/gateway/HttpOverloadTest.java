@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** The HTTP server keeps its deadlines, and stays fair, while its threads are busy. */
@@ -142,6 +143,9 @@ class HttpOverloadTest extends HttpAppendFixture {
             for (int i = 0; i < loops; i++) onEveryLoop.add(rawHttp(""));
             store.onStatus = () -> {
                 if (heads.isEmpty()) onEveryLoop.forEach(socket -> write(socket, append));
+                // The other loops may be late. This one serves nothing while it waits for them.
+                if (heads.size() == requests - 1)
+                    awaitQuietly(() -> store.head().value() == loops);
                 heads.add(store.head().value());
                 LockSupport.parkNanos(10_000_000);
             };
@@ -153,6 +157,12 @@ class HttpOverloadTest extends HttpAppendFixture {
         }
 
         assertThat(heads.getLast()).as("appends that were served in between").isEqualTo(loops);
+    }
+
+    /** It gives up before the test does, which then says what is missing. */
+    private static void awaitQuietly(BooleanSupplier condition) {
+        long untilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+        while (!condition.getAsBoolean() && System.nanoTime() - untilNanos < 0) LockSupport.parkNanos(2_000_000);
     }
 
     private static void write(Socket socket, String text) {

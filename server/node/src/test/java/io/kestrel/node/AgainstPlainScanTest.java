@@ -65,7 +65,8 @@ class AgainstPlainScanTest {
                 }
             }
         } catch (AssertionError | RuntimeException failure) {
-            throw new AssertionError("replay with -Dtest=AgainstPlainScanTest -Dseed=" + seed, failure);
+            throw new AssertionError(
+                    "replay with ./kestrel test AgainstPlainScanTest -Dseed=" + seed + ": " + failure, failure);
         }
     }
 

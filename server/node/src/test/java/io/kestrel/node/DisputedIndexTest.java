@@ -4,6 +4,8 @@ import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.TagSummary;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.log.segment.LogOptions;
@@ -17,6 +19,7 @@ import io.kestrel.model.Query;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.state.Indexer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -101,6 +104,8 @@ class DisputedIndexTest {
         await(() -> buyThrough(front, KNOWN_SEAT) instanceof AppendResult.Conflict
                 && !nodes.status(leader).details().toString().contains("adopted=0"));
         await(() -> indexer(leader).reached() == 2 && indexer(front).reached() == 2);
+        // A front that needs its disk for too long passes the append on unresolved, and then nothing is compared.
+        await(() -> hasTheSeatInMemory(front));
         List.of(leader, front).forEach(id -> indexer(id).hold(true));
 
         assertThat(buyThrough(front))
@@ -108,6 +113,13 @@ class DisputedIndexTest {
                 .asString()
                 .contains("differ");
         await(() -> String.valueOf(nodes.status(front).waitingFor()).contains("differed"));
+    }
+
+    private boolean hasTheSeatInMemory(String id) {
+        IndexView view = nodes.node(id).state().indexed().view();
+        byte[] seat = SEAT.getBytes(StandardCharsets.UTF_8);
+        view.summarize(seat, 0, seat.length, new TagSummary());
+        return view.withoutFileReads().summarize(seat, 0, seat.length, new TagSummary()) == TagSummary.Outcome.FILLED;
     }
 
     private AppendResult buyThrough(String id) {

@@ -110,9 +110,18 @@ final class ScriptedNode implements AutoCloseable {
     static void await(BooleanSupplier condition) {
         long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
         while (!condition.getAsBoolean()) {
-            assertThat(System.nanoTime() - deadlineNanos).as("waited too long").isNegative();
+            if (System.nanoTime() - deadlineNanos >= 0) throw new AssertionError("waited too long at " + callers());
             LockSupport.parkNanos(1_000_000);
         }
+    }
+
+    /** A run's summary shows a failure's message, but not its stack. */
+    private static List<String> callers() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.skip(2)
+                        .filter(frame -> frame.getClassName().startsWith("io.kestrel.node"))
+                        .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
+                        .toList());
     }
 
     @Override
