@@ -13,9 +13,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,11 +39,16 @@ final class FolderSync {
     private static final int MOST_NOTE_BYTES = 8 << 20;
     private static final List<String> TREES = List.of("log", "index");
 
+    /** Syncs that overlap share the disk's flushes. One at a time, a slow disk would hold up a cluster that has lost power. */
+    private static final int SYNCS_AT_ONCE = 64;
+
     private final Path folder;
     /** Sorted. */
     private final long[] known;
 
     private final LongStream.Builder found = LongStream.builder();
+    private final Set<Path> changedFiles = new LinkedHashSet<>();
+    private final Set<Path> changedDirectories = new LinkedHashSet<>();
 
     private FolderSync(Path folder, long[] known) {
         this.folder = folder;
@@ -74,14 +84,35 @@ final class FolderSync {
 
     private void sync() {
         try {
-            if (syncChangedIn(folder)) note();
+            if (!findChangedIn(folder)) return;
+            syncAll(changedFiles);
+            syncAll(changedDirectories);
+            note();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot sync " + folder, e);
         }
     }
 
+    /** No sync is still under way when it returns or throws. */
+    private static void syncAll(Set<Path> paths) throws IOException {
+        List<Future<Path>> syncs = new ArrayList<>();
+        try (var threads = Executors.newFixedThreadPool(
+                SYNCS_AT_ONCE, Thread.ofPlatform().daemon().name("folder-sync").factory())) {
+            for (Path path : paths)
+                syncs.add(threads.submit(() -> {
+                    Disk.syncFile(path);
+                    return path;
+                }));
+        }
+        for (Future<Path> sync : syncs) {
+            if (sync.state() == Future.State.SUCCESS) continue;
+            if (sync.exceptionNow() instanceof IOException failure) throw failure;
+            throw new IllegalStateException(sync.exceptionNow());
+        }
+    }
+
     /** Returns whether anything had changed. Of the folders beside the log and the index, the node counts on none. */
-    private boolean syncChangedIn(Path directory) throws IOException {
+    private boolean findChangedIn(Path directory) throws IOException {
         // Writing the note changes the folder's own time. A file that is renamed gets a new stamp itself.
         boolean changed = isNew(directory, directory.equals(folder) ? "unix:ino" : "unix:ino,ctime");
         try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
@@ -90,18 +121,18 @@ final class FolderSync {
                 // Closing a lock's file would give up the lock.
                 if (name.equalsIgnoreCase("lock") || name.equals(NOTE) || !Files.isReadable(entry)) continue;
                 if (Files.isDirectory(entry)) {
-                    if (!directory.equals(folder) || TREES.contains(name)) changed |= syncChangedIn(entry);
+                    if (!directory.equals(folder) || TREES.contains(name)) changed |= findChangedIn(entry);
                 } else if (Files.isRegularFile(entry) && isNew(entry, "unix:ino,ctime")) {
-                    Disk.syncFile(entry);
+                    changedFiles.add(entry);
                     changed = true;
                 }
             }
         }
         if (!changed) return false;
-        Disk.syncDirectory(directory);
+        changedDirectories.add(directory);
         // It may be a link to another disk.
         if (directory.toRealPath().getParent() instanceof Path parent && Files.isReadable(parent))
-            Disk.syncDirectory(parent);
+            changedDirectories.add(parent);
         return true;
     }
 

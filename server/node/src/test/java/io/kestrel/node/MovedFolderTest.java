@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.disks.DiskHealth;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MovedFolderTest {
     private static final int SALES = 20;
+    private static final int FILES = 30;
 
     private final AtomicInteger syncs = new AtomicInteger();
 
@@ -101,6 +104,42 @@ class MovedFolderTest {
 
         FolderSync.unlessSyncedHere(folder);
         assertThat(syncs).hasValue(0);
+    }
+
+    /** After a power cut no voter may vote until all have started, so one slow disk must not take a sync's time for each file. */
+    @Test
+    void filesAreSyncedSideBySide() throws IOException {
+        var underWay = new CountDownLatch(FILES);
+        Path folder = folderOfManyFiles(new DiskHealth() {
+            @Override
+            public void beforeSync() {
+                underWay.countDown();
+                ScriptedNode.await(() -> underWay.getCount() == 0);
+            }
+        });
+
+        FolderSync.unlessSyncedHere(folder);
+
+        assertThat(underWay.getCount()).isZero();
+    }
+
+    @Test
+    void oneFailedSyncAmongManyFailsTheStartAndIsNotNoted() throws IOException {
+        Path folder = folderOfManyFiles(new DiskHealth() {
+            @Override
+            public void beforeSync() throws IOException {
+                if (syncs.incrementAndGet() == FILES / 2) throw new IOException("Input/output error");
+            }
+        });
+
+        assertThatThrownBy(() -> FolderSync.unlessSyncedHere(folder)).matches(Disk::hasFailed);
+        assertThat(root.resolve("data/synced")).doesNotExist();
+    }
+
+    private Path folderOfManyFiles(DiskHealth health) throws IOException {
+        Path log = Files.createDirectories(root.resolve("data/log"));
+        for (int i = 0; i < FILES; i++) Files.writeString(log.resolve(i + ".log"), "events");
+        return new FaultyDisk(root.resolve("undo"), health, _ -> false).wrap(root.resolve("data"));
     }
 
     /** As a clock that was set back would. */
