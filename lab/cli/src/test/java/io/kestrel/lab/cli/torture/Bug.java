@@ -64,8 +64,9 @@ enum Bug {
             Fault.DELAY, Promise.DECLINED_IS_FINAL, new Gutted("sequencer.flat.FlatGroup", "neverSent", 1)),
     /** It applies only once the next leader has read it from the log. */
     RULE_APPLIES_LATE(Fault.DELAY, Promise.WITHIN_RULES, new Gutted("sequencer.Sequencer", "changeRules")),
+    /** Slow commits would hide it: the leader then refuses most of a rush, whose buyers come back one by one. */
     BALANCE_IGNORES_THE_WINDOW(
-            Fault.SLOW_DISK,
+            Fault.FOLLOWER_LAGS,
             Promise.WITHIN_LIMITS,
             new Gutted("sequencer.Window", "balance"),
             new Gutted("sequencer.Window", "count")),
@@ -81,8 +82,12 @@ enum Bug {
             Promise.FOLLOW_UP_IS_NEVER_EARLY,
             new Gutted("log.batch.FollowUpMessage", "afterMillis", 1)),
 
+    /** Only its charges. If it overlooked loads too, it would decline a new card's charges, and seldom overdraw one. */
     SUM_IGNORES_THE_WINDOW(
-            Edition.V7, Fault.SLOW_DISK, Promise.WITHIN_RULES, new Gutted("sequencer.Slice", "addAmount")),
+            Edition.V7,
+            Fault.FOLLOWER_LAGS,
+            Promise.WITHIN_RULES,
+            new Skipped("sequencer.Slice", "addAmount", 1, "Charged")),
     DEADLINE_IS_IGNORED(Edition.V7, Fault.DELAY, Promise.WITHIN_LIMITS, new Gutted("sequencer.Sequencer", "stampWith")),
     /** Each run's entry for a tag goes into its summary twice. */
     SUMMARY_IS_APPLIED_TWICE(
@@ -138,6 +143,9 @@ enum Bug {
 
     /** One call of it begins with {@link BugPlanter#stallOnce}. */
     record Stalled(String type, String method) implements Change {}
+
+    /** It does nothing if this argument, counted from 0, is this text. It must return nothing. */
+    record Skipped(String type, String method, int argument, String text) implements Change {}
 
     /** It returns what a static method of {@link BugPlanter} does. */
     record Replaced(String type, String method, String by) implements Change {}

@@ -61,7 +61,11 @@ class PlantedBugTest {
 
         Verdict verdict = Torture.run(options, APPENDS_BEFORE_FAULTS, _ -> {});
 
-        assertThat(verdict.broken()).as("seed %d:%n%s", seed, verdict.report()).contains(bug.breaks);
+        assertThat(verdict.broken())
+                .as(
+                        "%s should break %s, but seed %d broke %s:%n%s",
+                        bug, bug.breaks, seed, verdict.broken(), verdict.report())
+                .contains(bug.breaks);
         assertThat(Torture.recheck(folder.resolve("seed-" + seed)).broken()).isEqualTo(verdict.broken());
     }
 }
