@@ -18,14 +18,13 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 
-/** Makes the events of one message into objects. Neighbours mostly share their type and some tags, and so share those strings. */
+/** Makes the events of one message into objects. Neighbours mostly share some tags, and so share those strings. */
 final class EventDecoder implements BlockReader.Handler {
     private static final int ENTRY_KEY = 1;
     private static final int ENTRY_VALUE = 2;
 
     private final List<StoredEvent> events = new ArrayList<>();
     private final List<String> tags = new ArrayList<>();
-    private String lastType = "";
     private String lastWriter = "";
     private List<String> lastTags = List.of();
     private long unpackedBytes;
@@ -87,7 +86,7 @@ final class EventDecoder implements BlockReader.Handler {
         while (in.hasMore()) {
             int tag = in.tag();
             switch (tag) {
-                case Wire.Event.TYPE_FIELD_NUMBER << 3 | SIZED -> type = in.text(lastType);
+                case Wire.Event.TYPE_FIELD_NUMBER << 3 | SIZED -> type = KnownType.read(in);
                 case Wire.Event.TAGS_FIELD_NUMBER << 3 | SIZED ->
                     tags.add(in.text(tags.size() < lastTags.size() ? lastTags.get(tags.size()) : ""));
                 case Wire.Event.DATA_FIELD_NUMBER << 3 | SIZED -> data = Data.wrap(in.bytes());
@@ -104,7 +103,6 @@ final class EventDecoder implements BlockReader.Handler {
             }
         }
         in.leave(outer);
-        lastType = type;
         lastTags = frozen(tags);
         return new Event(
                 type, lastTags, data, id, metadata == null ? Map.of() : metadata, amounts == null ? Map.of() : amounts);

@@ -142,7 +142,7 @@ public final class EventReader {
             int tag = in.tag();
             switch (tag) {
                 case Wire.Newest.POSITION_FIELD_NUMBER << 3 | VARINT -> position = in.number();
-                case Wire.Newest.TYPE_FIELD_NUMBER << 3 | SIZED -> type = in.text();
+                case Wire.Newest.TYPE_FIELD_NUMBER << 3 | SIZED -> type = KnownType.read(in);
                 default -> in.skip(tag);
             }
         }
