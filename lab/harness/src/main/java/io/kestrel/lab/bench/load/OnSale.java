@@ -139,7 +139,7 @@ public final class OnSale implements AutoCloseable {
 
     /** Returns when the plan's warm-up is over. */
     public void warmUp() {
-        Pacer.sleepUntil(startNanos + plan.warmUp().toNanos());
+        WarmUp.rehearseUntil(meter, startNanos + plan.warmUp().toNanos());
         bed.timeline().mark("warm");
     }
 
