@@ -10,6 +10,7 @@ import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.query.LayeredView;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Holds a tag's summaries against a plain scan. */
 final class SummaryCheck {
@@ -24,6 +25,14 @@ final class SummaryCheck {
             IndexView view = mayRead ? whole : whole.withoutFileReads();
             if (isFilled(view.summarizeAfter(after, slice, 1, slice.length - 2, summary), mayRead, view, all))
                 requireRows(summary, recent, false, tag);
+            if (isFilled(view.summarizeLatest(after, slice, 1, slice.length - 2, summary), mayRead, view, all)) {
+                long since = IntStream.range(0, summary.size())
+                        .mapToLong(row -> summary.last(row) - 1)
+                        .min()
+                        .orElse(after);
+                assertThat(since).as(tag).isGreaterThanOrEqualTo(after);
+                requireRows(summary, history.positionsByType(tag, since, whole.head()), false, tag);
+            }
             if (isFilled(view.summarize(slice, 1, slice.length - 2, summary), mayRead, view, all))
                 requireRows(summary, all, true, tag);
         }

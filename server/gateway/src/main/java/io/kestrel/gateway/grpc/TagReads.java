@@ -116,22 +116,21 @@ final class TagReads {
         return true;
     }
 
-    /** A match in the memtables is newer than any in the files, whose summary costs several times as much. */
+    /** A match among a tag's latest events is its newest of all, and the whole summary costs several times as much. */
     private boolean lookUp(byte[] array, TagRead.Question question, IndexView view) {
-        long recent = view.memoryStart();
-        if (!question.wantsCount()
-                && recent > question.after()
-                && show(array, question, view, recent)
-                && question.hasMatch()) return true;
-        return show(array, question, view, question.after());
+        TagSummary summary = queue.summary;
+        int at = question.tagOffset();
+        int length = question.tagLength();
+        if (question.wantsCount()) return show(view.summarize(array, at, length, summary), question);
+        if (!show(view.summarizeLatest(question.after(), array, at, length, summary), question)) return false;
+        return question.hasMatch()
+                || summary.size() == 0
+                || show(view.summarizeAfter(question.after(), array, at, length, summary), question);
     }
 
-    private boolean show(byte[] array, TagRead.Question question, IndexView view, long after) {
+    private boolean show(TagSummary.Outcome outcome, TagRead.Question question) {
         TagSummary summary = queue.summary;
         boolean counts = question.wantsCount();
-        TagSummary.Outcome outcome = counts
-                ? view.summarize(array, question.tagOffset(), question.tagLength(), summary)
-                : view.summarizeAfter(after, array, question.tagOffset(), question.tagLength(), summary);
         if (outcome != TagSummary.Outcome.FILLED) return false;
         for (int row = 0; row < summary.size(); row++)
             question.see(summary.typeUtf8(row), counts ? summary.count(row) : 0, summary.last(row));

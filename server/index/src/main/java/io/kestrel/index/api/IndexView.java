@@ -48,6 +48,12 @@ public interface IndexView {
      */
     TagSummary.Outcome summarizeAfter(long after, byte[] tag, int offset, int length, TagSummary into);
 
+    /**
+     * Like {@link #summarizeAfter}, but it may go by a later position instead, as long as that is before the tag's last event. So a
+     * type that has no row has no event as new as any row's last. It costs far less for a tag that has been used lately.
+     */
+    TagSummary.Outcome summarizeLatest(long after, byte[] tag, int offset, int length, TagSummary into);
+
     /** The first {@code limit} tags with this prefix that come after {@code after}. Some may have no event through the head. */
     List<String> tags(String prefix, String after, int limit);
 

@@ -70,6 +70,14 @@ public record LayeredView(
         return fill(SummaryRows.probeOf(into, typeCodes, false).aimAtTag(tag, offset, length), after);
     }
 
+    @Override
+    public Outcome summarizeLatest(long after, byte[] tag, int offset, int length, TagSummary into) {
+        TermProbe probe = SummaryRows.probeOf(into, typeCodes, false).aimAtTag(tag, offset, length);
+        memory.requireUsable();
+        return SummaryLookUp.fillLatest(
+                probe, Math.max(after, originPosition), head(), memory.layers(), summaries, files.mayRead());
+    }
+
     private Outcome fill(TermProbe probe, long after) {
         memory.requireUsable();
         return SummaryLookUp.fill(

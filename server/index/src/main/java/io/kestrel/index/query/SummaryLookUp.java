@@ -20,7 +20,8 @@ final class SummaryLookUp {
         if (after >= layers.memoryStart()) {
             split = layers.memtables().get(layers.memtableAt(after + 1)).after;
         } else {
-            touch(probe, layers, files);
+            touch(probe, layers, layers.flushedThrough());
+            files.touch(probe);
             split = files.lookUp(probe, layers, mayRead);
             if (split == TagSummaries.UNKNOWN || rows.newest() > head) {
                 if (!mayRead) return Outcome.NEEDS_DISK;
@@ -28,16 +29,32 @@ final class SummaryLookUp {
             }
         }
         addMemtables(probe, layers, split, head);
+        return keepAfter(rows, after);
+    }
+
+    /** Like {@link #fill}, but it stops at the newest memtable that has the tag. */
+    static Outcome fillLatest(
+            TermProbe probe, long after, long head, Layers layers, TagSummaries files, boolean mayRead) {
+        if (after >= head) return Outcome.FILLED;
+        touch(probe, layers, Math.max(after, layers.memoryStart()));
+        for (int index = layers.memtables().size() - 1; index >= 0; index--) {
+            Memtable memtable = layers.memtables().get(index);
+            add(probe, memtable, head);
+            if (probe.found.size() > 0 || memtable.after <= after) return keepAfter(probe.found, after);
+        }
+        return fill(probe, after, head, layers, files, mayRead);
+    }
+
+    private static Outcome keepAfter(TypeCounts rows, long after) {
         rows.keepAfter(after);
         return rows.size() > 0 && rows.code(0) == TypeCodes.UNCODED ? Outcome.NEEDS_QUERY : Outcome.FILLED;
     }
 
     /** So that the misses in the processor's cache overlap. */
-    private static void touch(TermProbe probe, Layers layers, TagSummaries files) {
-        for (int index = layers.memtableAt(layers.flushedThrough() + 1);
+    private static void touch(TermProbe probe, Layers layers, long after) {
+        for (int index = layers.memtableAt(after + 1);
                 index < layers.memtables().size();
                 index++) probe.touched += layers.memtables().get(index).terms.touch(probe.hash());
-        files.touch(probe);
     }
 
     /** If the split lies within a memtable, that has been flushed since the layers were read, and the files' summary has all of it. */
@@ -45,7 +62,11 @@ final class SummaryLookUp {
         for (int index = layers.memtables().size() - 1; index >= 0; index--) {
             Memtable memtable = layers.memtables().get(index);
             if (memtable.after < split) return;
-            memtable.addCounts(memtable.terms.lookUp(probe.name(), 0, probe.length(), probe.hash()), head, probe.found);
+            add(probe, memtable, head);
         }
+    }
+
+    private static void add(TermProbe probe, Memtable memtable, long head) {
+        memtable.addCounts(memtable.terms.lookUp(probe.name(), 0, probe.length(), probe.hash()), head, probe.found);
     }
 }
