@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.Hashing;
+import io.kestrel.log.io.HugePages;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -32,7 +33,7 @@ final class BloomPage implements AutoCloseable {
         this.blocks = bytes / BLOCK_BYTES;
         this.seed = seed;
         this.checkOfSeedAndBlocks = seed + blocks;
-        this.words = arena.allocate(bytes(), BLOCK_BYTES);
+        this.words = HugePages.allocate(arena, bytes(), BLOCK_BYTES);
         for (long at = 0; at < bytes(); at += Long.BYTES) words.set(JAVA_LONG, at, EMPTY_WORD);
     }
 

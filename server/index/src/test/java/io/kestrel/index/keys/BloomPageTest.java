@@ -52,6 +52,20 @@ class BloomPageTest {
     }
 
     @Test
+    void aLargePageBeginsEmptyAndSaysMaybeOnceItIsFreed() {
+        var large = new BloomPage((9 << 20) + BloomPage.BLOCK_BYTES, 1);
+        try (large) {
+            assertThat(large.hasFlippedBits()).isFalse();
+            for (long ofFirstOrLastBlock : new long[] {0, -1}) {
+                assertThat(large.mayHold(ofFirstOrLastBlock)).isFalse();
+                large.add(ofFirstOrLastBlock);
+                assertThat(large.mayHold(ofFirstOrLastBlock)).isTrue();
+            }
+        }
+        assertThat(large.mayHold(1L << 62)).isTrue();
+    }
+
+    @Test
     void laterKeysDoNotMakeADamagedWordLookSound() throws ReflectiveOperationException {
         ((MemorySegment) field(page, "words")).fill((byte) 0);
 

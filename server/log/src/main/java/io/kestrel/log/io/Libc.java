@@ -33,6 +33,15 @@ final class Libc {
         static final MethodHandle STRERROR = link("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
     }
 
+    /** Apart, since a C library that is too old for the others has these. */
+    private static final class Memory {
+        static final MethodHandle ALLOCATE =
+                link("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+        static final MethodHandle ADVISE =
+                link("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+        static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(ADDRESS));
+    }
+
     private Libc() {}
 
     private static MethodHandle link(String name, FunctionDescriptor signature) {
@@ -82,6 +91,29 @@ final class Libc {
             int _ = (int) Handles.ADVISE.invokeExact(descriptor, offset, length, advice);
         } catch (Throwable e) {
             throw new IllegalStateException("posix_fadvise", e);
+        }
+    }
+
+    /** Memory that has been given that advice before its first touch, and is freed with the arena. Null if there is none. */
+    @SuppressWarnings("restricted")
+    static @Nullable MemorySegment allocate(Arena arena, long bytes, long alignment, int advice) {
+        if (!"Linux".equals(System.getProperty("os.name"))) return null;
+        MemorySegment start;
+        try {
+            start = (MemorySegment) Memory.ALLOCATE.invokeExact(alignment, Math.ceilDiv(bytes, alignment) * alignment);
+            if (start.address() == 0) return null;
+            int _ = (int) Memory.ADVISE.invokeExact(start, bytes, advice);
+        } catch (Throwable notLinked) {
+            return null;
+        }
+        return start.reinterpret(bytes, arena, Libc::free);
+    }
+
+    private static void free(MemorySegment memory) {
+        try {
+            Memory.FREE.invokeExact(memory);
+        } catch (Throwable e) {
+            throw new IllegalStateException("free", e);
         }
     }
 
