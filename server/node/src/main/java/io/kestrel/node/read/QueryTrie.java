@@ -62,12 +62,12 @@ final class QueryTrie<T> {
             return Arrays.copyOfRange(matches, at < 0 ? -at - 1 : at + 1, matchCount);
         }
 
-        private Vertex<T> name(boolean type, byte[] bytes, int from, int count) {
+        private Vertex<T> name(boolean type, byte[] bytes, int from, int count, long hashOfName) {
             isType = type;
             name = bytes;
             offset = from;
             length = count;
-            hash = Hashing.of(bytes, from, count);
+            hash = hashOfName;
             return this;
         }
 
@@ -87,9 +87,13 @@ final class QueryTrie<T> {
     }
 
     private static final long[] NO_POSITIONS = {};
+    private static final int BUCKETS = 1 << 12;
 
     private final Vertex<T> root = new Vertex<>();
     private final Map<Vertex<T>, Vertex<T>> children = new HashMap<>();
+    /** How many children there are for each {@link #bucketOf}. Most of an event's tags are in no query, and need no other look-up. */
+    private final int[] childrenByBucket = new int[BUCKETS];
+
     private final List<Vertex<T>> matched = new ArrayList<>();
     private boolean gaveUp;
 
@@ -116,6 +120,7 @@ final class QueryTrie<T> {
         else end.owners.remove(owner);
         for (Vertex<T> at = end; isUnused(at) && at.parent instanceof Vertex<T> parent; at = parent) {
             children.remove(at);
+            childrenByBucket[bucketOf(at.hash)]--;
             if (at.isType) parent.typeChildren--;
             else parent.tagChildren--;
         }
@@ -144,12 +149,17 @@ final class QueryTrie<T> {
 
     private Vertex<T> child(Vertex<T> parent, boolean isType, String name) {
         byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-        Vertex<T> child = new Vertex<T>().name(isType, bytes, 0, bytes.length);
+        Vertex<T> child = new Vertex<T>().name(isType, bytes, 0, bytes.length, Hashing.of(bytes, 0, bytes.length));
         child.parent = parent;
         if (children.putIfAbsent(child, child) instanceof Vertex<T> known) return known;
+        childrenByBucket[bucketOf(child.hash)]++;
         if (isType) parent.typeChildren++;
         else parent.tagChildren++;
         return child;
+    }
+
+    private static int bucketOf(long hashOfName) {
+        return (int) hashOfName & (BUCKETS - 1);
     }
 
     private static boolean isUnused(Vertex<?> vertex) {
@@ -172,13 +182,15 @@ final class QueryTrie<T> {
         public void type(long position, byte[] bytes, int offset, int length) {
             finishEvent();
             eventPosition = position;
-            type.name(true, bytes, offset, length);
+            type.name(true, bytes, offset, length, Hashing.of(bytes, offset, length));
         }
 
         @Override
         public void tag(long position, byte[] bytes, int offset, int length) {
+            long hash = Hashing.of(bytes, offset, length);
+            if (childrenByBucket[bucketOf(hash)] == 0) return;
             if (tagCount == tags.size()) tags.add(new Vertex<>());
-            tags.get(tagCount++).name(false, bytes, offset, length);
+            tags.get(tagCount++).name(false, bytes, offset, length, hash);
         }
 
         void finishEvent() {
