@@ -26,6 +26,7 @@ public final class BatchWriter {
     /** Whether the last batch was of a format that has blocks. */
     private boolean packsAhead;
 
+    private final boolean isImport;
     private final FieldWriter events;
     private final PrivateSection.Writer privateSection = new PrivateSection.Writer();
     private int eventCount;
@@ -38,10 +39,12 @@ public final class BatchWriter {
     private String writer = "";
 
     public BatchWriter() {
-        this(0);
+        this(0, false);
     }
 
-    BatchWriter(int expectedBytes) {
+    /** @param isImport if so, each voter makes these batches by itself, and all must come to the same bytes */
+    BatchWriter(int expectedBytes, boolean isImport) {
+        this.isImport = isImport;
         events = new FieldWriter(Math.min(expectedBytes, BlockPacker.PART_BYTES));
     }
 
@@ -104,7 +107,7 @@ public final class BatchWriter {
 
     private void cut(boolean compresses) {
         packersBytes += events.size();
-        packers.add(new BlockPacker(events.take(), eventCount - packersEvents, compresses));
+        packers.add(new BlockPacker(events.take(), eventCount - packersEvents, compresses, isImport));
         packersEvents = eventCount;
     }
 
@@ -143,7 +146,7 @@ public final class BatchWriter {
         int plainBytes = sizeBytes();
         boolean compresses = plainBytes - Batch.HEADER_BYTES >= LEAST_COMPRESSED_BYTES;
         if (eventCount > packersEvents) cut(compresses);
-        packers.add(new BlockPacker(privateSection.take(), 0, compresses));
+        packers.add(new BlockPacker(privateSection.take(), 0, compresses, isImport));
         List<BlockPacker> parts = List.copyOf(packers);
         packers.clear();
         eventCount = packersEvents = packersBytes = 0;

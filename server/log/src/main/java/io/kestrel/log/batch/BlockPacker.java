@@ -29,13 +29,20 @@ final class BlockPacker {
     final int eventCount;
 
     private final boolean compresses;
+    private final boolean isPinned;
     private boolean hasStarted;
     private @Nullable FieldWriter blocks;
 
     BlockPacker(byte[] plain, int eventCount, boolean compresses) {
+        this(plain, eventCount, compresses, false);
+    }
+
+    /** @param isPinned see {@link ZstdFrames#compressIfSmaller} */
+    BlockPacker(byte[] plain, int eventCount, boolean compresses, boolean isPinned) {
         this.plain = plain;
         this.eventCount = eventCount;
         this.compresses = compresses;
+        this.isPinned = isPinned;
     }
 
     /** Has another thread pack it, if one is free in time. */
@@ -99,7 +106,8 @@ final class BlockPacker {
         int length = to - from;
         int at = StoredBlock.begin(out);
         boolean mayCompress = compresses && length <= StoredBlock.MOST_COMPRESSED_BYTES;
-        if (!mayCompress || !ZstdFrames.compressIfSmaller(plain, from, length, out::raw)) out.raw(plain, from, length);
+        if (!mayCompress || !ZstdFrames.compressIfSmaller(plain, from, length, isPinned, out::raw))
+            out.raw(plain, from, length);
         StoredBlock.finish(out, at, length, count);
     }
 

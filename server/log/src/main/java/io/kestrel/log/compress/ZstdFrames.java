@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** Small zstd frames, from any thread. Making a context costs more than using it, so idle ones are kept, the warmest first. */
 public final class ZstdFrames {
     private static final int LEVEL = 1;
+    /** The table of matches for a usual block then fits the processor's first cache. zstd's own is eight times as large. */
+    private static final int SHORT_HASH_LOG = 12;
+
+    private static final int HASH_LOG_OF_LEVEL = 0;
     private static final int MOST_IDLE = 16;
     private static final int SCRATCH_BYTES = 64 << 10;
     /** Fewer bytes hardly ever pay for a frame's header. */
@@ -55,14 +59,18 @@ public final class ZstdFrames {
         }
     }
 
-    /** Gives the sink a frame and returns true, unless that would be no shorter than the plain bytes. */
-    public static boolean compressIfSmaller(byte[] plain, int offset, int length, Sink sink) {
+    /**
+     * Gives the sink a frame and returns true, unless that would be no shorter than the plain bytes.
+     *
+     * @param isPinned whether every release must make the same frame of these bytes
+     */
+    public static boolean compressIfSmaller(byte[] plain, int offset, int length, boolean isPinned, Sink sink) {
         if (length < LEAST_BYTES) return false;
         Compressor compressor = COMPRESSORS.pollFirst() instanceof Compressor idle ? idle : new Compressor();
         try {
-            byte[] frame = length <= SCRATCH_BYTES / 2
-                    ? compressor.scratch
-                    : new byte[Math.toIntExact(Zstd.compressBound(length))];
+            boolean isShort = length <= SCRATCH_BYTES / 2;
+            compressor.context.setHashLog(isShort && !isPinned ? SHORT_HASH_LOG : HASH_LOG_OF_LEVEL);
+            byte[] frame = isShort ? compressor.scratch : new byte[Math.toIntExact(Zstd.compressBound(length))];
             int frameBytes = compressor.context.compressByteArray(frame, 0, frame.length, plain, offset, length);
             if (frameBytes < length) sink.accept(frame, 0, frameBytes);
             return frameBytes < length;
