@@ -32,6 +32,25 @@ class QueryTrieTest {
         assertThat(trie.match(List.of(batchOf(1, tags)))).hasSize(128).noneMatch(Vertex::lostMatches);
     }
 
+    @Test
+    void removingThousandsOfItemsHidesNoneOfTheOthers() {
+        var trie = new QueryTrie<String>();
+        List<String> tags = IntStream.range(0, EVENTS).mapToObj(i -> "tag" + i).toList();
+        var ends = tags.stream()
+                .map(tag ->
+                        trie.add(new Query.Item(List.of(), List.of(tag)), tag).getFirst())
+                .toList();
+        for (int time = 0; time < 2; time++) {
+            for (int i = 0; i < EVENTS; i += 2) trie.remove(ends.get(i), tags.get(i));
+        }
+
+        for (int i = 0; i < EVENTS; i++) {
+            assertThat(trie.match(List.of(batchOf(1, new String[] {"unwanted", tags.get(i)}))))
+                    .as(tags.get(i))
+                    .isEqualTo(i % 2 == 0 ? List.of() : List.of(ends.get(i)));
+        }
+    }
+
     private static Batch batchOf(int events, String[] tags) {
         var append = EncodedAppend.of("key", Collections.nCopies(events, Event.of("A", tags)));
         return Batch.seal(ChainHead.EMPTY, 1, 0, List.of(append));
