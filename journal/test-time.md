@@ -80,6 +80,35 @@ These are the times of what no longer lies on the longest path. No change was ti
   `2f8ca06c`. Its pause was thought to last twelve seconds. In the run that passed it lasted 3.5, of which 1.2 were excused, as the run's own
   load kept the voters from the cores. An excuse of 1.5 hides it. The test was left as it is.
 
+## When the suite had doubled
+
+With 4,280 tests it took 27,700 CPU seconds and about 20 minutes. Every process and thread was sampled through the last 17
+minutes of one run, on a machine that did other work too.
+
+| Processes | How many | CPU seconds | Of which |
+|---|---:|---:|---|
+| Nodes with the quick compiler | 1,471 | 12,345 | The main thread's start-up 2,783, the compiler 1,683, HTTP loops (their warm-up included) 1,251 |
+| Test JVMs outside `lab/cli` | 122 | 4,938 | The optimising compiler 1,125 |
+| Test JVMs of `lab/cli` | 108 | 3,084 | The optimising compiler 694 |
+| The fault run's nodes | 67 | 1,021 | |
+| Nodes with users' flags | 39 | 706 | |
+| Maven: the analysis and the release | 5 | 699 | |
+
+It was guessed that JVMs sized their threads for 32 cores. The nodes do not, and collectors' threads hardly show elsewhere.
+
+| Option | Result |
+|---|---|
+| Nothing | A node's start takes 3.3 to 4.4 CPU seconds. |
+| A class data archive | 2.2 to 3.0. With huge pages as well, 2.7 and 3.2. |
+| **An ahead-of-time cache, made once for each compilation** | 1.7 and 2.2. Chosen: see `NodeClassCache`. `NoMajorityTest` went from 54 CPU seconds to 43, in one run each. Making it holds up the first slow classes of `lab/cli` for about 20 s. |
+| Only the quick compiler in the JVMs that drive nodes | That class went on to 37. Not taken: it is 2 or 3% of the suite, and would weaken the tests that flood a node. |
+| No HTTP warm-up in tests | Not built. It takes about 0.6 s a start, but tests of restarts under load should meet the start that users get. |
+| A job starts only if all of it fits the budget | Simulated on `times.txt`: 9% longer on 32 cores, 36% on 8 and 43% on 2. Not taken. |
+
+Refreshing `times.txt` did harm at first. By the rule of a thread for each four minutes, `PlantedBugTest` and
+`BehindTheArchiveTest` got three each, and began together. With other work on the machine the load reached 240, and two tests
+failed. A class now gets more threads only if it would otherwise outlast the whole run.
+
 ## Whole runs
 
 | Commit | The machine | `.ci/run` | Result |

@@ -22,8 +22,8 @@ record Planner(Path output, Map<String, Cost> costs, List<String> properties, in
     private static final int SECONDS_A_SHORT_CLASS = 3;
     private static final int CORES_OF_SHORT_CLASSES = 2;
 
-    /** A class whose tests may run side by side gets the threads to end within this. */
-    private static final int SECONDS_A_THREAD = 240;
+    /** A class whose tests may run side by side gets the threads to end within this, or with the whole run. */
+    private static final int LEAST_SECONDS_A_THREAD = 240;
 
     /** A test that mostly waits still needs a core the moment that it wakes. */
     private static final double LEAST_CORES_A_THREAD = 0.5;
@@ -37,11 +37,12 @@ record Planner(Path output, Map<String, Cost> costs, List<String> properties, in
     List<Job> toRun(List<TestClass> classes, Fork.Mode mode) {
         List<Job> jobs = new ArrayList<>();
         List<TestClass> brief = new ArrayList<>();
+        long secondsAThread = Math.max(LEAST_SECONDS_A_THREAD, cpuSecondsOf(classes) / cores);
         for (TestClass test : classes) {
             boolean slow = test.is(Trait.SLOW);
             if (mode == Fork.Mode.RUN_QUICK && !test.is(Trait.QUICK)) continue;
             if (!slow && !test.is(Trait.ISOLATED) && !costs.containsKey(test.id())) brief.add(test);
-            else jobs.add(alone(test, mode));
+            else jobs.add(alone(test, mode, secondsAThread));
         }
         for (List<TestClass> ofModule :
                 brief.stream().collect(groupingBy(TestClass::module)).values()) {
@@ -53,10 +54,16 @@ record Planner(Path output, Map<String, Cost> costs, List<String> properties, in
         return jobs;
     }
 
-    private Job alone(TestClass test, Fork.Mode mode) {
+    private long cpuSecondsOf(List<TestClass> classes) {
+        return classes.stream()
+                .mapToLong(test -> costs.getOrDefault(test.id(), new Cost(0, 0)).cpuSeconds())
+                .sum();
+    }
+
+    private Job alone(TestClass test, Fork.Mode mode, long secondsAThread) {
         Cost cost = costs.getOrDefault(test.id(), NEW_AND_SLOW);
         int mostThreads = test.is(Trait.CONCURRENT) ? cores / 3 + 2 : 1;
-        int threads = Math.clamp(Math.ceilDiv(cost.seconds(), SECONDS_A_THREAD), 1, mostThreads);
+        int threads = Math.clamp(Math.ceilDiv(cost.seconds(), secondsAThread), 1, mostThreads);
         double busy = threads * Math.max(LEAST_CORES_A_THREAD, cost.cores());
         return job(List.of(test), mode, threads, cost.seconds() / threads, busy);
     }
