@@ -50,7 +50,6 @@ enum Bug {
             Edition.V7, Fault.DELAY, Promise.ACKNOWLEDGED_ONCE, new Gutted("sequencer.flat.FlatGroup", "receipt")),
 
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
-    /** It shows once the keys' memtables have left memory, as they do at a restart. */
     FILTER_MISSES_KEYS(
             Fault.POLITE_STOP,
             Promise.KEY_LOOK_UPS_ARE_RIGHT,
@@ -58,7 +57,9 @@ enum Bug {
             new Gutted("index.keys.BloomPage", "add"),
             // Without these two the node notices, and rebuilds its index.
             new Gutted("index.keys.KeyFilter", "requireHeld"),
-            new Gutted("index.BatchCheck", "disagreement")),
+            new Gutted("index.BatchCheck", "disagreement"),
+            Gutted.KEEPS_NO_FLUSHED_MEMTABLE,
+            Gutted.PASSES_EVERY_AUDIT),
     /** Every key passes for one that was never sent before. */
     DECLINE_IS_NOT_RECORDED(
             Fault.DELAY, Promise.DECLINED_IS_FINAL, new Gutted("sequencer.flat.FlatGroup", "neverSent", 1)),
@@ -94,13 +95,15 @@ enum Bug {
             Fault.POLITE_STOP,
             Promise.ONE_ORDER,
             new Repeated("index.tags.SummaryBlock", "search"),
-            new Gutted("index.BatchCheck", "disagreement")),
+            new Gutted("index.BatchCheck", "disagreement"),
+            Gutted.KEEPS_NO_FLUSHED_MEMTABLE),
     DIRECTORY_MISSES_TAGS(
             Fault.POLITE_STOP,
             Promise.ONE_ORDER,
             new Gutted("index.tags.SummaryBlock", "search"),
             // Without this a node may notice as it starts, and rebuild its index.
-            new Gutted("index.BatchCheck", "disagreement")),
+            new Gutted("index.BatchCheck", "disagreement"),
+            Gutted.KEEPS_NO_FLUSHED_MEMTABLE),
     /** It takes findings of any head for ones of its tip. */
     LEADER_SKIPS_THE_CHECK_OF_A_FRONTS_HEAD(
             Fault.FRONT_LAGS,
@@ -155,6 +158,13 @@ enum Bug {
 
     /** It does nothing but return this number, or null. */
     record Gutted(String type, String method, long result) implements Change {
+        /** No bug. Otherwise memory answers for the index's files through most of a short round, and hides a bug in them. */
+        static final Gutted KEEPS_NO_FLUSHED_MEMTABLE =
+                new Gutted("index.memtable.MemtableList", "heapBytes", Long.MAX_VALUE);
+
+        /** Otherwise the first key that commits twice has the nodes rebuild their indexes, and answer nothing meanwhile. */
+        static final Gutted PASSES_EVERY_AUDIT = new Gutted("index.ContentCheck", "requireDigest");
+
         Gutted(String type, String method) {
             this(type, method, 0);
         }
