@@ -165,6 +165,32 @@ class ReadReplicaTest extends RealProcessTest {
     }
 
     @Test
+    void onlyTheAgreedIndexTellsThatAHashCoversAClosedKey() {
+        start(options(1).replicas(1));
+        committed(client().append(sale("A1", "ada")));
+        Object before = hashOfEveryNode();
+
+        client().abandon("order-2");
+
+        assertThat(hashOfEveryNode()).isNotEqualTo(before);
+        assertThat(detail(cluster.leader(), "healing", "agreedPosition")).isEqualTo(1);
+    }
+
+    private Object hashOfEveryNode() {
+        Object committed = cluster.leader().awaitReady().details().get("commitIndex");
+        long last = Long.parseLong(String.valueOf(committed));
+        var hashes = cluster.nodes().stream()
+                .map(node -> {
+                    await("entry " + last + " on " + node, () -> detail(node, "healing", "agreedIndex") >= last);
+                    return CopiedFilesFixture.healing(node, "agreedHash");
+                })
+                .distinct()
+                .toList();
+        assertThat(hashes).hasSize(1);
+        return hashes.getFirst();
+    }
+
+    @Test
     void aDiskOfAnotherClusterIsRejectedAndALogThatDiffersIsReplaced() throws IOException {
         Path foreign = dir.resolve("foreign");
         try (LocalCluster other = LocalCluster.start(

@@ -215,6 +215,7 @@ public final class Healing implements AutoCloseable {
     public Map<String, Object> details() {
         Map<String, Object> details = new LinkedHashMap<>();
         if (watchers instanceof Watchers started && started.chain().agreedAt() instanceof Fingerprint agreed) {
+            details.put("agreedIndex", agreed.index());
             details.put("agreedPosition", agreed.chain().position());
             details.put("agreedHash", agreed.chain().hash().toString());
         }

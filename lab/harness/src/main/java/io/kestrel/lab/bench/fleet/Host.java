@@ -184,10 +184,11 @@ public final class Host implements AutoCloseable {
     }
 
     private List<HostFindings.Node> audit(long start, long head) {
+        long lastEntry = commitIndex();
         try (ExecutorService threads = Executors.newFixedThreadPool(AUDITS_AT_ONCE)) {
             return nodes.values().stream()
                     .filter(FleetNode::isUp)
-                    .map(node -> CompletableFuture.supplyAsync(() -> audit(node, start, head), threads))
+                    .map(node -> CompletableFuture.supplyAsync(() -> audit(node, start, head, lastEntry), threads))
                     .toList()
                     .stream()
                     .map(CompletableFuture::join)
@@ -195,9 +196,20 @@ public final class Host implements AutoCloseable {
         }
     }
 
-    private HostFindings.Node audit(FleetNode node, long start, long head) {
-        NodeStatus status =
-                node.await("holding all of the log", now -> FleetNode.number(now, "healing", "agreedPosition") >= head);
+    private long commitIndex() {
+        return layout.voterDoors().stream()
+                .flatMap(door -> door.status().stream())
+                .mapToLong(status -> FleetNode.number(status, "commitIndex"))
+                .max()
+                .orElseThrow(() -> new ClusterException("No voter says how far it has committed."));
+    }
+
+    /** @param lastEntry may lie beyond the head's: a Declined takes no position, yet changes the hash */
+    private HostFindings.Node audit(FleetNode node, long start, long head, long lastEntry) {
+        NodeStatus status = node.await(
+                "holding all of the log",
+                now -> FleetNode.number(now, "healing", "agreedPosition") >= head
+                        && FleetNode.number(now, "healing", "agreedIndex") >= lastEntry);
         TreeStatus place = TreeStatus.of(status);
         return new HostFindings.Node(
                 node.id,
