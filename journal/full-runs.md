@@ -1,6 +1,6 @@
 # Full runs against two earlier builds
 
-Three series, each on a fresh virtual machine of 32 AMD EPYC hardware threads that ran nothing else. Every command is `./kestrel bench … --json` at its default length,
+Each series ran on a fresh virtual machine of 32 AMD EPYC hardware threads that ran nothing else. Every command is `./kestrel bench … --json` at its default length,
 after `./kestrel train` where the build has it. Each build ran its own driver. Every run is here, in order, and each with figures passed its audit.
 "Stolen" is how long all cores together waited for the host, from `/proc/stat`, in seconds. An `onsale` has about 5,800.
 
@@ -64,3 +64,28 @@ Once each on `0b8cd05e`, with passing audits and every call answered.
 |---|---|--:|---|
 | `onsale --expiry` | 496740599 | 4 | 44,500 expiries a second, with a lag p99 of 47 ms. 500,000 due together ended in 11 s, with a slowdown of 0.91. |
 | `consumers` | 1773599530 | 222 | Lag p99 36 ms; slowdown **1.26**; 4.5 million messages, none handled twice |
+
+## Consumers, expiry, the aged log, overload and catch-up
+
+One series on `1bd8f769`, in this order. Every audit passed, and no call went unanswered. `failover` and `onsale --rate 250000` did not fit the time.
+
+| Scenario | Seed | Stolen | Result |
+|---|--:|--:|---|
+| `consumers` | 1840560224 | 94 | Lag p99 32 ms. Buyers' p99 20.3 ms alone and 25.3 beside: **1.25**. 4.7 million messages, one handled twice. |
+| `onsale --expiry --rate 135000` | 585680084 | 16 | 50,097 expiries and 88,691 buyers' commits a second. Lag p99 66 ms. The burst took 13 s; slowdown 0.95. p99: bystander 24, worst group 64. |
+| `consumers` | 1761761114 | 10 | Lag p99 22 ms. 12.8 and 19.1: **1.48**. 4.4 million, none twice. |
+| `onsale --expiry --rate 135000` | 211698150 | 208 | 50,103 and 88,660 a second. Lag p99 246 ms. The burst took 16 s; slowdown 0.53. p99: 39 and 63. |
+| `consumers` | 312891327 | 20 | Lag p99 25 ms. 13.0 and 20.0: **1.53**. 4.5 million, none twice. |
+| `history --aged` | 740071616 | 249 in 572 s, with the model's making | 89,461 commits in the first second, then 122,359 a second. p99 **3,998 ms** in the first 5 s. After them **9,249** for the worst group, and 4,456 for bystanders, against 21 on an empty log: **212**. 0.60 disk reads and 201 µs an append. The killed voter could vote after 4.8 s, and was ready after 23. |
+| `overload --pin 0-3/4-7/8-11`, under `taskset -c 12-31` | 451384613 | 2 | Peak 185,871 a second, and 142,373 for the survivors. Shares 0.98 and 0.93. Recovery in 2 s, but **none after the kill** while it was watched. 9.8 million refusals with a time to retry. |
+| `catchup` | 874167961 | 27 | 28 million events behind, and ready after 43 s: **867,000** a second. p99 18 ms before and 39 during: **2.16**. Longest gap 31 ms. |
+
+**A noisy host flatters a slowdown.** `consumers` had its best ratios, 1.25 and 1.26, when most was stolen, so 1.5 is the figure to believe. Expiry's 0.53 is no gain either.
+
+**What consumers cost.** In the two quiet runs the voters went from 13.6 and 13.7 cores to 15.9 and 16.4, which is 42 and 49 µs a message. Each took 0.7 to 1.3 cores more, so it is not
+the leader's one thread alone. The leader deals messages as soon as it finds them, and each answer costs a round of heartbeats and a commit. We suspect that, but took no profile.
+[Letting messages gather](consumers-cost.md) has not been tried at this size.
+
+**The aged log** now carries the rate on one machine, where it carried 80,000 a second, but with waits of seconds. One run cannot tell the shared disk from the host.
+
+**Overload after the kill** eases to half the peak of three voters, which is 65% of the survivors'. Their p99 never stayed under 44 ms, twice the calm one, for a whole second.
