@@ -47,9 +47,8 @@ class HistoryTest {
             UUID old = givenUp.consensus().history();
             stale.stop();
             if (withALaterTerm) {
-                Eventually.result(givenUp.consensus().transferLeadership(wiped.id));
-                cluster.leaderAmong(List.of(wiped));
-                Eventually.result(wiped.consensus().transferLeadership(givenUp.id));
+                cluster.handLeadershipTo(wiped);
+                cluster.handLeadershipTo(givenUp);
             }
             cluster.commit(OLD);
             cluster.await("every entry", () -> givenUp.applied().keys.size() == 1 + OLD.length);

@@ -233,7 +233,7 @@ class LaggardTest {
             cluster.await("its barrier", () -> lastStart.get().index() > before);
             cluster.commit("between");
             LogPoint heard = lastStart.get();
-            Eventually.result(first.consensus().transferLeadership(second.id));
+            cluster.handLeadershipTo(second);
             cluster.await("another barrier", () -> lastStart.get().isAfter(heard));
             cluster.commit("after");
             cluster.await("both to apply it", () -> first.applied().keys.contains("after"));
@@ -471,7 +471,7 @@ class LaggardTest {
             cluster.awaitAllConfirmed();
             TestNode third = cluster.newNode().start();
             cluster.addAsAnEarlierReleaseDid(third);
-            Eventually.result(third.consensus().transferLeadership(third.id));
+            cluster.handLeadershipTo(third);
             cluster.commit(BACKLOG);
 
             rollBack.run();

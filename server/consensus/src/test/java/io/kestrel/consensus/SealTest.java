@@ -100,7 +100,7 @@ class SealTest {
         try (var cluster = TestCluster.sealed(directory, 3)) {
             TestNode node = cluster.others(cluster.leader()).getFirst();
             byte[] oldVote = Files.readAllBytes(node.directory.resolve("vote"));
-            Eventually.result(node.consensus().transferLeadership(node.id));
+            cluster.handLeadershipTo(node);
             cluster.nodes.forEach(TestNode::kill);
 
             Files.write(node.directory.resolve("vote"), oldVote);

@@ -207,8 +207,9 @@ class SickDiskTest {
 
             diskOf(leader).hungReader = "ChainProbe";
             try {
-                laggard.start();
+                // First, since a probe that was made before could still reach the laggard, and no other would follow.
                 cluster.await("its probe to hang", () -> diskOf(leader).thatReaderHasHung);
+                laggard.start();
                 cluster.commitAmong(cluster.others(leader), "c");
             } finally {
                 diskOf(leader).hungReader = "";

@@ -9,6 +9,8 @@ import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.UnsealedStart;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Vouch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -200,7 +203,33 @@ final class TestCluster implements AutoCloseable {
 
     /** Around the leader's limits, which that release did not have. */
     void addAsAnEarlierReleaseDid(TestNode newcomer) {
-        TestNode leader = leader();
+        await(newcomer.id + " to be added", () -> {
+            TestNode leader = leader();
+            Voters voters = leader.raft().voters();
+            if (voters.contains(newcomer.id)) return !voters.isChanging();
+            try {
+                addInOneTerm(leader, newcomer);
+                return true;
+            } catch (CompletionException failure) {
+                // The leader needs every running voter, so one pause of any of them ends its term.
+                if (failure.getCause() instanceof UnavailableException) return false;
+                throw failure;
+            }
+        });
+    }
+
+    /** Asks again, as an operator would, if the successor was too slow. */
+    void handLeadershipTo(TestNode successor) {
+        await(successor.id + " to take over", () -> {
+            TestNode leader = leader();
+            return leader.equals(successor)
+                    || Eventually.result(leader.consensus()
+                            .transferLeadership(successor.id)
+                            .handle((_, failure) -> failure == null && successor.leads()));
+        });
+    }
+
+    private void addInOneTerm(TestNode leader, TestNode newcomer) {
         Raft raft = leader.raft();
         long term = leader.consensus().term();
         await("it to join", () -> newcomer.consensus().history() != null);

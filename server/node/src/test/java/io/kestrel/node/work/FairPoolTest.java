@@ -34,15 +34,16 @@ class FairPoolTest {
     }
 
     @Test
-    void aClientWhoseQueriesNeverEndLeavesThreadsForOthersAndItsQueueIsShed() {
+    void aClientWhoseQueriesNeverEndLeavesThreadsForOthersAndItsQueueIsShed() throws InterruptedException {
         List<CompletableFuture<Boolean>> greedy = Stream.generate(() -> pool.submit(client(1), diskAnswers::join))
                 .limit(200)
                 .toList();
 
-        for (long until = System.nanoTime() + 1_500_000_000;
-                until - System.nanoTime() > 0;
-                LockSupport.parkNanos(10_000_000))
+        // Counted, not timed: the shedder's clock leaves out a long pause of this thread.
+        for (int i = 0; i < 150; i++) {
+            Thread.sleep(10);
             assertThat(pool.submit(client(2), () -> "answered")).succeedsWithin(Duration.ofSeconds(60));
+        }
         diskAnswers.complete(true);
 
         assertThatThrownBy(greedy.get(100)::join).hasMessageContaining("overloaded");
