@@ -12,9 +12,9 @@ import pytest
 import kestrel_client as k
 
 
-def self_signed(folder: Path, name: str) -> tuple[bytes, bytes]:
+def self_signed(folder: Path, name: str, subject: str = "IP:127.0.0.1") -> tuple[bytes, bytes]:
     command = f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name} -keyout k -out c"
-    subprocess.run([*command.split(), "-addext", "subjectAltName=IP:127.0.0.1"], cwd=folder, check=True)
+    subprocess.run([*command.split(), "-addext", f"subjectAltName={subject}"], cwd=folder, check=True)
     return (folder / "k").read_bytes(), (folder / "c").read_bytes()
 
 
@@ -30,6 +30,18 @@ def test_authorities_may_be_joined_without_newlines_and_with_byte_order_marks(tm
     try:
         with k.Client(address, tls=tmp_path / "ca.pem") as client:
             grpc.channel_ready_future(client._channel(address)).result(timeout=60)
+    finally:
+        server.stop(0)
+
+
+def test_one_host_of_a_name_needs_a_certificate_only_for_the_name(tmp_path: Path) -> None:
+    key, own = self_signed(tmp_path, "own", "DNS:voters.test")
+    server = grpc.server(ThreadPoolExecutor(1))
+    port = server.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials([(key, own)]))
+    server.start()
+    try:
+        with k.Client(f"voters.test:{port}", tls=tmp_path / "c") as client:
+            grpc.channel_ready_future(client._channel(f"voters.test:{port} at 127.0.0.1")).result(timeout=60)
     finally:
         server.stop(0)
 

@@ -11,7 +11,7 @@ import pytest
 import kestrel_client as k
 from kestrel_client._proto import store_pb2 as pb
 from kestrel_client._proto.admin_pb2 import Ancestor, NodeStatus
-from kestrel_client._steps import Call, Calls, Receive, Setback, Sleep, Step, Subscribe
+from kestrel_client._steps import Call, Calls, Receive, Resolve, Setback, Sleep, Step, Subscribe
 
 OLD, NEW, OTHER = (str(uuid4()) for _ in range(3))
 SALE = k.Event("SeatSold")
@@ -39,6 +39,8 @@ class Played(k.Client):
     def _perform(self, step: Step) -> object:
         if isinstance(step, Sleep):
             return None
+        if isinstance(step, Resolve):
+            return {address: [] for address in step.addresses}
         if isinstance(step, Calls):
             return k.Client._perform(self, step)
         if isinstance(step, Receive):
@@ -74,6 +76,25 @@ def test_nodes_of_two_clusters_in_one_list_are_an_error(ready: bool) -> None:
     with pytest.raises(k.Invalid, match=f"{OTHER}@a:1 and {OLD}@b:1"):
         client.append(SALE)
     assert client.served == []
+
+
+def test_two_clusters_in_one_list_are_noticed_though_both_answer_slowly(monkeypatch: pytest.MonkeyPatch) -> None:
+    now = 1.0
+    monkeypatch.setattr(time, "monotonic", lambda: now)
+    delays = {"a:1": 0.7, "b:1": 1.05}
+
+    class Slow(Played):
+        def _perform(self, step: Step) -> object:
+            nonlocal now
+            if not isinstance(step, Calls):
+                return super()._perform(step)
+            answered = [call for call in step.calls if delays[call.address] < call.timeout]
+            step.replied_at.extend(now + delays[call.address] for call in answered)
+            now += max(min(delays[call.address], call.timeout) for call in step.calls)
+            return [self._perform(call) if call in answered else Setback("no answer") for call in step.calls]
+
+    with pytest.raises(k.Invalid, match="different clusters"):
+        Slow("a:1,b:1", {"a:1": node(OTHER), "b:1": node(OLD)}, timeout=60).append(SALE)
 
 
 def test_a_replica_that_a_restore_has_left_behind_is_no_second_cluster() -> None:

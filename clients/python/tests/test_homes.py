@@ -10,7 +10,7 @@ import pytest
 import kestrel_client as k
 from kestrel_client._proto import store_pb2 as pb
 from kestrel_client._proto.admin_pb2 import Member, NodeStatus
-from kestrel_client._steps import Call, Receive, Setback, Sleep, Step, Subscribe
+from kestrel_client._steps import Call, Receive, Resolve, Setback, Sleep, Step, Subscribe
 
 HISTORY = str(uuid4())
 
@@ -39,6 +39,8 @@ class Played(k.Client):
     def _perform(self, step: Step) -> object:
         if isinstance(step, Sleep):
             return None
+        if isinstance(step, Resolve):
+            return {address: [] for address in step.addresses}
         if isinstance(step, Subscribe):
             self.used = step.address
             return Mock(through=step.request.after)

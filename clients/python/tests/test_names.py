@@ -1,8 +1,10 @@
-"""Several nodes behind one name or one list. gRPC's `ipv4:` target stands in for the name service."""
+"""Several nodes behind one name or one list. The test plays the name service."""
 
 import asyncio
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 from uuid import uuid4
 
 import grpc
@@ -12,6 +14,9 @@ from google.protobuf.message import Message
 import kestrel_client as k
 from kestrel_client._proto import admin_pb2
 from kestrel_client._proto import store_pb2 as pb
+from kestrel_client._steps import Call, Calls
+
+SOLD = pb.AppendResult(committed=pb.Committed(first=5, last=5))
 
 
 def serve(
@@ -33,57 +38,81 @@ def serve(
     return server, port
 
 
+def leader() -> admin_pb2.NodeStatus:
+    return admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(uuid4()))
+
+
+@pytest.fixture(autouse=True)
+def name_service(monkeypatch: pytest.MonkeyPatch) -> None:
+    records = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (ip, 0)) for ip in ("127.0.0.2", "127.0.0.1")]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *arguments, **options: records)
+
+
+def sell(address: str, blocking: bool = True, **options: Any) -> k.Committed:
+    async def awaited() -> k.Committed:
+        async with k.AsyncClient(address, **options) as client:
+            return await client.append(k.Event("SeatSold"))
+
+    if not blocking:
+        return asyncio.run(awaited())
+    with k.Client(address, **options) as client:
+        return client.append(k.Event("SeatSold"))
+
+
 @pytest.mark.parametrize("blocking", [True, False])
-def test_two_clusters_in_one_list_are_noticed_though_both_answer_slowly(blocking: bool) -> None:
-    sold = pb.AppendResult(committed=pb.Committed(first=5, last=5))
-    nodes = [
-        serve(
-            "127.0.0.1:0", admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(uuid4())), sold, delay
-        )
-        for delay in (0.7, 1.05)
-    ]
-    addresses = [f"127.0.0.1:{port}" for _, port in nodes]
+def test_calls_that_are_made_at_once_note_when_their_replies_came(blocking: bool) -> None:
+    """A new client waits for its other addresses from then on; see test_histories.py."""
+    server, port = serve("127.0.0.1:0", leader(), SOLD, delay=0.7)
+    address = f"127.0.0.1:{port}"
+    step = Calls((Call(address, "/kestrel.v1.Admin/Status", admin_pb2.StatusRequest(), (), 60),) * 2)
 
-    async def append() -> None:
-        async with k.AsyncClient(*addresses, timeout=60) as client:
-            await client.append(k.Event("SeatSold"))
+    async def awaited() -> None:
+        async with k.AsyncClient(address) as client:
+            await client._perform(step)
 
+    began = time.monotonic()
     try:
-        with pytest.raises(k.Invalid, match="different clusters"), k.Client(*addresses, timeout=60) as client:
-            if blocking:
-                client.append(k.Event("SeatSold"))
-            else:
-                asyncio.run(append())
+        with k.Client(address) as client:
+            client._perform(step) if blocking else asyncio.run(awaited())
     finally:
-        for server, _ in nodes:
-            server.stop(0)
+        server.stop(0)
+    assert [began + 0.7 <= moment <= time.monotonic() for moment in step.replied_at] == [True, True]
+
+
+@pytest.mark.parametrize("blocking", [True, False])
+def test_a_name_that_lists_two_clusters_is_refused_unless_one_of_them_is_named(blocking: bool) -> None:
+    other = leader()
+    first, port = serve("127.0.0.1:0", leader(), SOLD)
+    second, _ = serve(f"127.0.0.2:{port}", other, pb.AppendResult(committed=pb.Committed(first=9, last=9)))
+    meant = f"{other.history}@localhost:{port}"
+    try:
+        with pytest.raises(k.Invalid, match=rf"different clusters: .*{meant} \(at 127.0.0.2\)"):
+            sell(f"localhost:{port}", blocking, timeout=60)
+        assert sell(meant, blocking, timeout=60).first == 9
+    finally:
+        first.stop(0)
+        second.stop(0)
 
 
 def test_a_names_first_address_may_be_a_node_that_is_not_ready() -> None:
     sell_beside_an_unready_node(lists_members=True, timeout=60)
 
 
-@pytest.mark.xfail(reason="expected failure: the client stays at an unready node behind a shared name", strict=False)
-def test_also_if_only_the_name_leads_to_the_ready_node() -> None:
+@pytest.mark.parametrize("knows_history", [False, True])
+def test_also_if_only_the_name_leads_to_the_ready_node(knows_history: bool) -> None:
     # Which address a client begins with is a matter of chance.
     for _ in range(20):
-        sell_beside_an_unready_node(lists_members=False, timeout=5)
+        sell_beside_an_unready_node(lists_members=False, timeout=5, knows_history=knows_history)
 
 
-def sell_beside_an_unready_node(lists_members: bool, timeout: float) -> None:
-    ready = admin_pb2.NodeStatus(node="n1", leader="n1", ready=True, history=str(uuid4()))
-    healthy, port = serve("127.0.0.1:0", ready, pb.AppendResult(committed=pb.Committed(first=5, last=5)))
+def sell_beside_an_unready_node(lists_members: bool, timeout: float, knows_history: bool = False) -> None:
+    ready = leader()
+    healthy, port = serve("127.0.0.1:0", ready, SOLD)
     if lists_members:
         ready.members.add(id="n1", grpc_address=f"127.0.0.1:{port}", voter=True)
     empty, _ = serve(f"127.0.0.2:{port}", admin_pb2.NodeStatus(node="n2"), pb.AppendResult(refused=pb.Refused()))
-
-    class Named(k.Client):
-        def _dial(self, address: str) -> grpc.Channel:
-            return super()._dial(f"ipv4:127.0.0.2:{port},127.0.0.1:{port}" if "test" in address else address)
-
     try:
-        with Named(f"voters.test:{port}", timeout=timeout) as client:
-            assert isinstance(client.append(k.Event("SeatSold", "seat:A1")), k.Committed)
+        assert sell(f"localhost:{port}", timeout=timeout, history=ready.history if knows_history else None).first == 5
     finally:
         healthy.stop(0)
         empty.stop(0)

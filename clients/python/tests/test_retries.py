@@ -21,7 +21,7 @@ import kestrel_client as k
 from kestrel_client import _subscription
 from kestrel_client._proto import admin_pb2
 from kestrel_client._proto import store_pb2 as pb
-from kestrel_client._steps import Budget, Call, Calls, Receive, Setback, Sleep, Step, Subscribe
+from kestrel_client._steps import Budget, Call, Calls, Receive, Resolve, Setback, Sleep, Step, Subscribe
 
 HISTORY = uuid4()
 SALE = k.Event("SeatSold", "seat:A1")
@@ -48,6 +48,8 @@ class Scripted(k.Client):
     def _perform(self, step: Step) -> object:
         if isinstance(step, Sleep):
             return None
+        if isinstance(step, Resolve):
+            return {address: [] for address in step.addresses}
         if isinstance(step, Receive):
             return self._answer()
         if isinstance(step, Subscribe):
@@ -188,6 +190,8 @@ class Leaderless(k.Client):
         led = self.denials >= 5
         if isinstance(step, Sleep):
             return None
+        if isinstance(step, Resolve):
+            return {address: [] for address in step.addresses}
         if isinstance(step, Subscribe):
             return Mock()
         assert not isinstance(step, Calls)
@@ -233,6 +237,8 @@ def test_short_calls_notice_a_restore_beside_a_machine_that_is_lost(
             if isinstance(step, Sleep):
                 now += step.seconds
                 return None
+            if isinstance(step, Resolve):
+                return {address: [] for address in step.addresses}
             if isinstance(step, Calls):
                 assert all(call.address.startswith("lost:") for call in step.calls)
                 now += max(call.timeout for call in step.calls)

@@ -1,6 +1,7 @@
 // Address lists, which may name their cluster as ID@host:port,host:port, and which cluster a node is of.
 import { InvalidError } from "./errors.js";
 import { NodeStatus_Role, type NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
+import { describe } from "./hosts.js";
 
 export interface AddressList {
   /** If set, a node of any other is never used. */
@@ -53,7 +54,7 @@ export function oneCluster(nodes: ReadonlyMap<string, NodeStatus>): string | Inv
     addresses.set(cluster, [...(addresses.get(cluster) ?? []), address]);
   }
   if (addresses.size < 2) return [...addresses.keys()][0];
-  const lists = [...addresses].map(([cluster, its]) => `${cluster}@${its.join(",")}`).join(" and ");
+  const lists = [...addresses].map(([cluster, its]) => `${cluster}@${describe(its)}`).join(" and ");
   const message = `addresses: lead to different clusters: ${lists}. Give the one that you mean, written so`;
   return new InvalidError("MALFORMED", "addresses", message);
 }

@@ -1,4 +1,6 @@
 import { Metadata, type ChannelCredentials } from "@grpc/grpc-js";
+import { isIP } from "node:net";
+import { setMaxListeners } from "node:events";
 import { isOf, type AddressList } from "./addresses.js";
 import { Connection, explain } from "./connection.js";
 import type { Deadline } from "./deadline.js";
@@ -6,12 +8,14 @@ import { Discovery } from "./discovery.js";
 import { InvalidError } from "./errors.js";
 import { Admin, NodeStatus_Role, type NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
 import { Node, type home } from "./homes.js";
+import { accepts, hostsOf, split } from "./hosts.js";
 import { Pin } from "./pin.js";
 
 /** While all is well, statuses are refreshed this often, and only by calls. An idle client sends nothing. */
 const REFRESH_MILLIS = 2_000;
 const URGENT_REFRESH_MILLIS = 50;
 const STATUS_TIMEOUT_MILLIS = 5_000;
+const LOOK_UP_MILLIS = 1_000;
 /** Long enough for the client's own voters to answer, beside a stray address of another cluster. */
 const SUPPLANTED_MILLIS = 3_000;
 
@@ -24,6 +28,7 @@ export class Cluster {
   #discovery?: Discovery;
   #wrongAddresses?: InvalidError;
   #closed = false;
+  readonly #closing = new AbortController();
   /** Since when a ready node has had another history, while no node of this client's has had a leader. */
   #supplanted?: { denial: InvalidError; since: number; confirmed: number };
 
@@ -35,6 +40,7 @@ export class Cluster {
     private readonly zone: string | undefined,
   ) {
     this.pin = new Pin(history);
+    setMaxListeners(0, this.#closing.signal);
     // A history names its cluster too, and goes with every call.
     if (seeds.cluster || !history) this.#discovery = new Discovery(seeds, history);
     seeds.addresses.forEach((address) => this.#add(address));
@@ -120,13 +126,14 @@ export class Cluster {
 
   close(): void {
     this.#closed = true;
+    this.#closing.abort();
     for (const node of this.#nodes.values()) this.#remove(node);
   }
 
   /** An older denial may be of an older token, and a node that has yet to answer may accept this one. */
   #throwIfDenied(since: number): void {
     const nodes = this.nodes;
-    if (nodes.some((node) => node.status || (node.cancelAsking && !node.silent))) return;
+    if (nodes.some((node) => node.status || node.seeksHosts || (node.cancelAsking && !node.silent))) return;
     const fresh = nodes.filter((node) => !node.cancelAsking && node.askedAt >= since);
     const denial = fresh.find((node) => node.denial)?.denial ?? (fresh.length > 0 && this.#wrongAddresses);
     if (denial) throw denial;
@@ -134,6 +141,7 @@ export class Cluster {
 
   async #ask(node: Node): Promise<void> {
     node.askedAt = performance.now();
+    if (this.#discovery && !this.seeds.cluster) void this.#addHosts(node);
     try {
       const call = node.connection.unary(Admin.method.status, {}, this.headers(false), STATUS_TIMEOUT_MILLIS);
       node.cancelAsking = call.cancel;
@@ -148,7 +156,38 @@ export class Cluster {
       node.cancelAsking = undefined;
       node.untried = false;
       if (!this.#closed) this.#review();
-      if (!node.status?.ready && this.#nodes.get(node.address) === node) node.connection.redial();
+      if (!node.status?.ready && this.#nodes.get(node.address) === node) {
+        const awaitsOthers = node.heard?.ready && this.#discovery && !this.#wrongAddresses;
+        if (!awaitsOthers) node.connection.redial();
+        void this.#addHosts(node);
+      } else if (!this.#discovery) this.#keepHosts(node, []);
+    }
+  }
+
+  /**
+   * A connection to a name reaches only one of its hosts. So each is a node of its own while the cluster is being found,
+   * and whenever the name does not lead to a ready node of it.
+   */
+  async #addHosts(name: Node): Promise<void> {
+    const { name: host, ip } = split(name.address);
+    if (isIP(ip ?? host) || name.seeksHosts || performance.now() - name.hostsSoughtAt < LOOK_UP_MILLIS) return;
+    name.seeksHosts = true;
+    const hosts = await hostsOf(name.address);
+    this.#keepHosts(name, hosts);
+    const add = async (host: string) => {
+      if (!(await accepts(host, this.#closing.signal)) || this.#nodes.get(name.address) !== name) return;
+      this.#add(host);
+      this.refresh(false);
+    };
+    await Promise.allSettled(hosts.filter((host) => !this.#nodes.has(host)).map(add));
+    name.seeksHosts = false;
+    name.hostsSoughtAt = performance.now();
+  }
+
+  #keepHosts(name: Node, kept: readonly string[]): void {
+    for (const node of this.#nodes.values()) {
+      const { address, ip } = split(node.address);
+      if (ip && address === name.address && !kept.includes(node.address)) this.#remove(node);
     }
   }
 
@@ -175,7 +214,10 @@ export class Cluster {
     const count = new Set(own.map(({ node }) => node)).size;
     return own
       .map(votersOf)
-      .some((voters) => count > voters.length / 2 || voters.every((voter) => voter.grpcAddress !== foreign.address));
+      .some(
+        (voters) =>
+          count > voters.length / 2 || voters.every((voter) => voter.grpcAddress !== split(foreign.address).address),
+      );
   }
 
   /** Any status may change the client's history, and with it what every other one means. */
@@ -184,7 +226,10 @@ export class Cluster {
     const heard = new Map(nodes.flatMap((node) => (node.heard ? [[node.address, node.heard] as const] : [])));
     let own: NodeStatus[] = [];
     if (this.#discovery) {
-      const unheard = this.seeds.addresses.some((address) => this.#nodes.get(address)?.untried);
+      const unheard = nodes.some(
+        ({ address, untried, seeksHosts }) =>
+          (untried || seeksHosts) && this.seeds.addresses.includes(split(address).address),
+      );
       const found = this.#discovery.judge(heard, unheard);
       this.#wrongAddresses = found.denial;
       own = found.own;
@@ -224,7 +269,7 @@ export class Cluster {
     members.filter((address) => address !== "").forEach((address) => this.#add(address));
     if (node.leads && !members.includes("")) {
       for (const other of this.#nodes.values()) {
-        const isListed = [...members, ...this.seeds.addresses].includes(other.address);
+        const isListed = [...members, ...this.seeds.addresses].includes(split(other.address).address);
         if (other.heard?.history !== status.history && !isListed) this.#remove(other);
       }
     }
@@ -241,5 +286,6 @@ export class Cluster {
     node.heard = node.status = undefined;
     node.cancelAsking?.();
     node.connection.close();
+    this.#keepHosts(node, []);
   }
 }

@@ -1,10 +1,11 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import type { DescMessage, DescMethod, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import * as grpc from "@grpc/grpc-js";
-import { isIP } from "node:net";
+import { isIP, isIPv6 } from "node:net";
 import * as decode from "./decode.js";
 import type { InvalidError } from "./errors.js";
 import { InvalidSchema, RefusedSchema, type Refused } from "./generated/kestrel/v1/store_pb.js";
+import { split } from "./hosts.js";
 
 export type Method<I extends DescMessage, O extends DescMessage> = DescMethod & { input: I; output: O };
 
@@ -22,12 +23,6 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.keepalive_timeout_ms": 10_000,
 };
 
-/** Not from the start, since an attempt to reach a machine that is off keeps the process alive until the kernel ends it. */
-const EVERY_ADDRESS: grpc.ChannelOptions = {
-  ...CHANNEL_OPTIONS,
-  "grpc.service_config": JSON.stringify({ loadBalancingConfig: [{ round_robin: {} }] }),
-};
-
 const REDIAL_MILLIS = 5_000;
 
 /** A node allows 4,096 calls on a connection. One more would wait for another to end, which a subscription never does. */
@@ -35,7 +30,6 @@ const STREAMS_PER_CHANNEL = 1_000;
 
 /** One attempt at a time, on the gRPC channels to one node. It keeps the process alive only while a call is open. */
 export class Connection {
-  #options = CHANNEL_OPTIONS;
   #redialedAt = -Infinity;
   #client: grpc.Client;
   /** The first is that of all other calls. */
@@ -84,12 +78,11 @@ export class Connection {
    * a machine that is off before it looked the name up again. Calls that have begun carry on.
    */
   redial(): void {
-    const host = this.address.replace(/^\[|\]?:\d+$/g, "");
-    if (isIP(host) || performance.now() - this.#redialedAt < REDIAL_MILLIS) return;
+    const { name, ip } = split(this.address);
+    if (isIP(ip ?? name) || performance.now() - this.#redialedAt < REDIAL_MILLIS) return;
     this.#redialedAt = performance.now();
     this.close();
     this.#channels.length = 0;
-    this.#options = EVERY_ADDRESS;
     this.#client = this.#addChannel().client;
   }
 
@@ -98,7 +91,13 @@ export class Connection {
   }
 
   #addChannel() {
-    const channel = { client: new grpc.Client(this.address, this.credentials, this.#options), streams: 0 };
+    const { address, name, port, ip } = split(this.address);
+    const target = !ip ? address : isIPv6(ip) ? `[${ip}]:${port}` : `${ip}:${port}`;
+    const asName = ip ? { "grpc.default_authority": address, "grpc.ssl_target_name_override": name } : {};
+    const channel = {
+      client: new grpc.Client(target, this.credentials, { ...CHANNEL_OPTIONS, ...asName }),
+      streams: 0,
+    };
     this.#channels.push(channel);
     return channel;
   }

@@ -1,13 +1,14 @@
 import { clusterOf, descends, isOf, oneCluster, type AddressList } from "./addresses.js";
 import { InvalidError } from "./errors.js";
 import type { NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
+import { split } from "./hosts.js";
 
 /** How long a silent address holds up a client whose addresses do not name their cluster. */
 const SILENCE_MILLIS = 1_000;
 
 /**
  * Finds the cluster that a new client is for, before any call is sent. If the addresses name it, the first of its nodes
- * that is ready settles that. Otherwise every address is heard, and all must be of one cluster.
+ * that is ready settles that. Otherwise every host of every address is heard, and all must be of one cluster.
  */
 export class Discovery {
   #waitUntil = Infinity;
@@ -30,7 +31,7 @@ export class Discovery {
     if (all.length > 0) this.#waitUntil = Math.min(this.#waitUntil, performance.now() + SILENCE_MILLIS);
     const waiting = unheard && performance.now() < this.#waitUntil;
     if (waiting && !this.given.cluster) return { own: [] };
-    const seeds = new Map([...nodes].filter(([address]) => this.given.addresses.includes(address)));
+    const seeds = new Map([...nodes].filter(([address]) => this.given.addresses.includes(split(address).address)));
     const cluster = this.given.cluster ?? oneCluster(seeds);
     if (cluster instanceof InvalidError) return { own: [], denial: cluster };
 

@@ -30,6 +30,9 @@ export class Node {
   /** It has neither answered nor failed yet. */
   untried = true;
   cancelAsking?: () => void;
+  /** When the hosts of its name were last sought, and whether that is still under way. */
+  hostsSoughtAt = -Infinity;
+  seeksHosts = false;
   /** Each client ranks the nodes once, at random. So clients spread evenly, and again when a node has returned. */
   readonly lot = Math.random();
   #failure?: { at: number; until: number; term?: bigint };

@@ -4,7 +4,7 @@ import { promises as dns } from "node:dns";
 import { once } from "node:events";
 import { createServer, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
-import { answer, scripted } from "./scripted-node.js";
+import { answer, HISTORY, scripted } from "./scripted-node.js";
 
 const SALE = [{ type: "SeatSold", tags: ["seat:A1"] }];
 
@@ -38,20 +38,41 @@ test("a name's first address may be a node that is not ready", async (t) => {
   assert.equal((await kestrel.append(SALE)).kind, "committed");
 });
 
-const STAYS = "expected failure: the client stays at an unready node behind a shared name";
-
-test("also if only the name leads to the ready node", { todo: STAYS }, async (t) => {
+test("also if only the name leads to the ready node", async (t) => {
   const { kestrel, port, node } = await named(t, ["127.0.0.2", "127.0.0.3", "127.0.0.1"]);
   node.status.members = [];
+  const unready = [];
   for (const host of ["127.0.0.2", "127.0.0.3"]) {
     const empty = await scripted(t, { append: [answer("refused")] }, {}, {}, { host, port });
     Object.assign(empty.status, { ready: false, history: "" });
+    unready.push(empty.requests);
   }
+  const givenAHistory = new Kestrel(`voters.test:${port}`, { timeout: 60_000, history: HISTORY });
+  t.after(() => givenAHistory.close());
 
-  // Calls go to each address in turn, so a sale gets through by chance, and often only after seconds.
-  await kestrel.append(SALE, { timeout: 5_000 }); // It connects.
-  for (let sale = 0; sale < 30; sale++)
-    assert.equal((await kestrel.append(SALE, { timeout: 1_000 })).kind, "committed");
+  for (const client of [kestrel, givenAHistory]) {
+    await client.append(SALE, { timeout: 5_000 }); // It connects.
+    for (let sale = 0; sale < 30; sale++)
+      assert.equal((await client.append(SALE, { timeout: 1_000 })).kind, "committed");
+  }
+  assert.deepEqual(unready, [[], []]);
+});
+
+test("a name that lists two clusters is refused, unless one of them is named", async (t) => {
+  const { kestrel, port, node } = await named(t, ["127.0.0.1", "127.0.0.2", "127.0.0.3"]);
+  await frozenAt(t, port);
+  const script = { append: [answer("committed", { first: 1n, last: 1n })] };
+  const other = await scripted(t, script, {}, {}, { host: "127.0.0.3", port });
+  other.status.history = HISTORY.replace(/1$/, "2");
+  const second = `${other.status.history}@voters.test:${port}`;
+
+  const { message } = (await kestrel.append(SALE)) as { message: string };
+  assert.ok(message?.includes("different clusters") && message.includes(`${second} (at 127.0.0.3)`), message);
+
+  const meant = new Kestrel(second, { timeout: 60_000 });
+  t.after(() => meant.close());
+  assert.equal((await meant.append(SALE)).kind, "committed");
+  assert.deepEqual([node.requests.length, other.requests.length], [0, 1]);
 });
 
 test("a name's first address may be frozen", async (t) => {

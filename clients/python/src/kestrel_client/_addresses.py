@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterable, Mapping
 
 from ._errors import Invalid
+from ._hosts import describe
 from ._proto.admin_pb2 import NodeStatus
 
 _ID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
@@ -47,7 +48,7 @@ def one_cluster(nodes: Mapping[str, NodeStatus]) -> str | None:
         if node.history and not (stopped_replica and any(descends(other, node.history) for other in nodes.values())):
             addresses.setdefault(cluster_of(node, nodes.values()), []).append(address)
     if len(addresses) > 1:
-        lists = " and ".join(f"{cluster}@{','.join(its)}" for cluster, its in addresses.items())
+        lists = " and ".join(f"{cluster}@{describe(its)}" for cluster, its in addresses.items())
         message = f"lead to different clusters: {lists}. Give the one that you mean, written so"
         raise Invalid("MALFORMED", "addresses", message)
     return next(iter(addresses), None)

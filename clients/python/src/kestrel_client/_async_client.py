@@ -10,13 +10,13 @@ from uuid import UUID
 
 import grpc
 
-from . import _calls, _decide, _wire
+from . import _calls, _decide, _hosts, _wire
 from ._base import CHANNEL_OPTIONS, BaseClient
 from ._consumer_calls import ConsumerCalls
 from ._consumers import AsyncConsumers
 from ._facts import Fact, Limits, Logic
 from ._model import Clause, Committed, Delivery, Event, FollowUp, Limit, Query, ReadResult, Receipt, StoredEvent
-from ._steps import Call, Calls, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
+from ._steps import Call, Calls, Receive, Resolve, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
 _EVERYTHING = Query()
@@ -180,6 +180,8 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
                     if not isinstance(message, bytes):
                         raise Setback("the node ended the stream")
                     return message
+                case Resolve():
+                    return await asyncio.to_thread(_hosts.resolve, step)
                 case Sleep(seconds):
                     await asyncio.sleep(seconds)
                     return None
@@ -195,6 +197,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
             raise
 
     def _dial(self, address: str) -> grpc.aio.Channel:
+        target, options = _hosts.target(address)
         if self._credentials is None:
-            return grpc.aio.insecure_channel(address, CHANNEL_OPTIONS)
-        return grpc.aio.secure_channel(address, self._credentials, CHANNEL_OPTIONS)
+            return grpc.aio.insecure_channel(target, (*CHANNEL_OPTIONS, *options))
+        return grpc.aio.secure_channel(target, self._credentials, (*CHANNEL_OPTIONS, *options))

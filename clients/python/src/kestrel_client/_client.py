@@ -12,13 +12,13 @@ from uuid import UUID
 
 import grpc
 
-from . import _calls, _decide, _wire
+from . import _calls, _decide, _hosts, _wire
 from ._base import CHANNEL_OPTIONS, BaseClient
 from ._consumer_calls import ConsumerCalls
 from ._consumers import Consumers
 from ._facts import Fact, Limits, Logic
 from ._model import Clause, Committed, Delivery, Event, FollowUp, Limit, Query, ReadResult, Receipt, StoredEvent
-from ._steps import Call, Calls, Receive, Setback, Sleep, Step, Steps, Subscribe, T, explain
+from ._steps import Call, Calls, Receive, Resolve, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
 _EVERYTHING = Query()
@@ -173,6 +173,8 @@ class Client(BaseClient[grpc.Channel]):
                     return _Stream(*self._open_stream(step))
                 case Receive(stream, timeout):
                     return stream.receive(timeout)
+                case Resolve():
+                    return _hosts.resolve(step)
                 case Sleep(seconds):
                     time.sleep(seconds)
                     return None
@@ -207,9 +209,10 @@ class Client(BaseClient[grpc.Channel]):
         return outcomes
 
     def _dial(self, address: str) -> grpc.Channel:
+        target, options = _hosts.target(address)
         if self._credentials is None:
-            return grpc.insecure_channel(address, CHANNEL_OPTIONS)
-        return grpc.secure_channel(address, self._credentials, CHANNEL_OPTIONS)
+            return grpc.insecure_channel(target, (*CHANNEL_OPTIONS, *options))
+        return grpc.secure_channel(target, self._credentials, (*CHANNEL_OPTIONS, *options))
 
 
 class _Stream:

@@ -13,6 +13,7 @@ from . import _addresses
 from ._discovery import Discovery, statuses
 from ._errors import Invalid
 from ._homes import PROBE_SECONDS, REVIEW_SECONDS, Homes
+from ._hosts import HostChoice, address_of
 from ._pin import Pin
 from ._proto import admin_pb2
 from ._steps import Budget, Call, Metadata, Setback, Steps
@@ -43,6 +44,7 @@ class Cluster:
         self._token = token
         self._lock = threading.Lock()
         self._homes = Homes(self._seeds, zone)
+        self._hosts = HostChoice()
         self._silent_at: dict[str, float] = {}
         self._waited_for: dict[str, float] = {}
         self._current: str | None = None
@@ -80,7 +82,14 @@ class Cluster:
                 self.avoid(other)
             yield from self._learn(address, status, budget)
         else:
+            if address in self._seeds and not self._homes.is_voter(address):
+                address = yield from self._hosts.choose(address, min(PROBE_SECONDS, budget.left() / 4))
+            self._hosts.note(address, ready=False)
             status = yield from self._status(address, budget, patience)
+        self._hosts.note(address, ready=True)
+        if self._homes.is_voter(address_of(address)):
+            # All hosts of a member's own name are that one node.
+            address = address_of(address)
         if not status.leader:
             # It may be cut off, and would then lag for ever. So it gets only this one call.
             self.avoid(address)
@@ -238,4 +247,4 @@ class Cluster:
             message = f"{address} has history {status.history}, not {self.pin.history}. {advice}"
             raise Invalid("OTHER_HISTORY", "history", message)
         with self._lock:
-            self._homes.learn(address, status)
+            self._homes.learn(address_of(address), status)

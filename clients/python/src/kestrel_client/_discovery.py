@@ -5,6 +5,7 @@ import time
 
 from ._addresses import cluster_of, descends, is_of, one_cluster
 from ._errors import Invalid
+from ._hosts import address_of, hosts_of
 from ._proto.admin_pb2 import NodeStatus, StatusRequest
 from ._steps import Budget, Call, Calls, Metadata, Setback, Steps
 
@@ -34,7 +35,7 @@ def statuses(
 
 
 class Discovery:
-    """If the addresses do not name their cluster, every one of them is heard, and all must be of one."""
+    """If the addresses do not name their cluster, every host of each is heard, and all must be of one."""
 
     def __init__(self, name: str | None, seeds: list[str], history: str | None) -> None:
         self._name = name
@@ -44,11 +45,13 @@ class Discovery:
 
     def find(self, metadata: Metadata, budget: Budget) -> Steps[tuple[str, NodeStatus, list[str]]]:
         """A ready node of the cluster, its status, and the addresses to avoid. Otherwise `Setback` or `Invalid`."""
+        began = time.monotonic()
+        hosts, resolved = yield from hosts_of(self._seeds, min(budget.for_attempt(), budget.left() / 4))
         started = time.monotonic()
         # A silent address must leave time for the call itself.
-        timeout = min(budget.for_attempt(), budget.left() / 2) if len(self._seeds) > 1 else budget.for_attempt()
+        timeout = min(budget.for_attempt(), budget.left() / 2) if len(hosts) > 1 else budget.for_attempt()
         replied_at: list[float] = []
-        outcomes = yield from statuses(self._seeds, metadata, timeout, replied_at)
+        outcomes = yield from statuses(hosts, metadata, timeout, replied_at)
         ended = time.monotonic()
         nodes = {address: node for address, node in outcomes.items() if isinstance(node, NodeStatus)}
         denial = next((outcome for outcome in outcomes.values() if isinstance(outcome, Invalid)), None)
@@ -60,14 +63,14 @@ class Discovery:
         cluster = self._name or one_cluster(nodes)
         own = {address: node for address, node in nodes.items() if cluster and self._is_own(cluster, node, nodes)}
         ready = [address for address, node in own.items() if node.ready]
-        silent = len(nodes) < len(outcomes) and ended - started > timeout / 2
+        silent = not resolved or (len(nodes) < len(outcomes) and ended - started > timeout / 2)
         if silent and ended < self._wait_until and not (self._name and ready):
-            budget.note_failure(ended - started)
+            budget.note_failure(ended - began)
             raise Setback("not every address has answered yet")
         if ready:
             # One that has yet to hear of a vouch has fewer ancestors.
             best = max(ready, key=lambda address: len(own[address].ancestors))
-            return best, own[best], [address for address in self._seeds if address not in ready]
+            return best, own[best], [address for address in self._seeds if address not in map(address_of, ready)]
         for address, node in nodes.items():
             if address in own or not node.history:
                 raise Setback(f"{node.node} is not ready: {node.waiting_for}")

@@ -6,6 +6,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterable
 
+from ._hosts import address_of
 from ._proto.admin_pb2 import NodeStatus
 
 # How often to ask for a status, and how long a node is passed over once a call has failed there.
@@ -40,6 +41,9 @@ class Homes:
     def known(self) -> list[str]:
         return list(self._failed_at)
 
+    def is_voter(self, address: str) -> bool:
+        return address in self._voters
+
     def next_to_try(self) -> str:
         """The node whose last failure is the oldest, so that each gets its turn."""
         return min(self._failed_at, key=lambda address: (self._failed_at[address], self._lots[address]))
@@ -65,12 +69,12 @@ class Homes:
         return _is_within(self._served_at.get(address), REVIEW_SECONDS)
 
     def note_failure(self, address: str) -> None:
-        self._served_at.pop(address, None)
-        if address in self._failed_at:
-            self._failed_at[address] = time.monotonic()
+        self._served_at.pop(address_of(address), None)
+        if address_of(address) in self._failed_at:
+            self._failed_at[address_of(address)] = time.monotonic()
 
     def note_absence(self, address: str) -> None:
-        self._absent_at[address] = time.monotonic()
+        self._absent_at[address_of(address)] = time.monotonic()
 
     def learn(self, address: str, status: NodeStatus) -> None:
         """From a node that is ready, and of the client's history."""

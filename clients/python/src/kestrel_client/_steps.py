@@ -59,11 +59,19 @@ class Receive:
 
 
 @dataclass(frozen=True)
+class Resolve:
+    """Its result gives the IP addresses of each `name:port` whose look-up has ended in time."""
+
+    addresses: tuple[str, ...]
+    timeout: float
+
+
+@dataclass(frozen=True)
 class Sleep:
     seconds: float
 
 
-Step: TypeAlias = Call | Calls | Subscribe | Receive | Sleep
+Step: TypeAlias = Call | Calls | Subscribe | Receive | Resolve | Sleep
 Steps: TypeAlias = Generator[Step, Any, T]
 SUBSCRIBE = "/kestrel.v1.Store/Subscribe"
 

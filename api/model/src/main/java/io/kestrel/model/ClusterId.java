@@ -1,5 +1,6 @@
 package io.kestrel.model;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -36,19 +37,21 @@ public record ClusterId(UUID history) {
     /**
      * The one cluster that these nodes are of, if any of them has a history.
      *
-     * @param nodes by address
+     * @param nodes by {@link HostAddress}
      * @throws InvalidRequestException if they are of several
      */
     public static Optional<ClusterId> ofAll(Map<String, NodeStatus> nodes) {
-        Map<ClusterId, String> addresses = new LinkedHashMap<>();
+        Map<ClusterId, List<HostAddress>> addresses = new LinkedHashMap<>();
         nodes.forEach((address, node) -> {
             if (nodes.values().stream().noneMatch(other -> hasLeftBehind(other, node)))
                 of(node, nodes.values())
-                        .ifPresent(cluster -> addresses.merge(cluster, address, (one, more) -> one + "," + more));
+                        .ifPresent(cluster -> addresses
+                                .computeIfAbsent(cluster, first -> new ArrayList<>())
+                                .add(HostAddress.parse(address)));
         });
         if (addresses.size() < 2) return addresses.keySet().stream().findAny();
         List<String> lists = addresses.entrySet().stream()
-                .map(cluster -> cluster.getKey() + "@" + cluster.getValue())
+                .map(cluster -> cluster.getKey() + "@" + HostAddress.describe(cluster.getValue()))
                 .toList();
         throw InvalidRequestException.malformed(
                 "addresses",

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the cluster that a new client is for, before any call is sent. If the addresses name it, the first of its nodes that
- * is ready settles that. Otherwise every address is heard, and all must be of one cluster.
+ * is ready settles that. Otherwise every address is heard, with each host of its name, and all must be of one cluster.
  */
 final class Discovery {
     static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
@@ -36,6 +36,7 @@ final class Discovery {
     private final AddressList given;
     private final @Nullable UUID givenHistory;
 
+    private final List<SharedName> names;
     private final Map<String, NodeStatus> answers = new LinkedHashMap<>();
     private final Map<String, Throwable> failures = new HashMap<>();
     private final Set<String> asking = new HashSet<>();
@@ -54,6 +55,9 @@ final class Discovery {
         this.givenHistory = givenHistory;
         // A history names its cluster too, and goes with every call.
         this.done = given.cluster() == null && givenHistory != null;
+        this.names = given.addresses().stream()
+                .map(address -> new SharedName(route, address))
+                .toList();
     }
 
     boolean isDone() {
@@ -87,11 +91,13 @@ final class Discovery {
         if (done || route.loop.ticks() < askAtTick) return;
         askAtTick = route.loop.ticks() + Exchange.PATIENCE_TICKS;
         waiting.removeIf(Call::isDone);
+        names.forEach(name -> name.ask(STATUS_TIMEOUT, this::judge));
         members.all().forEach(this::ask);
         if (route.loop.ticks() >= waitUntilTick) judge();
     }
 
     void close() {
+        names.forEach(SharedName::close);
         awaitingARound.forEach(round -> round.completeExceptionally(Failures.unavailable(Route.CLOSED)));
     }
 
@@ -114,7 +120,8 @@ final class Discovery {
         failures.remove(node.address);
         answers.put(node.address, status);
         judge();
-        if (!done && !(status.ready() && isOwn(status))) node.tryAnotherHost();
+        boolean awaitsOthers = cluster == null && obstacle == null;
+        if (!done && !(status.ready() && (awaitsOthers || isOwn(status)))) node.tryAnotherHost();
     }
 
     private void judge() {
@@ -122,7 +129,9 @@ final class Discovery {
         if (waitUntilTick == Long.MAX_VALUE && (!answers.isEmpty() || denial() != null))
             waitUntilTick = route.loop.ticks() + SILENCE_TICKS;
         boolean allHeard = route.loop.ticks() >= waitUntilTick
-                || given.addresses().stream().allMatch(seed -> answers.containsKey(seed) || failures.containsKey(seed));
+                || (names.stream().allMatch(SharedName::isHeard)
+                        && given.addresses().stream()
+                                .allMatch(seed -> answers.containsKey(seed) || failures.containsKey(seed)));
         if (!allHeard && given.cluster() == null) return;
         try {
             cluster = given.cluster() != null ? given.cluster() : clusterAtTheGivenAddresses();
@@ -151,11 +160,13 @@ final class Discovery {
     private @Nullable ClusterId clusterAtTheGivenAddresses() {
         Map<String, NodeStatus> seeds = new LinkedHashMap<>(answers);
         seeds.keySet().retainAll(given.addresses());
+        names.forEach(name -> seeds.putAll(name.answers()));
         if (seeds.isEmpty()) return cluster;
         // A read replica that a restore has left behind may still list the voters of the restored cluster.
         boolean onlyStoppedReplicas =
                 seeds.values().stream().allMatch(node -> node.role() == NodeStatus.Role.REPLICA && !node.ready());
-        return ClusterId.ofAll(onlyStoppedReplicas ? answers : seeds).orElse(null);
+        if (onlyStoppedReplicas) seeds.putAll(answers);
+        return ClusterId.ofAll(seeds).orElse(null);
     }
 
     private boolean isOwn(NodeStatus node) {
@@ -175,6 +186,8 @@ final class Discovery {
         for (NodeStatus node : answers.values()) {
             if (admits(node)) return Failures.unavailable(node.node() + " is not ready: " + node.waitingFor());
         }
+        if (names.stream().flatMap(name -> name.answers().values().stream()).anyMatch(this::isOwn))
+            return Failures.unavailable("the connection has yet to reach a host of the cluster " + cluster);
         RuntimeException denial = denial();
         if (denial != null) return denial;
         for (Map.Entry<String, NodeStatus> answer : answers.entrySet()) {
@@ -220,6 +233,7 @@ final class Discovery {
     private void finish(NodeStatus ready) {
         done = true;
         obstacle = null;
+        names.forEach(SharedName::close);
         for (Node node : members.all()) {
             NodeStatus status = answers.get(node.address);
             if (status == null || !status.ready() || !Objects.equals(status.history(), ready.history()))

@@ -14,6 +14,7 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,11 @@ public final class NodeHandle implements AutoCloseable {
 
     public CompletableFuture<NodeStatus> status(Duration timeout) {
         return admin(timeout).status();
+    }
+
+    /** Empty unless the address's name lists several hosts. Those that do not answer are left out. */
+    public CompletableFuture<Map<String, NodeStatus>> statusOfEachHost(Duration timeout) {
+        return SharedName.hearOnce(route, address, timeout);
     }
 
     public ConsumerClient consumers(Duration timeout) {

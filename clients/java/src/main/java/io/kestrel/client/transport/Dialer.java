@@ -1,5 +1,6 @@
 package io.kestrel.client.transport;
 
+import io.kestrel.model.HostAddress;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -19,9 +20,11 @@ import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,31 +61,53 @@ public final class Dialer {
     private final @Nullable SslContext tls;
     private final String address;
     private final String host;
+    /** The host, unless one of its IP addresses is wanted. */
+    private final String target;
+
     private final int port;
-    private boolean dialedBefore;
+    private boolean resolvedBefore;
     private boolean hasSeveralHosts;
     private @Nullable InetAddress lastReached;
 
-    /** @param address {@code host:port} */
-    public Dialer(EventLoop loop, Class<? extends Channel> socketType, @Nullable SslContext tls, String address) {
+    /** @param to a {@link HostAddress} */
+    public Dialer(EventLoop loop, Class<? extends Channel> socketType, @Nullable SslContext tls, String to) {
         this.loop = loop;
         this.socketType = socketType;
         this.tls = tls;
-        this.address = address;
+        HostAddress wanted = HostAddress.parse(to);
+        this.address = wanted.address();
         int colon = address.lastIndexOf(':');
         host = address.startsWith("[") ? address.substring(1, colon - 1) : address.substring(0, colon);
         port = Integer.parseInt(address.substring(colon + 1));
+        target = Objects.requireNonNullElse(wanted.ip(), host);
     }
 
     /** Returns at once. Calls wait in the connection until it is up, and fail with it. */
     public Connection dial() {
         Connection connection = new Connection(tls == null ? "http" : "https", address);
-        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
-        boolean afresh = dialedBefore;
-        dialedBefore = true;
-        if (literal != null) later(() -> race(connection, List.of(literal)));
-        else LOOK_UPS.execute(() -> lookUp(connection, afresh));
+        resolve(hosts -> race(connection, hosts), connection::fail);
         return connection;
+    }
+
+    /** Gives a {@link HostAddress} for each host of a name that has several, and otherwise none. It does so later, on the loop. */
+    public void listHostsIfSeveral(Consumer<List<String>> then) {
+        resolve(
+                found -> {
+                    List<String> hosts = found.stream()
+                            .map(ip -> new HostAddress(address, ip.getHostAddress()).toString())
+                            .distinct()
+                            .toList();
+                    then.accept(hosts.size() > 1 ? hosts : List.of());
+                },
+                unknown -> then.accept(List.of()));
+    }
+
+    private void resolve(Consumer<List<InetAddress>> found, Consumer<UnknownHostException> unknown) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target);
+        boolean afresh = resolvedBefore;
+        resolvedBefore = true;
+        if (literal != null) later(() -> found.accept(List.of(literal)));
+        else LOOK_UPS.execute(() -> lookUp(afresh, found, unknown));
     }
 
     /** Whether the next connection may reach another node than the last. */
@@ -90,13 +115,13 @@ public final class Dialer {
         return hasSeveralHosts;
     }
 
-    private void lookUp(Connection connection, boolean afresh) {
+    private void lookUp(boolean afresh, Consumer<List<InetAddress>> found, Consumer<UnknownHostException> unknown) {
         try {
-            HostName name = new HostName(host);
+            HostName name = new HostName(target);
             List<InetAddress> hosts = afresh ? name.lookUpAfresh() : name.lookUp();
-            later(() -> race(connection, hosts));
+            later(() -> found.accept(hosts));
         } catch (UnknownHostException e) {
-            later(() -> connection.fail(e));
+            later(() -> unknown.accept(e));
         }
     }
 

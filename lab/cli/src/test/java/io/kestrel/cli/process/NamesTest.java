@@ -2,8 +2,6 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.JvmFlags;
@@ -13,12 +11,14 @@ import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.tools.Programs;
 import io.kestrel.model.UnavailableException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,18 +58,24 @@ class NamesTest extends RealProcessTest {
     void aNameThatListsTwoClustersIsRefused() throws IOException {
         start(1);
         int port = NodeSpec.port(cluster.grpcAddresses().getFirst());
-        closedAfterwards(LocalCluster.start(ClusterOptions.in(dir.resolve("other"))
+        LocalCluster other = closedAfterwards(LocalCluster.start(ClusterOptions.in(dir.resolve("other"))
                 .nodes(1)
                 .light()
                 .customise(spec -> servingAt("127.0.0.2:" + port, spec))));
         hosts("1 voters", "2 voters");
 
-        Throwable refusal = catchThrowable(() -> appendThrough("voters:" + port));
+        String name = "voters:" + port;
+        String second = other.leader().awaitReady().history() + "@" + name;
 
-        assumeTrue(
-                String.valueOf(refusal).contains("different clusters"),
-                "expected failure: an append through a name that lists two clusters "
-                        + (refusal == null ? "commits" : "ends with " + refusal));
+        assertThatThrownBy(() -> appendThrough(name))
+                .hasMessageContainingAll("different clusters", second + " (at 127.0.0.2)");
+        assertThatThrownBy(() -> runThrough(name, "status"))
+                .hasMessageContainingAll("different clusters", second + " (at 127.0.0.2)");
+
+        runThrough(second, "status");
+        appendThrough(second);
+        assertThat(at(other.leader()).wholeLog()).hasSize(1);
+        assertThat(logOfEveryNode()).isEmpty();
     }
 
     @Test
@@ -204,11 +210,24 @@ class NamesTest extends RealProcessTest {
     }
 
     private void appendThrough(String address) {
-        List<String> command = new ArrayList<>(List.of(NodeSpec.java(), hostsFlag(), CACHE_FOR_EVER));
+        runThrough(address, "append", "SeatSold");
+    }
+
+    private void runThrough(String address, String... words) {
+        List<String> command = new ArrayList<>(List.of(hostsFlag(), CACHE_FOR_EVER));
         command.addAll(JvmFlags.light());
         command.addAll(List.of("-cp", NodeSpec.classPath(), NodeSpec.MAIN_CLASS));
-        command.addAll(List.of("append", "SeatSold", "--connect", address, "--timeout", "" + PATIENCE.toSeconds()));
-        Programs.run(dir, command.toArray(String[]::new));
+        command.addAll(List.of(words));
+        command.addAll(List.of("--connect", address, "--timeout", "" + PATIENCE.toSeconds()));
+        // In a file, since the class path would push the cause of a failure out of sight.
+        try {
+            Path arguments = Files.write(
+                    Files.createTempFile(dir, "java", ""),
+                    command.stream().map(word -> '"' + word + '"').toList());
+            Programs.run(dir, NodeSpec.java(), "@" + arguments.getFileName());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private String hostsFlag() {

@@ -89,11 +89,15 @@ record ClusterProbe(
         ClusterProbe probe;
         try (ClientRuntime runtime = ClientRuntime.start(1)) {
             List<String> next = given.addresses();
+            var hosts = askEachHost(runtime, credentials, next, timeout);
             do {
                 answers.putAll(ask(runtime, credentials, next, timeout));
                 try {
-                    if (cluster == null)
-                        cluster = ClusterId.ofAll(heard(answers)).orElse(null);
+                    if (cluster == null) {
+                        Map<String, NodeStatus> all = heard(answers);
+                        hosts.forEach(ofAName -> all.putAll(ofAName.join()));
+                        cluster = ClusterId.ofAll(all).orElse(null);
+                    }
                 } catch (InvalidRequestException several) {
                     return new ClusterProbe(
                             null,
@@ -102,7 +106,7 @@ record ClusterProbe(
                             "The addresses " + several.answer().message() + ".");
                 }
                 probe = within(cluster, answers);
-                next = probe.notYetAsked();
+                next = probe.refusal == null ? probe.notYetAsked() : probe.votersBehind(hosts);
             } while (!next.isEmpty());
         }
         if (heard(answers).isEmpty()) {
@@ -184,6 +188,19 @@ record ClusterProbe(
                 .toList();
     }
 
+    /** Only strangers have answered, but another host of a name may be of this cluster. */
+    private List<String> votersBehind(List<CompletableFuture<Map<String, NodeStatus>>> hosts) {
+        return hosts.stream()
+                .flatMap(ofAName -> ofAName.join().values().stream())
+                .filter(host -> cluster != null && cluster.includes(host))
+                .flatMap(host -> host.members().stream())
+                .filter(Member::voter)
+                .map(Member::grpcAddress)
+                .filter(address -> !address.isEmpty() && !answers.containsKey(address))
+                .distinct()
+                .toList();
+    }
+
     /** The read replicas that answered, shallowest first. */
     List<NodeStatus> replicas() {
         return statuses().stream()
@@ -246,6 +263,14 @@ record ClusterProbe(
 
     boolean hasLeader() {
         return statuses().stream().anyMatch(status -> status.ready() && status.role() == NodeStatus.Role.LEADER);
+    }
+
+    /** The runtime closes the handles. */
+    private static List<CompletableFuture<Map<String, NodeStatus>>> askEachHost(
+            ClientRuntime runtime, Credentials credentials, List<String> addresses, Duration timeout) {
+        return addresses.stream()
+                .map(address -> NodeHandle.open(runtime, address, credentials).statusOfEachHost(timeout))
+                .toList();
     }
 
     private static Map<String, Optional<NodeStatus>> ask(
