@@ -1,5 +1,6 @@
 package io.kestrel.cli.process;
 
+import io.kestrel.cli.local.FreePorts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,11 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -20,6 +24,9 @@ import org.openqa.selenium.logging.LogType;
 
 /** A headless Chromium that can reach only this machine. */
 final class Browser implements AutoCloseable {
+    /** Selenium would take any port that is unbound just now, such as that of a node which is restarting. */
+    private final int port = FreePorts.claim();
+
     private final ChromeDriver driver;
 
     /** Skips the test if there is none. */
@@ -45,6 +52,7 @@ final class Browser implements AutoCloseable {
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder()
                         .usingDriverExecutable(installed.orElseThrow().toFile())
+                        .usingPort(port)
                         .withTimeout(RealProcessTest.PATIENCE)
                         .build(),
                 options);
@@ -63,13 +71,36 @@ final class Browser implements AutoCloseable {
 
     void awaitText(String selector, String pattern) {
         Pattern wanted = Pattern.compile(pattern);
-        RealProcessTest.await(
-                selector + " to show " + pattern, () -> texts(selector).stream().anyMatch(wanted.asPredicate()));
+        await(selector, "show " + pattern, texts -> texts.stream().anyMatch(wanted.asPredicate()));
     }
 
     void awaitTexts(String selector, String... wanted) {
+        await(selector, "be " + List.of(wanted), List.of(wanted)::equals);
+    }
+
+    private void await(String selector, String what, Predicate<List<String>> condition) {
+        try {
+            RealProcessTest.await(selector, () -> condition.test(texts(selector)));
+        } catch (ConditionTimeoutException never) {
+            throw new AssertionError(
+                    "%s should %s, but is %s. Errors: %s".formatted(selector, what, texts(selector), errors()), never);
+        }
+    }
+
+    /** Until the page has had so many more answers from a path. */
+    void awaitAnswers(String path, int count) {
+        evaluate("performance.clearResourceTimings()");
+        String enough =
+                "performance.getEntriesByType('resource').filter(each => each.name.endsWith(arguments[0])).length >= arguments[1]";
         RealProcessTest.await(
-                selector + " to be " + List.of(wanted), () -> texts(selector).equals(List.of(wanted)));
+                count + " answers from " + path,
+                () -> evaluate(enough, path, count).equals("true"));
+    }
+
+    /** A page comes up a moment after the click on its tab has returned. */
+    private WebElement onceShown(String selector) {
+        RealProcessTest.await(selector + " to be shown", () -> isShown(selector));
+        return driver.findElement(By.cssSelector(selector));
     }
 
     boolean isShown(String selector) {
@@ -79,8 +110,14 @@ final class Browser implements AutoCloseable {
     /** Presses a button that copies, and reads the clipboard. */
     String copiedBy(String selector) {
         driver.setPermission("clipboard-read", "granted");
+        // It says so only for a moment, so the page itself takes note.
+        driver.executeScript("""
+                const button = document.querySelector(arguments[0]);
+                window.saidCopied = false;
+                new MutationObserver(() => saidCopied ||= button.innerText === "Copied").observe(button, { childList: true });""", selector);
         click(selector);
-        awaitText(selector, "Copied");
+        RealProcessTest.await(
+                selector + " to say Copied", () -> evaluate("saidCopied").equals("true"));
         return String.valueOf(driver.executeScript("return navigator.clipboard.readText()"));
     }
 
@@ -127,16 +164,15 @@ final class Browser implements AutoCloseable {
     }
 
     void click(String selector) {
-        driver.findElement(By.cssSelector(selector)).click();
+        onceShown(selector).click();
     }
 
     void enter(String selector, String text) {
-        driver.findElement(By.cssSelector(selector)).clear();
-        driver.findElement(By.cssSelector(selector)).sendKeys(text + "\n");
+        type(selector, text + "\n");
     }
 
     void type(String selector, String text) {
-        driver.findElement(By.cssSelector(selector)).clear();
+        onceShown(selector).clear();
         driver.findElement(By.cssSelector(selector)).sendKeys(text);
     }
 
@@ -154,5 +190,6 @@ final class Browser implements AutoCloseable {
     @Override
     public void close() {
         driver.quit();
+        FreePorts.release(port);
     }
 }

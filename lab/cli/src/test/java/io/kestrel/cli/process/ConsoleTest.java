@@ -105,6 +105,35 @@ class ConsoleTest extends SecureProcessTest {
     void eachConsumerShowsItsLagAndWhyAMessageIsParked() throws IOException {
         Browser browser = closedAfterwards(new Browser());
         start(1);
+        parkAMessage();
+
+        browser.open("http://" + cluster.leader().spec().http());
+        browser.awaitText("#consumers tr", "(?s)mail\\t1\\t2\\t.*\\t1\\s+1: <b>no address");
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    /** An election is a short spell of this, which the page's polls meet only by chance. */
+    @Test
+    void withNoLeaderThePageKeepsItsCardsAndAsksForNothingThatFails() {
+        Browser browser = closedAfterwards(new Browser());
+        start(3);
+        parkAMessage();
+        client().admin().setRule(Rule.onTag("unused", "code:LATE", 500, "SeatSold"));
+        LocalNode serving = cluster.followers().getFirst();
+        browser.open("http://" + serving.spec().http());
+        browser.awaitText("#consumers tr", "no address");
+        browser.awaitText("#rules tr", "unused");
+
+        cluster.allBut(serving).forEach(LocalNode::kill);
+
+        browser.awaitText("#health", "no leader");
+        browser.awaitAnswers("v1/top", 5);
+        assertThat(browser.errors()).isEmpty();
+        browser.awaitText("#consumers tr", "no address");
+        browser.awaitText("#rules tr", "unused");
+    }
+
+    private void parkAMessage() {
         KestrelClient client = client();
         client.consumers().put(ConsumerDefinition.of("mail", Query.ALL).maxAttempts(1));
         Stream.of("A1", "A2", "A3").forEach(seat -> client.append(sale(seat, "ada")));
@@ -113,10 +142,6 @@ class ConsoleTest extends SecureProcessTest {
                 .getFirst()
                 .receipt();
         client.consumers().nack("mail", List.of(first), Nack.failed("<b>no address", Duration.ZERO));
-
-        browser.open("http://" + cluster.leader().spec().http());
-        browser.awaitText("#consumers tr", "(?s)mail\\t1\\t2\\t.*\\t1\\s+1: <b>no address");
-        assertThat(browser.errors()).isEmpty();
     }
 
     @Test
@@ -199,8 +224,7 @@ class ConsoleTest extends SecureProcessTest {
     }
 
     private static void awaitPositions(Browser browser, int... positions) {
-        List<String> wanted =
-                IntStream.of(positions).mapToObj(Integer::toString).toList();
-        await("the events at " + wanted, () -> browser.texts(POSITIONS).equals(wanted));
+        browser.awaitTexts(
+                POSITIONS, IntStream.of(positions).mapToObj(Integer::toString).toArray(String[]::new));
     }
 }

@@ -125,6 +125,8 @@ class TicketsAppTest extends RealProcessTest {
         browser.open(url);
         browser.awaitText("#health", "up to date");
         String name = "Siobh\u00e1n O’Brien-Featherstonehaugh, Jr.";
+        browser.type("#fan", "");
+        browser.awaitAnswers("friday/standing", 2);
         browser.type("#fan", name.replace("\u00e1", "a\u0301"));
         List.of("#J3-5", "#hold").forEach(browser::click);
         browser.awaitText("#answer", "You hold J3-5");

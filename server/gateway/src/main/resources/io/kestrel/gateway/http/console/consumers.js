@@ -5,6 +5,9 @@ import { byId, cell, element, figure, numberCell, redraw } from "./dom.js";
 
 const PARKED_SHOWN = 3;
 
+/** By consumer: its oldest parked messages, and its state when they were listed. */
+const listed = new Map();
+
 export function startConsumers(latestStatus) {
   const rows = element("tbody", { id: "consumers" });
   const figures = ["Position", "Lag, events", "Lag, s", "Parked"].map(name => element("th", { class: "number" }, name));
@@ -16,16 +19,26 @@ export function startConsumers(latestStatus) {
 
   // The status has them, and unlike a listing it needs no leader.
   repeat(2000, async () => {
-    const consumers = latestStatus()?.details.consumers;
+    const status = latestStatus();
+    const consumers = status?.details.consumers;
     if (!consumers) return;
-    redraw(rows, ...await Promise.all(consumers.map(row)));
+    if (status.leader) await Promise.all(consumers.map(listParked));
+    redraw(rows, ...consumers.map(row));
     card.hidden = consumers.length === 0;
   });
 }
 
-async function row({ name, position, lagEvents, lagMillis, parked }) {
-  const found = parked > 0 ? await call(`v1/consumers/${encodeURIComponent(name)}/parked`).catch(() => null) : null;
-  const oldest = (found?.parked ?? []).slice(0, PARKED_SHOWN);
+/** This needs a leader, so the last list stays on show through an election. */
+async function listParked({ name, position, parked }) {
+  const state = `${position} ${parked}`;
+  if (!parked) return listed.delete(name);
+  if (listed.get(name)?.state === state) return;
+  const found = await call(`v1/consumers/${encodeURIComponent(name)}/parked`).catch(() => null);
+  if (found) listed.set(name, { state, oldest: found.parked.slice(0, PARKED_SHOWN) });
+}
+
+function row({ name, position, lagEvents, lagMillis, parked }) {
+  const oldest = listed.get(name)?.oldest ?? [];
   return element("tr", {},
     cell(element("b", {}, name)),
     numberCell(position),
