@@ -68,8 +68,10 @@ class ViewHistoryTest {
         closed.close();
         List<String> before = historiesIn(up);
 
-        cluster.nodes().killAllAndLoseSeals();
+        // A stored checkpoint crosses a vouch only if the survivors' disks prove it committed.
         List<LocalNode> survivors = cluster.nodes().allBut(cluster.nodes().node("n3"));
+        for (LocalNode node : survivors) node.await("the sales", status -> !sold.isAfter(status.head()));
+        cluster.nodes().killAllAndLoseSeals();
         survivors.forEach(LocalNode::start);
         for (LocalNode node : survivors) node.await("to answer", _ -> true);
         for (LocalNode node : survivors)
