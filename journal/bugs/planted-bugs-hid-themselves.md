@@ -11,4 +11,8 @@ seeds on busy cores. Most broke theirs from twenty to thousands of times in a ro
 
 The two bugs in the tags' summaries also need memtables to leave, and now drop them likewise. No promise, rate, length or choice of seed changed.
 
+Afterwards the filter's bug gave 47 to 224 violations in four runs, the sum's 18 to 21 in three, and the balance's 23 and 24. Those are few runs.
+The thinnest that are left are `RULE_APPLIES_LATE`, with 6 to 56 in five, and `STALE_FRESH_READS`, with 9 to 268 in thirteen. `ANSWERS_HTTP_LATE` gives 5 to 7,
+since it stalls each node once. `REJOIN_RULES_OFF` and `ELECTS_LATE` were not counted.
+
 **A wrong guess:** that rivals would meet in the window more often if every sync took 100 ms longer. That gave fewer violations, and two misses in nine runs of the sum.
