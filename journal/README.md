@@ -102,6 +102,8 @@ decides nothing, and is true only of the builds that it names.
 | [front-door](front-door.md) | A batched gRPC stream, and HTTP beside it | The protocols hold. Its budgets and its use of grpc-java were superseded by [memory-account](memory-account.md). |
 | [memory-account](memory-account.md) | One account for what requests hold, and our own HTTP/2 server | Holds |
 | [client](client.md) | Failing over without a storm | Failover holds. What it says of keys and of facts without positions was superseded by [client-path](client-path.md) and [shading](shading.md). |
+| [driver-cost](driver-cost.md) | What is left of the load's cost | Holds |
+| [cost-of-a-batch](cost-of-a-batch.md) | What each voter pays for a batch | Holds |
 | [client-cost](client-cost.md) | What a call costs the client, and its own gRPC transport | Holds |
 | [client-path](client-path.md) | A final "no", one limit on calls in flight, and less allocation | Holds |
 | [python-client](python-client.md) | One copy of the logic for two APIs, and the scenarios that all clients share | Holds |
@@ -136,6 +138,7 @@ decides nothing, and is true only of the builds that it names.
 | [moving-storm](moving-storm.md) | A storm whose hot tag moves | Holds |
 | [benchmarks-on-several-machines](benchmarks-on-several-machines.md) | Spreading the load over machines | Holds |
 | [interfaces](interfaces.md) | Timing every interface | Holds |
+| [intermittent-tests](intermittent-tests.md) | Why each full run had a few failures, and how they were found | Holds |
 | [test-time](test-time.md) | Where the tests' time goes, and how they share the cores | Holds |
 | [local-cluster](local-cluster.md) | Real processes on one machine, with no orphans | Holds |
 | [names](names.md) | Folders that show the architecture, and a table of old and new names | Holds |

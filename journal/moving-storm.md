@@ -26,3 +26,16 @@ That time had been learnt from the **herd**: the 400 losers who were all answere
 | **The herd prolongs the turn under way, and teaches nothing** | Chosen. The price: a new line of distant rivals can be released once more before their distance is known. |
 
 With the full crowd, 2,000 bystanders a second and five busy cores, one run each: the median "no" fell from 1,333 to 507 ms, and its p99 from 1,749 to 994.
+
+At full size on a quiet machine of 32 cores, alternately, with passing audits:
+
+| | Before | After |
+|---|---|---|
+| `--moving`: the p99 of a "no", ms | 558, 530, 542 | 153, 164, 152 |
+| Over the bystanders' p99; the target is 3 | 65 to 74 | 19 to 21 |
+| `storm-plain`: all answered, s | 2.68 | 2.18, 1.95, 2.48 |
+| Attempts a sale | 1.12 | 1.37, 1.36, 1.72 |
+| Bystanders' slowdown | 5.0 | **8.3, 5.4, 18** |
+
+The plain storm's "before" is one earlier run, and not part of this series. It looks as if its bystanders pay for the extra release of the line.
+A client that says when it passes its turn would spare both the waiting and that release.

@@ -33,3 +33,19 @@ and no protobuf, takes 52 on this machine. We see no single step that would reac
 
 Spikes that remain come from the driver's JVM, which throws compiled code away when the crowd's first refusals take new branches. The serial step took 4.7 µs
 an append, which capped one leader near 210,000 of the on-sale's appends a second, until [it was made cheaper](clearing-a-backlog.md).
+
+## The driver's compiler, again
+
+A log of deoptimisations at a tenth of the size showed none at the first refusals. At the rush, code was thrown away in the example's two branches for a promo code, and in our own
+histograms. We removed that last cause, and also tried the nodes' limits on inlining in the driver. `onsale --no-floor --seconds 24` on a quiet machine, alternately:
+
+| | The worst group's p99, ms | Cores for 100,000 a second |
+|---|---|---|
+| Before | 32.5 (the host took 59 core-seconds), 17.2, 18.0 | 17.8, 17.0, 16.5 |
+| No new branch in the instruments | 19.3, 22.1, 22.7 | 17.0, 17.7, 17.3 |
+| The same, with less inlining | 25.1, 27.5, 27.1 | 18.0, 17.9, 18.2 |
+
+*Wrong guess:* that the driver's compiler makes the spikes. Neither change gained anything, and less inlining was not kept.
+
+These shortened runs do show something else. Their rush comes after 12 s, and the refused buyers' p99 was 15 to 22 ms on a quiet host. In full runs it comes after 30 s, and was 20 to 73.
+So look next at what a node does by then and not earlier: merges of the index, the scrubber, or a collection of the old generation. The full runs also follow a run of the floor.
