@@ -89,3 +89,19 @@ the leader's one thread alone. The leader deals messages as soon as it finds the
 **The aged log** now carries the rate on one machine, where it carried 80,000 a second, but with waits of seconds. One run cannot tell the shared disk from the host.
 
 **Overload after the kill** eases to half the peak of three voters, which is 65% of the survivors'. Their p99 never stayed under 44 ms, twice the calm one, for a whole second.
+
+## Does the plain on-sale pay for the features?
+
+`adb63f2d` is the build before the checkout and services features. The two ran alternately, every audit passed, and every call was answered.
+
+| Build | Seed | Stolen | Commits a second | Floor | p99: hot sale | Hot refusal | In the rush | Bystander | Subscriber | Bystanders' p50 | µs: all; leader | Bytes allocated |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `adb63f2d` | 1500534704 | 11 | 121,042 | 9.2 | 45.6 | 31.1 | 34.9 | 47.0 | 30.8 | 8.0 | 187; 48 | 14,243 |
+| `e84062ee` | 984480903 | 92 | 120,974 | 3.6 | 117 | 157 | 134 | 64.4 | 40.6 | 8.7 | 176; 47 | 14,173 |
+| `adb63f2d` | 330744144 | 10 | 121,027 | 5.4 | 50.2 | 36.5 | 36.4 | 22.0 | 18.8 | 7.7 | 183; 47 | 14,239 |
+| `e84062ee` | 104826672 | 6 | 121,041 | 3.3 | 25.4 | 20.3 | 21.3 | 15.0 | 16.3 | 6.8 | 175; 46 | 14,235 |
+| `adb63f2d` | 445197074 | 107 | 120,925 | 4.8 | 77.4 | 96.9 | 86.9 | 31.9 | 27.2 | 9.3 | 186; 48 | 14,223 |
+| `e84062ee` | 1880256370 | 3 | 120,931 | 4.4 | 24.4 | 48.9 | 44.3 | 17.3 | 23.0 | 6.7 | 174; 46 | 14,229 |
+
+An append costs 6% less and allocates the same. An event takes 104.3 bytes of log, where it took 103.5. Other work lies between the builds, and each ran its own driver, so this is the net
+change, and not the features' own cost. The tails overlap, and the worst run is the newer build's. Each build was slowest when most was stolen.
