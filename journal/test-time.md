@@ -115,5 +115,8 @@ failed. A class now gets more threads only if it would otherwise outlast the who
 |---|---|---|---|
 | `5b1755c3` | 32 cores, shared with other work; a load of 120 to 190 | 15 min 54 s | 10 of 3,501 failed |
 | `1488c2dd` | 32 cores, shared for the first minutes | 11 min 8 s | 4 of 3,552 failed |
+| `1bd8f769` | 32 cores, shared; a load of 70 to 125 | 22 min 2 s | 4,282 passed, in 27,707 CPU seconds |
+| `c30f6cd2`, with the nodes' cache | 32 cores, shared; a load of 70 to 245 | 23 min 22 s | 2 of 4,292 failed, in 23,623 CPU seconds |
+| `eb5db117` | 32 cores, shared; a load of 80 to 190 | 22 min 51 s | 4,297 passed |
 
-The runner before took 35 minutes. The two cores have not been timed.
+The runner before took 35 minutes. The doubled suite has not been shown to take 15. The two cores have not been timed.
