@@ -105,3 +105,18 @@ the leader's one thread alone. The leader deals messages as soon as it finds the
 
 An append costs 6% less and allocates the same. An event takes 104.3 bytes of log, where it took 103.5. Other work lies between the builds, and each ran its own driver, so this is the net
 change, and not the features' own cost. The tails overlap, and the worst run is the newer build's. Each build was slowest when most was stolen.
+
+## Storms, again
+
+One run each on `c5f060d9`, with at most 1 s stolen. Every audit passed, and every call was answered. [Three more](moving-storm.md) of each plain storm ran just before.
+
+| | Seed | All answered, s | Attempts a sale | Bystanders' p99 before; during, ms | Slowdown | The p99 of a "no", ms |
+|---|--:|--:|--:|--:|--:|--:|
+| `storm` | 754330544 | 0.32 | 1.0 | 5.9; 48.8 | 8.2 | 313 |
+| `storm-plain` | 2094012995 | 2.40 | 1.43 | 4.9; 27.2 | 5.5 | 2,396 |
+| `storm-plain --moving` | 736391031 | | | 5.7; 9.4 | 1.6 | 160 |
+
+A plain sale takes more attempts than the 1.12 of `71d7ab40`, though still under the target of 3.
+
+`spread --peers` did not run. It always searches for Kestrel's rate first and cannot time one store alone, and we estimate 25 minutes for all four, where a run could have 15.
+`spread`, `failover`, `storm --returns`, `onsale --rate 250000` and `onsale --seconds 600` did not fit the time.
