@@ -1,7 +1,7 @@
 """The three clients with `decide`, and a view (Y). The programs in programs/ use Kestrel's libraries, and only record.
 
 Order N is the same in every language: its key, its seat and its fan follow from N, so the clients race with one key as well."""
-import bisect, collections, glob, json, os, shutil, signal, subprocess, sys, tempfile
+import asyncio, bisect, collections, contextlib, functools, glob, json, os, shutil, signal, socket, subprocess, sys, tempfile
 from asyncio import sleep
 from doors import settled
 from histories import until
@@ -25,9 +25,9 @@ async def compiled(r, sources, libraries=()):
     return [jdk("java"), *SMALL_JVM, "-cp", path]
 
 
-def launch(r, name, command, *more):
+def launch(r, name, command, *more, seeds=None):
     with open(f"{r.dir}/{name}.jsonl", "a") as out, open(f"{r.dir}/{name}.err", "a") as errors:
-        r.helpers.append(subprocess.Popen([*PLAIN, *command, ",".join(f"127.0.0.1:{n.grpc}" for n in r.voters), *more], stdout=out, stderr=errors,
+        r.helpers.append(subprocess.Popen([*PLAIN, *command, seeds or ",".join(f"127.0.0.1:{n.grpc}" for n in r.voters), *more], stdout=out, stderr=errors,
                                           env={**os.environ, "PYTHONPATH": f"{SOURCES}/clients/python/src", "PYTHONDONTWRITEBYTECODE": "1"}))
     return r.helpers[-1]
 
@@ -63,11 +63,12 @@ def judge_sales(r, records, log):
 
 
 @schedule(voters=(3,), flags=TINY, load=["--foreign", "--buyers", "4"])
-async def Y1(r):
+async def Y1(r, seeds=None):
     """Each client decides, appends, reads and subscribes, with short timeouts, while every fault strikes the leader."""
     java = await compiled(r, [f"{HERE}/programs/Seller.java"])
-    sellers = {"java": launch(r, "java", [*java, "Seller"]), "python": launch(r, "python", [sys.executable, f"{HERE}/programs/seller.py"]),
-               "typescript": launch(r, "typescript", ["node", f"{HERE}/programs/seller.mjs"], f"{SOURCES}/clients/typescript/dist/index.js")}
+    start = functools.partial(launch, r, seeds=seeds)
+    sellers = {"java": start("java", [*java, "Seller"]), "python": start("python", [sys.executable, f"{HERE}/programs/seller.py"]),
+               "typescript": start("typescript", ["node", f"{HERE}/programs/seller.mjs"], f"{SOURCES}/clients/typescript/dist/index.js")}
     await sleep(10)
     for how in r.rand.sample(FAULTS, len(FAULTS)):
         a, bs, cs = await r.roles()
@@ -85,6 +86,30 @@ async def Y1(r):
     await sleep(3)
     records = {name: said_by(r, name) for name in sellers}
     judge_sales(r, records, (await settled(r, "read", {"query": q("c.all")}))[1]["events"])
+
+
+async def forward(port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+        with contextlib.closing(sink), contextlib.suppress(OSError):
+            while data := await source.read(1 << 16):
+                sink.write(data)
+                await sink.drain()
+    with contextlib.closing(writer), contextlib.suppress(OSError):
+        from_node, to_node = await asyncio.open_connection("127.0.0.1", port)
+        await asyncio.gather(copy(reader, to_node), copy(from_node, writer))
+
+
+@schedule(voters=(3,), flags=TINY, load=["--foreign", "--buyers", "4"])
+async def Y3(r):
+    """Y1, with clients that are given one name. Its first host is silent, its second refuses, and the others are the voters."""
+    port, hosts = 47001, [f"127.0.0.{i}" for i in range(2, 4 + len(r.voters))]
+    with open(f"{r.dir}/hosts", "w") as out:
+        out.writelines(["127.0.0.1 localhost\n", *(f"{host} voters.test\n" for host in hosts)])
+    subprocess.run(["mount", "--bind", f"{r.dir}/hosts", "/etc/hosts"], check=True)  # in this run's own mounts
+    for host, node in zip(hosts[2:], r.voters):
+        await asyncio.start_server(functools.partial(forward, node.grpc), host, port)
+    with socket.create_server((hosts[0], port)):
+        await Y1(r, f"voters.test:{port}")
 
 
 @schedule(voters=(3,), flags=TINY, load=["--foreign"])

@@ -10,9 +10,9 @@ RUSH = ["--rush", "480", "--buyers", "8"]
 FLUSHING = ["--segment-mib", "1", "--index-memory-mib", "1"]
 
 
-def needs_the_rush(r):
+def needs_the_rush(r, summary_files=100):
     """The run proves nothing unless findings were trusted, indexes flushed, and newest matches and compressed blocks were read."""
-    r.mark("needs", facts=["onTrust", "summaryFiles", "newestReads", "fromBlocks"])
+    r.mark("needs", facts=["onTrust", "summaryFiles", "newestReads", "fromBlocks"], least=summary_files)
 
 
 async def hand_over(leader, successor):
@@ -34,7 +34,7 @@ async def B1(r):
 @schedule(flags=FLUSHING, load=RUSH)
 async def B2(r):
     """Stale findings: a front hears late, or its bundles are held back, while rules and leaders change."""
-    needs_the_rush(r)
+    needs_the_rush(r, summary_files=20)  # it is too short for more than about 70
     await sleep(4)
     for seconds in (0.1, 0.3, 0.8, 1.6):
         a, _, cs = await r.roles()
