@@ -130,3 +130,42 @@ No second reader has checked those mends, or the reviews' own new cases.
 
 Seed 90139103 of `v7` broke `ANSWERED_IN_TIME` once, at a load average of 294, where a thread waited 2.8 s for a core. No test was
 changed for it, and it was not run again.
+
+## Since `1bd8f769`
+
+These changes were made against intermittent failures. A review that wrote none of them judged each by reading alone.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `ReadCostTest`, new keys | It builds its own index, whose filter grows only after the burst. | As strict: the same limit of two. The filter's last page is now always two fifths full, so no fuller one is tried. |
+| `FrontsTest`, a front whose reads hang | The front has no memory for its directory and no scrubber. | As strict. It now asserts that the page is cold. |
+| `SequencerTest`, a wide clause | The least of 100 calls replaces the second call. | The same ratio, against a baseline that is no slower. It no longer bounds a call that is still interpreted, which nothing promises. |
+| `CostlyClauseTest`, `AgainstPlainScanTest`, `ScriptedNode`, `Toolchain`, `SuiteTest`, `ShortTortureTest`, `PromotionTortureTest` | Shared code, and clearer failures | As strict |
+| `HttpOverloadTest` | The last request waits for the other loops' appends. | As strict: its own loop serves nothing during that wait. |
+| `DisputedIndexTest` | It waits until the front has the seat in memory. | As strict: that is its premise. |
+| `FairPoolTest` | 150 calls replace 1.5 s of them. | As strict |
+| `HistoryTest`, `LaggardTest`, `SealTest`, `TestCluster` | A hand-over or an addition in the set-up is asked for again. | As strict in what they examine. They no longer notice a first attempt that fails. |
+| `SickDiskTest.alsoIfTheLaggardStartsWhileItStillLeads` | The laggard starts once the probe has hung, not before. | The same assertions, but **a little narrower:** nothing asserts that the hung node still leads by then. |
+| `PlantedBugTest`, the two bugs of the window | `FOLLOWER_LAGS` replaces `SLOW_DISK`, and the sum overlooks only charges. | As strict on the checker. They no longer show that a slow disk brings these bugs out. |
+| `PlantedBugTest`, the three bugs of the index | Their nodes keep no flushed memtable, and the filter's pass every audit. | As strict on the checker, but **easier for the load.** Seed 496997647 showed that a short run of ordinary nodes can miss the promise that a broken filter is meant to break. |
+| The fleet's audit | It waits for the voters' commit index, not only the head. | As strict. It would still compare different entries if a call committed after that index was read. |
+| TypeScript's scripted tests | Their clock stands still while the process stalls. | As strict: the same limits. They no longer see a client that blocks its own event loop. |
+| `NamesTest`, `test_names.py`, `names.test.ts` | Three expected failures became demands. | Stricter, and `test_names.py` has its first form's case back. The refusal of two clusters needs both to answer within a second of each other, so a stall can fail it in Java and Python. |
+| `test_names.py`, two slow clusters | The same delays on a played clock, and a case on real servers for when replies came | As strict in its two halves. No case now joins them in the asynchronous client. |
+| `ViewHistoryTest`, a plain vouch | Both survivors have the sales before the kill. | Narrower, but only to what [is promised](../docs/histories.md) |
+| `Browser`, `ConsoleTest`, `TicketsAppTest` | Clicks wait for their element; a case without a leader, and one with an empty name | As strict or stricter. The browser's log is judged as before. |
+| `BenchHostsTest`, `ClaimedPorts`, `PostgresServer`, `NodeClassCache`, the suite's `Planner` | Claims of ports, cached classes, fewer threads | No assertion or limit changed. |
+
+### Older changes that had no second reader
+
+| Change | Verdict |
+|---|---|
+| `lab/blackbox/load.py` since `2f8ca06c` | As strict or stricter. Deadlines and the old clients' rates are unchanged. Digests, reasons and final logs cover more. Bulk events are larger, to keep their size once compressed. The rush and the checkout are additions. Only L2 settles unknown appends early. |
+| `wire.py` | As strict: it only gains fields, and still never retries. A block's events are compared without their writers. |
+| `schedules.py`: F5, R, X1, XF and D9 may vouch | **Looser, like [the promise](../docs/guarantees.md#where-the-cluster-waits).** The first four vouch only after a sound voter's reboot, 20 s without service, and a status that asks for it. Those 20 s then do not count. |
+| `schedules.py`: XV, `vouch_if_asked` | XV no longer adds a removed id again, and demands its refusal. The second is stricter. |
+| E4's tripled checkout | Accepted. The run had failed only its own guard of 20 pending follow-ups, which stands, and no limit on the store moved. The first form was never committed, so the rest of its load could not be compared. |
+| `summaryFiles` | **Restored** to 100 in B1, B3 and B4, whose recorded runs under the present load have 149 or more. B2 keeps 20, since it ends with about 70. Nobody else has checked this mend. |
+| `P149` | Right for the documented rule. The fork point itself is held as before. |
+| The log's `SickDiskTest`; `ReadCostTest`, tags | Still looser, and not restored. They state what today's design reads, so only a change to the store can bring the old limits back. |
+| `FILTER_MISSES_KEYS`, `DIRECTORY_MISSES_TAGS` | Still grosser, and not restored: a subtler bug is sometimes missed by a short run. |
