@@ -153,7 +153,8 @@ decides nothing, and is true only of the builds that it names.
 |---|---|---|
 | [bugs](bugs.md) | Every fixed bug, and the test that keeps it away | Kept up to date |
 | [check-at-the-peak](check-at-the-peak.md) | The independent check at the full rate on five voters in three zones, through kills, partitions and power loss | Record of runs |
-| [check-of-the-checkout](check-of-the-checkout.md) | Every run of the latest independent check, with the checkout, consumers, scopes and promotion | Record of runs |
+| [check-after-the-intermittent-failures](check-after-the-intermittent-failures.md) | Every run of the latest independent check | Record of runs |
+| [check-of-the-checkout](check-of-the-checkout.md) | Every run of the check before it, with the checkout, consumers, scopes and promotion | Record of runs |
 | [reviews-since-2f8ca06c](reviews-since-2f8ca06c.md) | What each review tried, and whether each changed test is as strict | Record of runs |
 | [changed-tests](changed-tests.md) | Whether each test that changed since `a69ddc4f` is as strict as before | Record of runs |
 | [fault-runs](fault-runs.md) | The seeds, counts and failures of every independent check | Record of runs |
