@@ -16,8 +16,8 @@ import java.util.OptionalInt;
  * @param newestFormat of log entries
  */
 public record Versions(String release, int oldestProtocol, int newestProtocol, int newestFormat) {
-    /** A peer of protocol 2 is refused: it compares no hash chains, and so would acknowledge entries on another fork. */
-    public static final Versions CURRENT = new Versions(readRelease(), 3, 4, EntryFormat.NEWEST);
+    /** A peer of protocol 3 is refused: it vouches within a history, and keeps to no limits on a change of voters. */
+    public static final Versions CURRENT = new Versions(readRelease(), 4, 5, EntryFormat.NEWEST);
 
     /** The builds that spoke protocol 1 said no more about themselves. */
     static final Versions BEFORE_RANGES = new Versions("unknown", 1, 1, EntryFormat.OLDEST);

@@ -20,8 +20,11 @@ public final class EntryFormat {
     /** Events may have amounts, rules may sum them, and an append may have extras, such as a deadline. */
     public static final int APPEND_EXTRAS = 4;
 
+    /** Control records, consumers' rows and barriers may have kinds and fields that format 4 lacks. A batch keeps that layout. */
+    public static final int EXTENDED_RECORDS = 5;
+
     public static final int OLDEST = EVENTS_ONLY;
-    public static final int NEWEST = CHAINED_ENTRIES;
+    public static final int NEWEST = EXTENDED_RECORDS;
 
     /** In every format a batch begins with its hash, and then this number. */
     private static final int OFFSET = 16;
