@@ -11,11 +11,18 @@ export function wholeJson(data: unknown): string {
     // `value` is what `toJSON` has made of the original, if it has that.
     const original = this[key];
     if (original === undefined && !inArray) return undefined;
-    const fault = original instanceof Date && value === null ? "an invalid Date" : faultOf(value);
+    const fault = faultBehindToJson(original, value) ?? faultOf(value);
     if (fault) throw new TypeError(`${path} is ${fault}, which JSON cannot hold. Convert it first.`);
     if (typeof value === "object" && value !== null) paths.set(value, path);
     return value;
   });
+}
+
+/** An application's own `toJSON` says what is to be stored. A built-in one knows nothing of fields that were added. */
+function faultBehindToJson(original: unknown, value: unknown): string | undefined {
+  if (original instanceof Date && value === null) return "an invalid Date";
+  const builtIn = [Date, URL].find((kind) => original instanceof kind && original.toJSON === kind.prototype.toJSON);
+  return builtIn && Object.keys(original as object).length > 0 ? `a ${builtIn.name} with named fields` : undefined;
 }
 
 function faultOf(value: unknown): string | undefined {
@@ -25,7 +32,8 @@ function faultOf(value: unknown): string | undefined {
   if (typeof value !== "object") return `a ${typeof value}`;
   if (hasSymbolKeys(value)) return "an object with a symbol as a key";
   if (Array.isArray(value)) {
-    return Object.keys(value).every((key) => /^\d+$/.test(key)) ? undefined : "an array with named fields";
+    if (!Object.keys(value).every((key) => /^(0|[1-9]\d{0,8})$/.test(key))) return "an array with named fields";
+    return hasMethods(value) ? `an array of the class ${value.constructor.name}, with no toJSON` : undefined;
   }
   return showsAllItHolds(value) ? undefined : `an instance of ${value.constructor?.name || "a class"} with no toJSON`;
 }
@@ -36,12 +44,17 @@ function faultOf(value: unknown): string | undefined {
  */
 export function showsAllItHolds(value: object): boolean {
   if (Object.prototype.toString.call(value) !== "[object Object]" || hasSymbolKeys(value)) return false;
+  return !hasMethods(value);
+}
+
+/** Beside those of every object or array. */
+function hasMethods(value: object): boolean {
   for (let parent = Object.getPrototypeOf(value); parent !== null; parent = Object.getPrototypeOf(parent)) {
-    // Each realm has an Object.prototype of its own, and some test runners use several.
-    if (Object.hasOwn(parent, "isPrototypeOf")) break;
-    if (Reflect.ownKeys(parent).some((key) => key !== "constructor")) return false;
+    // Each realm has an Object.prototype and an Array.prototype of its own, and some test runners use several.
+    if (Object.hasOwn(parent, "isPrototypeOf") || Array.isArray(parent)) break;
+    if (Reflect.ownKeys(parent).some((key) => key !== "constructor")) return true;
   }
-  return true;
+  return false;
 }
 
 function hasSymbolKeys(value: object): boolean {

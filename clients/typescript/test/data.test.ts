@@ -16,6 +16,25 @@ class Hidden {
   }
 }
 
+class Basket extends Array<string> {
+  #promoCode = "VIP";
+  get promoCode() {
+    return this.#promoCode;
+  }
+}
+
+test("an array, a date or a URL with a field of its own is refused", async (t) => {
+  const { kestrel, requests } = await scripted(t, { append: [committed] });
+  const lossy = [
+    new Basket(),
+    Object.assign([1], { "01": 80 }),
+    Object.assign(new Date(0), { zone: "Europe/Paris" }),
+    Object.assign(new URL("http://localhost/"), { title: "Tickets" }),
+  ];
+  for (const value of lossy) await assert.rejects(kestrel.append({ type: "Order", data: { value } }), TypeError);
+  assert.deepEqual(requests, []);
+});
+
 test("a sum can be given as an amount, if it is small enough", async (t) => {
   const { kestrel } = await scripted(t, { append: [committed] });
   const charge = (amount: bigint) =>

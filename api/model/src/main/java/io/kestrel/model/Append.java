@@ -76,21 +76,27 @@ public record Append(
         return new Append(events, condition, Lists.concat(limits, more), key, wantsMissed, neverSent, extras);
     }
 
-    /** It is Declined if its timestamp would be later. */
+    /** It is Declined if its timestamp would be later. Of several deadlines the earliest holds. */
     public Append notAfter(Instant deadline) {
-        return with(extras.withNotAfter(deadline));
+        return withExtras(extras.withNotAfter(deadline));
     }
 
+    /** @throws IllegalStateException if it has one already */
     public Append followedBy(FollowUp followUp) {
-        return with(extras.withFollowUp(followUp));
+        return withExtras(extras.withFollowUp(followUp));
     }
 
     /** Acknowledges a consumer's message too. Both commit or neither does, and it is Declined if the receipt has ended. */
     public Append acknowledging(Receipt receipt) {
-        return with(extras.withAck(Objects.requireNonNull(receipt, "receipt")));
+        return withExtras(extras.withAck(Objects.requireNonNull(receipt, "receipt")));
     }
 
-    public Append with(AppendExtras newExtras) {
+    /** Adds each part as its own method does. */
+    public Append with(AppendExtras more) {
+        return withExtras(extras.and(more));
+    }
+
+    private Append withExtras(AppendExtras newExtras) {
         return new Append(events, condition, limits, key, wantsMissed, neverSent, newExtras);
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.model;
 
 import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,15 +30,31 @@ public record AppendExtras(
         return millis >= 0 && millis <= LATEST_DEADLINE.toEpochMilli();
     }
 
+    /** The earlier one holds, if there is one already. */
     public AppendExtras withNotAfter(Instant deadline) {
-        return new AppendExtras(deadline, followUp, ack);
+        Objects.requireNonNull(deadline, "notAfter");
+        return notAfter != null && notAfter.isBefore(deadline) ? this : new AppendExtras(deadline, followUp, ack);
     }
 
-    public AppendExtras withFollowUp(FollowUp newFollowUp) {
-        return new AppendExtras(notAfter, newFollowUp, ack);
+    /** @throws IllegalStateException if there is one already */
+    public AppendExtras withFollowUp(FollowUp only) {
+        if (followUp != null)
+            throw new IllegalStateException("an append carries one follow-up, and this has one already."
+                    + " Put the events that are due together into one, and give others an append of their own.");
+        return new AppendExtras(notAfter, Objects.requireNonNull(only, "followUp"), ack);
     }
 
+    /** @throws IllegalStateException if there is another already */
     public AppendExtras withAck(Receipt receipt) {
+        if (ack != null && !ack.equals(receipt))
+            throw new IllegalStateException(
+                    "an append acknowledges one message, and this has another receipt already. Make a new append.");
         return new AppendExtras(notAfter, followUp, receipt);
+    }
+
+    AppendExtras and(AppendExtras more) {
+        AppendExtras all = more.notAfter == null ? this : withNotAfter(more.notAfter);
+        if (more.followUp != null) all = all.withFollowUp(more.followUp);
+        return more.ack == null ? all : all.withAck(more.ack);
     }
 }

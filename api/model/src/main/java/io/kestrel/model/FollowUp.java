@@ -43,8 +43,10 @@ public record FollowUp(
         return new FollowUp(delay, events, null);
     }
 
+    /** Adds to the query that it has already, so a match of either drops it. */
     public FollowUp unless(Query query) {
-        return new FollowUp(delay, events, Objects.requireNonNull(query, "unless"));
+        Objects.requireNonNull(query, "unless");
+        return new FollowUp(delay, events, unless == null ? query : unless.or(query));
     }
 
     /** As {@link Event#sameAs}, and whatever the order within its query. */

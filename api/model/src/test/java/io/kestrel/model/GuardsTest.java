@@ -1,13 +1,18 @@
 package io.kestrel.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A guard that is given later adds to the earlier ones. */
 class GuardsTest {
     private static final Append SALE = Append.of(Event.of("Sold", "seat:A1", "fan:ada"));
+    private static final FollowUp RELEASE = FollowUp.after(Duration.ofMinutes(5), Event.of("Released"));
     private static final Limit SIX = Limit.atMost(6, Query.typeAndTags("Sold", "fan:ada"));
 
     @Test
@@ -24,6 +29,43 @@ class GuardsTest {
         Limit house = Limit.atMost(10_000, Query.ofTypes("Sold"));
 
         assertThat(SALE.within(SIX).within(house).within(List.of()).limits()).containsExactly(SIX, house);
+    }
+
+    @Test
+    void aFollowUpIsDroppedByEachUnless() {
+        FollowUp release = RELEASE.unless(Query.ofTypes("Paid")).unless(Query.ofTypes("Cancelled"));
+
+        assertThat(release.unless()).isEqualTo(Query.ofTypes("Paid").or(Query.ofTypes("Cancelled")));
+        assertThat(RELEASE.unless(Query.ALL).unless(Query.ofTypes("Paid")).unless())
+                .isEqualTo(Query.ALL);
+    }
+
+    @Test
+    void theEarliestDeadlineHolds() {
+        Instant early = Instant.ofEpochSecond(1);
+        Instant late = Instant.ofEpochSecond(2);
+
+        assertThat(List.of(
+                        SALE.notAfter(early).notAfter(late),
+                        SALE.notAfter(late).notAfter(early),
+                        SALE.notAfter(early).with(AppendExtras.NONE.withFollowUp(RELEASE))))
+                .allMatch(sale -> early.equals(sale.extras().notAfter()));
+    }
+
+    @Test
+    void aSecondFollowUpOrReceiptIsRefused() {
+        Append held = SALE.followedBy(RELEASE).acknowledging(new Receipt("mail", "1"));
+
+        assertThatIllegalStateException().isThrownBy(() -> held.followedBy(RELEASE));
+        assertThatIllegalStateException().isThrownBy(() -> held.acknowledging(new Receipt("mail", "2")));
+        assertThat(held.acknowledging(new Receipt("mail", "1"))).isEqualTo(held);
+    }
+
+    @Test
+    @SuppressWarnings("NullAway")
+    void aNullDoesNotPassForNoGuard() {
+        assertThatNullPointerException().isThrownBy(() -> SALE.notAfter(null));
+        assertThatNullPointerException().isThrownBy(() -> SALE.followedBy(null));
     }
 
     @Test

@@ -111,7 +111,7 @@ public final class Decision<R> {
                 facts, logic, new Bound<>(limit, reason, limitCount(), lastBound), explanation, key, extras);
     }
 
-    /** The store declines it if its timestamp would be later. {@link #whenDeclined} gives the reason for that "no". */
+    /** The store declines it if its timestamp would be later. {@link #whenDeclined} gives the reason for that "no". The earliest holds. */
     public Decision<R> notAfter(Instant deadline) {
         return notAfter(new Constant<>(deadline));
     }
@@ -139,7 +139,7 @@ public final class Decision<R> {
                 values -> extras.apply(values).withAck(receipt));
     }
 
-    /** The store appends these events later, if the decision's own commit. */
+    /** The store appends these events later, if the decision's own commit. A decision with two follow-ups throws, and appends nothing. */
     public Decision<R> followedBy(FollowUp followUp) {
         return followedBy(new Constant<>(followUp));
     }
@@ -157,10 +157,14 @@ public final class Decision<R> {
 
     /**
      * Gives the reason when the store declines it by one of its rules, or because an earlier "no" has closed its key.
-     * Without one, or if this returns null, the outcome is Failed and holds the store's answer.
+     * Without one, or if this returns null, the outcome is Failed and holds the store's answer. Several are asked in the order given.
      */
     public Decision<R> whenDeclined(Function<Declined, @Nullable R> reason) {
-        return new Decision<>(facts, logic, lastBound, reason, key, extras);
+        Function<Declined, @Nullable R> both = declined -> {
+            R earlier = explanation.apply(declined);
+            return earlier != null ? earlier : reason.apply(declined);
+        };
+        return new Decision<>(facts, logic, lastBound, both, key, extras);
     }
 
     /**

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
@@ -15,11 +16,16 @@ import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
 import com.fasterxml.jackson.databind.ser.PropertyWriter;
 import com.fasterxml.jackson.databind.ser.ResolvableSerializer;
+import com.fasterxml.jackson.databind.type.CollectionType;
 import com.fasterxml.jackson.databind.type.MapType;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URL;
+import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.sql.Date;
 import java.sql.Time;
@@ -29,8 +35,14 @@ import java.util.Calendar;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Properties;
 import java.util.SortedMap;
+import java.util.TimeZone;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
@@ -39,18 +51,33 @@ final class LossGuard extends BeanSerializerModifier {
     private static final long serialVersionUID = 1;
     private static final int MILLIS_PER_SECOND = 1_000;
 
+    /** Written with all that they hold, or element by element. Any other value of the JDK is read back and compared. */
+    private static final List<Class<?>> WRITTEN_WHOLE = List.of(
+            CharSequence.class,
+            Number.class,
+            Boolean.class,
+            Character.class,
+            UUID.class,
+            URL.class,
+            InetSocketAddress.class,
+            Charset.class,
+            ByteBuffer.class,
+            java.util.Date.class,
+            Optional.class,
+            AtomicBoolean.class,
+            AtomicReference.class,
+            Iterable.class,
+            Map.Entry.class);
+
     /** Jackson writes what an ordinary class shows through getters and public fields, and skips the rest. */
     private static JsonSerializer<?> withEveryField(Class<?> beanClass, BeanSerializer usual) {
         List<PropertyWriter> written = new ArrayList<>();
         usual.properties().forEachRemaining(written::add);
         List<Field> unnamed = new ArrayList<>();
         int spareProperties = written.size();
-        for (Class<?> type = beanClass; type != null; type = type.getSuperclass()) {
-            for (Field field : type.getDeclaredFields()) {
-                if (!isState(field)) continue;
-                if (written.stream().anyMatch(property -> shows(property, field))) spareProperties--;
-                else unnamed.add(field);
-            }
+        for (Field field : OwnFields.stateOf(beanClass)) {
+            if (written.stream().anyMatch(property -> shows(property, field))) spareProperties--;
+            else unnamed.add(field);
         }
         // Such a field would come back for as long as it had its first value, and so pass the application's tests.
         if (!unnamed.isEmpty() && unnamed.size() > spareProperties)
@@ -63,8 +90,17 @@ final class LossGuard extends BeanSerializerModifier {
                 + " would be left out. Give it a getter of its name, mark it transient, or use a record.";
     }
 
-    private static boolean isState(Field field) {
-        return !field.isSynthetic() && (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0;
+    /** Jackson writes a list, a map or a number as that, whatever else its class holds. */
+    private static JsonSerializer<?> withNoOwnField(BeanDescription bean, JsonSerializer<?> usual) {
+        JsonSerializer<?> guarded = usual;
+        for (Field field : OwnFields.of(bean.getBeanClass())) {
+            guarded = new Only<Object>(
+                    guarded,
+                    value -> OwnFields.onlyHoldsTheElements(field, bean, value),
+                    field.getDeclaringClass().getName() + "." + field.getName()
+                            + " would be left out. Make it a component of a record, or copy the rest into a class of the JDK.");
+        }
+        return guarded;
     }
 
     private static boolean shows(PropertyWriter property, Field field) {
@@ -77,6 +113,11 @@ final class LossGuard extends BeanSerializerModifier {
             SerializationConfig config, BeanDescription bean, JsonSerializer<?> usual) {
         Class<?> type = bean.getBeanClass();
         if (usual instanceof BeanSerializer ofBean) return withEveryField(type, ofBean);
+        if (Enum.class.isAssignableFrom(type) || JsonNode.class.isAssignableFrom(type)) return usual;
+        return withNoOwnField(bean, withEveryPart(config, type, usual));
+    }
+
+    private static JsonSerializer<?> withEveryPart(SerializationConfig config, Class<?> type, JsonSerializer<?> usual) {
         if (Path.class.isAssignableFrom(type))
             return new Only<Path>(
                     usual, Path::isAbsolute, "a relative Path would be stored as an absolute one. Use a String.");
@@ -100,14 +141,35 @@ final class LossGuard extends BeanSerializerModifier {
                     usual,
                     calendar -> calendar.getTimeZone().hasSameRules(config.getTimeZone()),
                     "a Calendar would lose its time zone. Use a ZonedDateTime.");
-        return usual;
+        if (InetAddress.class.isAssignableFrom(type))
+            return new Only<InetAddress>(
+                    usual,
+                    address -> address.toString().startsWith("/"),
+                    "an InetAddress with a name would lose its address. Use a String.");
+        boolean needsNoTrial = type.isPrimitive()
+                || !OwnFields.isOfTheJdk(type)
+                || type.getPackageName().equals("java.time")
+                || WRITTEN_WHOLE.stream().anyMatch(whole -> whole.isAssignableFrom(type));
+        return needsNoTrial && !TimeZone.class.isAssignableFrom(type) ? usual : new ValueThatComesBack(usual);
+    }
+
+    @Override
+    public JsonSerializer<?> modifyCollectionSerializer(
+            SerializationConfig config, CollectionType type, BeanDescription bean, JsonSerializer<?> usual) {
+        return withNoOwnField(bean, usual);
     }
 
     @Override
     public JsonSerializer<?> modifyMapSerializer(
             SerializationConfig config, MapType type, BeanDescription bean, JsonSerializer<?> usual) {
+        JsonSerializer<?> whole = Properties.class.isAssignableFrom(bean.getBeanClass())
+                ? new Only<Properties>(
+                        usual,
+                        all -> all.keySet().containsAll(all.stringPropertyNames()),
+                        "Properties would lose their defaults. Use a Map.")
+                : usual;
         return new Only<Map<?, ?>>(
-                usual,
+                withNoOwnField(bean, whole),
                 LossGuard::survivesSorting,
                 "a map would lose an entry, since two of its keys compare as equal.");
     }
@@ -147,6 +209,50 @@ final class LossGuard extends BeanSerializerModifier {
         public void serialize(T value, JsonGenerator json, SerializerProvider provider) throws IOException {
             if (!isWrittenWhole.test(value)) throw JsonMappingException.from(json, otherwise);
             usual.serialize(value, json, provider);
+        }
+    }
+
+    /** Its text need not say all that it is, as for a relative File, or a TimeZone with rules of its own. */
+    private static final class ValueThatComesBack extends JsonSerializer<Object> implements ContextualSerializer {
+        private final JsonSerializer<Object> usual;
+
+        @SuppressWarnings("unchecked") // Jackson has chosen it for this type.
+        ValueThatComesBack(JsonSerializer<?> usual) {
+            this.usual = (JsonSerializer<Object>) usual;
+        }
+
+        @Override
+        public JsonSerializer<?> createContextual(SerializerProvider provider, BeanProperty property)
+                throws JsonMappingException {
+            return new ValueThatComesBack(provider.handleSecondaryContextualization(usual, property));
+        }
+
+        @Override
+        public void serialize(Object value, JsonGenerator json, SerializerProvider provider) throws IOException {
+            try (TokenBuffer alone = new TokenBuffer(json.getCodec(), false)) {
+                usual.serialize(value, alone, provider);
+                Class<?> type = knownAs(value);
+                try (JsonParser written = alone.asParser()) {
+                    if (!isSame(value, written.readValueAs(type)))
+                        throw JsonMappingException.from(
+                                json,
+                                "this " + type.getName() + " would come back as another. Use a String, or a record.");
+                }
+                alone.serialize(json);
+            }
+        }
+
+        /** Jackson knows the JDK's hidden classes only by their parents. */
+        private static Class<?> knownAs(Object value) {
+            Class<?> type = value instanceof TimeZone ? TimeZone.class : value.getClass();
+            while (!type.getModule().isExported(type.getPackageName())) type = type.getSuperclass();
+            return type;
+        }
+
+        private static boolean isSame(Object value, Object back) {
+            return value instanceof TimeZone zone && back instanceof TimeZone other
+                    ? zone.getID().equals(other.getID()) && other.hasSameRules(zone)
+                    : value.equals(back);
         }
     }
 

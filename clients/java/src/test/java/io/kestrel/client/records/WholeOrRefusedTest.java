@@ -6,7 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
+import java.io.File;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Date;
 import java.sql.Time;
@@ -14,10 +21,20 @@ import java.sql.Timestamp;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.EnumSet;
 import java.util.GregorianCalendar;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Properties;
+import java.util.SimpleTimeZone;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -48,6 +65,59 @@ class WholeOrRefusedTest {
 
         public void setName(String name) {
             mLabel = name;
+        }
+    }
+
+    @SuppressWarnings("serial")
+    public static final class Basket extends ArrayList<String> {
+        public String promoCode = "";
+    }
+
+    @SuppressWarnings("serial")
+    public static final class Prices extends HashMap<String, Integer> {
+        public String currency = "EUR";
+    }
+
+    @SuppressWarnings("serial")
+    public static final class Euros extends BigDecimal {
+        public String currency = "EUR";
+
+        Euros() {
+            super(80);
+        }
+    }
+
+    /** As the lists of a library are: its fields hold its elements, and nothing else. */
+    public static class Row extends AbstractList<String> {
+        private final String[] seats;
+        private final int from;
+
+        Row(int from, String... seats) {
+            this.from = from;
+            this.seats = seats;
+        }
+
+        @Override
+        public String get(int index) {
+            return seats[from + index];
+        }
+
+        @Override
+        public int size() {
+            return seats.length - from;
+        }
+    }
+
+    public static final class NamedRow extends Row {
+        private final String name;
+
+        NamedRow(String name) {
+            super(0, "A1");
+            this.name = name;
+        }
+
+        public String label() {
+            return name;
         }
     }
 
@@ -125,6 +195,67 @@ class WholeOrRefusedTest {
         comesBack(new Filed(Path.of("/tickets/A1.pdf")));
         isRefused(new Noted(Pattern.compile("a.*", Pattern.CASE_INSENSITIVE)), "flags");
         assertThat(json(new Noted(Pattern.compile("(?i)a.*")))).isEqualTo("{\"value\":\"(?i)a.*\"}");
+    }
+
+    @Test
+    void aListAMapOrANumberWithAFieldOfItsOwnIsRefused() {
+        record Ordered(Basket basket) {}
+        record Listed(List<String> seats) {}
+        isRefused(new Ordered(new Basket()), "Basket.promoCode");
+        isRefused(new Listed(new Basket()), "Basket.promoCode");
+        isRefused(new Listed(new NamedRow("A")), "NamedRow.name");
+        isRefused(new Noted(List.of(new Prices())), "Prices.currency");
+        isRefused(new Noted(new Euros()), "Euros.currency");
+        var defaults = new Properties();
+        defaults.setProperty("currency", "EUR");
+        isRefused(new Noted(new Properties(defaults)), "defaults");
+
+        comesBack(new Listed(new Row(1, "A1", "A2")));
+        assertThat(json(new Noted(defaults))).isEqualTo("{\"value\":{\"currency\":\"EUR\"}}");
+    }
+
+    @Test
+    void aValueThatItsTextDoesNotGiveBackIsRefused() throws UnknownHostException {
+        isRefused(new Noted(new File("tickets/A1.pdf")), "java.io.File");
+        isRefused(new Noted(new SimpleTimeZone(3_600_000, "Venue")), "TimeZone");
+        isRefused(new Noted(new SimpleTimeZone(3_600_000, "Europe/Paris")), "TimeZone");
+        isRefused(new Noted(Locale.forLanguageTag("de-DE-u-co-phonebk-x-shop")), "java.util.Locale");
+        isRefused(new Noted(InetAddress.getByAddress("till", new byte[] {127, 0, 0, 1})), "InetAddress");
+    }
+
+    @Test
+    void theOrdinaryValuesOfTheJdkComeBack() throws UnknownHostException {
+        record Plain(
+                File file,
+                List<TimeZone> zones,
+                List<Locale> locales,
+                Currency currency,
+                URI link,
+                Charset charset,
+                Class<?> kind,
+                ZoneId zone,
+                InetAddress address,
+                ByteBuffer bytes,
+                OptionalInt number,
+                Map.Entry<String, Character> entry,
+                Iterable<Float> floats,
+                EnumSet<DayOfWeek> days) {}
+        InetAddress address = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+        comesBack(new Plain(
+                new File("/tickets/A1.pdf"),
+                List.of(TimeZone.getTimeZone("Europe/Paris"), TimeZone.getTimeZone("GMT+01:00")),
+                List.of(Locale.GERMANY, Locale.ROOT, Locale.forLanguageTag("zh-Hant-TW")),
+                Currency.getInstance("EUR"),
+                URI.create("tickets/A1"),
+                StandardCharsets.UTF_8,
+                String.class,
+                ZoneId.of("Europe/Paris"),
+                address,
+                ByteBuffer.wrap(new byte[] {1}),
+                OptionalInt.of(1),
+                Map.entry("row", 'A'),
+                List.of(0.1f),
+                EnumSet.of(DayOfWeek.MONDAY)));
     }
 
     @Test
