@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * precede it. If any of that is lost, every later verdict is void and this sequencer must be thrown away.
  *
  * <p>Counts only grow, so a Conflict is final by itself. A balance can fall, so a Declined is made final by closing its key.
+ * But a receipt that has ended never holds again, and the next delivery needs the key.
  */
 public final class Sequencer {
     private final Window window;
@@ -133,7 +134,7 @@ public final class Sequencer {
             } else if ((stale != null ? stale : reasonToDecline(findings, member)) instanceof Reason reason) {
                 var declined = new Declined(reason, Position.of(window.tip()), false);
                 answers[member] = declined;
-                closesKey = !group.neverSent(member);
+                closesKey = stale == null && !group.neverSent(member);
                 if (closesKey) window.close(group.text(group.key(member)), declined.asDuplicate());
                 restsOn = Verdict.EVERYTHING;
             } else {

@@ -78,6 +78,8 @@ final class ClosedKeys {
 
     private void take(String key, Call call, Answer answer) {
         if (!(answer instanceof Answer.Declined(Answer.Ground ground, boolean duplicate))) return;
+        // That is final for its request alone, which DeclineCheck holds it to.
+        if (!duplicate && ground.equals(Answer.Ground.STALE_RECEIPT)) return;
         sightings.computeIfAbsent(key, _ -> new ConcurrentLinkedQueue<>()).add(new Sighting(call, ground, !duplicate));
     }
 

@@ -58,6 +58,8 @@ final class CommitLoop implements AutoCloseable {
     /** An append is judged and sealed in one step. From this size on, a starved machine can take an election timeout for it. */
     private static final int HUGE_APPEND_BYTES = 1 << 20;
 
+    private static final long MILLISECOND_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private static final long NOT_FIXED = Long.MIN_VALUE;
 
     private static final Verdict TOO_MANY_RULES = new Verdict(
@@ -85,6 +87,7 @@ final class CommitLoop implements AutoCloseable {
     private final AtomicLong rounds = new AtomicLong();
     private final RuleActivity ruleActivity = new RuleActivity();
     private long dueNanos = System.nanoTime();
+    private long eventlessDueNanos = System.nanoTime();
     private long draftMillis = NOT_FIXED;
 
     private volatile boolean pipelineFull;
@@ -315,6 +318,7 @@ final class CommitLoop implements AutoCloseable {
             epoch.inFlight.add(new Round(epoch.tip, false, decided));
             return;
         }
+        if (draft.eventCount() == 0) awaitNextMillisecond();
         int plainBytes = draft.sizeBytes();
         Batch batch = draft.seal(epoch.tip, epoch.term, draftMillis(epoch), consensus.writableFormat());
         epoch.moveTo(batch.head(), sequencer);
@@ -326,6 +330,12 @@ final class CommitLoop implements AutoCloseable {
                 sequencer.tip());
         if (epoch.inFlight.add(new Round(epoch.tip, true, decided)))
             proposer.propose(batch, plainBytes, () -> epochs.restart(epoch));
+    }
+
+    /** A batch of no events moves the log's time on by a millisecond at least, so more of them would run it ahead of the clocks. */
+    private void awaitNextMillisecond() {
+        while (eventlessDueNanos - System.nanoTime() > 0) LockSupport.parkNanos(eventlessDueNanos - System.nanoTime());
+        eventlessDueNanos = System.nanoTime() + MILLISECOND_NANOS;
     }
 
     private @Nullable PendingAppend takeUntilDue(Sequencer sequencer) {
