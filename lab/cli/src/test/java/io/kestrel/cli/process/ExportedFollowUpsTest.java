@@ -42,7 +42,8 @@ class ExportedFollowUpsTest extends RealProcessTest {
         assertThat(kestrel("status").succeeded().out())
                 .contains("Follow-ups: 1 pending, 1 committed, 1 dropped, 0 declined.");
         String exported = kestrel("read", "--export").succeeded().out();
-        assertThat(exported).contains("{\"followUpEnded\":1,\"outcome\":\"committed\"}", "\"outcome\":\"dropped\"");
+        assertThat(exported)
+                .contains("{\"followUpEnded\":1,\"outcome\":\"committed\",\"after\":", "\"outcome\":\"dropped\"");
         cluster.killAllAndLoseSeals();
 
         Path source = Files.writeString(dir.resolve("export"), exported.replace("86400000", "2"));
@@ -65,7 +66,7 @@ class ExportedFollowUpsTest extends RealProcessTest {
                 .succeeded();
         kestrel("rule", "set", "cards", "--tag-prefix", "card:", "--sum", "--taken", "Loaded", "--returned", "Charged")
                 .succeeded();
-        assertThat(kestrel("read", "--export").succeeded().out()).isEmpty();
+        assertThat(kestrel("read", "--export").succeeded().out()).contains("\"name\":\"gone\"", "\"name\":\"cards\"");
         committed(client().append(Append.of(Event.of("Loaded", "card:9").withAmount("card:9", 5))
                 .followedBy(FollowUp.after(
                         Duration.ofDays(1), Event.of("Charged", "card:9").withAmount("card:9", 50)))));
@@ -87,6 +88,19 @@ class ExportedFollowUpsTest extends RealProcessTest {
         assertThat(logOfEveryNode()).hasSize(1);
         assertThat(client().admin().rules()).hasSize(1).isEqualTo(rules);
         kestrel("verify").succeeded();
+    }
+
+    /** As d09e3105 printed it, but in a year that no clock puts into the future. */
+    @Test
+    void anExportOfEntryFormat4ImportsWithItsRules() {
+        foundOn(Path.of("src/test/resources/earlier-releases/d09e3105.jsonl"));
+
+        await("both ends", () -> kestrel("status").out().contains("0 pending, 1 committed, 0 dropped, 1 declined"));
+        assertThat(logOfEveryNode()).hasSize(4);
+        assertThat(committed(client().append(Append.of(Event.of("SeatSold", "seat:A1"))
+                                .withKey("order-1")))
+                        .duplicate())
+                .isTrue();
     }
 
     @Test

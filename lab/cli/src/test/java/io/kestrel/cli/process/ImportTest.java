@@ -145,7 +145,10 @@ class ImportTest extends RealProcessTest {
                             .succeeded()
                             .out()
                             .lines())
-                    .isEqualTo(exported.lines().skip(after).toList());
+                    .isEqualTo(exported.lines()
+                            .dropWhile(line -> !line.startsWith("{\"position\":" + after + ","))
+                            .skip(1)
+                            .toList());
         Path withoutKeys = Files.writeString(
                 dir.resolve("plain"), kestrel("read", "--json").succeeded().out());
         assertThat(CommandRun.of(

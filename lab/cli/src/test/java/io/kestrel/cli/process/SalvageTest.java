@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Rule;
@@ -13,6 +19,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +47,7 @@ class SalvageTest extends RealProcessTest {
         voter.wipe();
         Folders.copy(dir.resolve("snapshot"), voter.dataDir());
         voter.start();
+        client().abandon("order-2");
         for (int seat = 1; seat <= 6; seat++) at(voter).settle(sale("B" + seat, "bo"));
 
         replica.start();
@@ -49,10 +57,18 @@ class SalvageTest extends RealProcessTest {
         String copy = CutName.allIn(folder).getFirst().in(folder).toString();
         assertThat(kestrel("status").out()).contains("kestrel salvage " + copy);
         CommandRun salvage = CommandRun.of("salvage", copy).succeeded();
+        // A copy does not know how many records came before its first.
+        lost = lost.replaceAll(",\"number\":\\d+", "");
         assertThat(salvage.out()).isEqualTo(lost).contains("\"key\":\"order-2\",\"appendSize\":2");
+        assertThat(salvage.out()).contains("\"ruleSet\":{\"name\":\"one-a-seat\"", "\"keyClosed\":\"order-1\"");
         // A rule change closes a key of its own.
-        assertThat(salvage.err()).contains("sets a rule", "one-a-seat", "closes 2 keys");
-        assertThatImportReads(whole.lines().findFirst().orElseThrow() + "\n" + salvage.out(), 3);
+        assertThat(salvage.err()).contains("2 events and 3 other records");
+        String hash = salvage.err().replaceAll("(?s).*the hash (\\w+).*", "$1");
+        String shared = kestrel("read", "--export", "--until", hash).succeeded().out();
+        assertThatImportReads(shared + salvage.out(), 3);
+        assertThatImportReads(whole, 3);
+        kestrel("read", "--export", "--until", "f00").endedWith(ExitCode.FAILED);
+
         assertThat(alarmsOf(replica)).isEqualTo(1);
 
         CommandRun.of("salvage", copy, "--clear").succeeded();
@@ -89,6 +105,55 @@ class SalvageTest extends RealProcessTest {
         CommandRun damaged = CommandRun.of("salvage", folder).endedWith(ExitCode.FAILED);
         assertThat(damaged.out()).contains("seat:A2", "seat:A4", "seat:A5").doesNotContain("\"position\":3");
         assertThat(damaged.err()).contains("positions 3 to 3 are missing");
+    }
+
+    @Test
+    void aFolderThatLacksItsFirstSegmentSaysSoIfThatIsWanted() throws IOException {
+        Path folder = folderOfSales(300);
+        Files.delete(ArchiveFixture.filesIn(folder.resolve("log"), ".log").stream()
+                .sorted()
+                .findFirst()
+                .orElseThrow());
+
+        CommandRun all =
+                CommandRun.of("salvage", folder.toString(), "--after", "2").endedWith(ExitCode.FAILED);
+
+        assertThat(all.err()).containsPattern("positions 3 to \\d+ are missing");
+        assertThat(all.out()).contains("seat:A300");
+        assertThat(CommandRun.of("salvage", folder.toString(), "--after", "298")
+                        .succeeded()
+                        .out())
+                .hasLineCount(2);
+    }
+
+    /** A node would take the damage for an unfinished write, and end its log there. */
+    @Test
+    void batchesBeyondDamageAreTakenAlsoIfNothingSaysThatTheyWereSynced() throws IOException {
+        Path folder = folderOfSales(3);
+        Files.delete(folder.resolve("log/synced"));
+        Path segment = ArchiveFixture.filesIn(folder.resolve("log"), ".log").getFirst();
+        Files.write(segment, damage(Files.readAllBytes(segment), "seat:A2"));
+
+        CommandRun salvage = CommandRun.of("salvage", folder.toString()).endedWith(ExitCode.FAILED);
+
+        assertThat(salvage.out()).contains("seat:A1", "seat:A3");
+        assertThat(salvage.err()).contains("positions 2 to 2 are missing");
+    }
+
+    private Path folderOfSales(int count) throws IOException {
+        Path folder = Files.createDirectory(dir.resolve("folder"));
+        try (var log = SegmentLog.open(folder.resolve("log"), LogOptions.tiny().withSegmentBytes(8 << 10))) {
+            List<LogEntry> entries = new ArrayList<>();
+            ChainHead head = ChainHead.EMPTY;
+            for (int seat = 1; seat <= count; seat++) {
+                var sale = EncodedAppend.of("order-" + seat, List.of(Event.of("SeatSold", "seat:A" + seat)));
+                Batch batch = Batch.seal(head, 1, seat, List.of(sale));
+                head = batch.head();
+                entries.add(new LogEntry(seat, 1, LogEntry.Kind.BATCH, batch.bytes()));
+            }
+            for (int from = 0; from < count; from += 3) log.append(entries.subList(from, from + 3));
+        }
+        return folder;
     }
 
     @Test

@@ -207,6 +207,15 @@ public final class ImportCommand implements Runnable {
     private void report(ImportRun.Result result, String next) {
         if (result.raisedTimestamps() > 0)
             output.note(String.format(Locale.ROOT, "%,d timestamps were raised.", result.raisedTimestamps()));
+        Importer.Totals totals = result.totals();
+        output.note(String.format(
+                Locale.ROOT,
+                "Rules in force: %,d. Closed keys: %,d. Pending follow-ups: %,d.",
+                totals.rules(),
+                totals.closedKeys(),
+                totals.pendingFollowUps()));
+        if (totals.rules() == 0 && totals.pendingFollowUps() > 0)
+            output.note("Follow-ups that are due fire at the founding. If rules must judge them, import those first.");
         output.result(
                 () -> String.format(
                         Locale.ROOT,
@@ -216,6 +225,9 @@ public final class ImportCommand implements Runnable {
                         next),
                 () -> describe(result.head())
                         .put("added", result.added())
+                        .put("rules", totals.rules())
+                        .put("closedKeys", totals.closedKeys())
+                        .put("pendingFollowUps", totals.pendingFollowUps())
                         .put("raisedTimestamps", result.raisedTimestamps()));
     }
 

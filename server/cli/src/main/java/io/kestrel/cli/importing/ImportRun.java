@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the files' lines into one folder, up to the first that is bad. */
 record ImportRun(List<SourceFile> files, Importer.Settings settings, OptionalLong expected, ImportReporter reporter) {
-    record Result(ChainHead head, long added, long raisedTimestamps) {}
+    record Result(ChainHead head, long added, long raisedTimestamps, Importer.Totals totals) {}
 
     Result into(ImportFolder folder) throws IOException {
         long totalBytes = totalBytes();
@@ -33,7 +33,7 @@ record ImportRun(List<SourceFile> files, Importer.Settings settings, OptionalLon
             } catch (ImportException e) {
                 throw new ImportException(e.getMessage() + "\n" + stateOf(folder));
             }
-            return new Result(folder.head(), importer.added(), importer.raisedTimestamps());
+            return new Result(folder.head(), importer.added(), importer.raisedTimestamps(), importer.totals());
         }
     }
 

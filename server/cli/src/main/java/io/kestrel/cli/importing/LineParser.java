@@ -1,5 +1,11 @@
 package io.kestrel.cli.importing;
 
+import static io.kestrel.cli.importing.LineValues.base64;
+import static io.kestrel.cli.importing.LineValues.expect;
+import static io.kestrel.cli.importing.LineValues.flag;
+import static io.kestrel.cli.importing.LineValues.positive;
+import static io.kestrel.cli.importing.LineValues.string;
+import static io.kestrel.cli.importing.LineValues.strings;
 import static io.kestrel.model.InvalidRequestException.malformed;
 import static io.kestrel.model.Invariants.check;
 
@@ -8,16 +14,12 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.kestrel.cli.remote.EventFormat;
-import io.kestrel.log.batch.ControlRecord.FollowUpEnded.Outcome;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
-import io.kestrel.model.Rule;
-import io.kestrel.model.RuleChange;
 import io.kestrel.node.importing.SourceEvent;
 import io.kestrel.node.importing.SourceLine;
 import io.kestrel.protocol.text.TextFiles;
@@ -33,12 +35,11 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * another kind is an error, since what an import drops is lost for good. A field that is {@code null} counts as absent.
  */
 final class LineParser {
-    private static final List<String> FIELDS = List.of(
+    private static final List<String> EVENT_FIELDS = List.of(
             "position",
             "timestamp",
             "type",
@@ -60,10 +61,10 @@ final class LineParser {
             "amounts",
             "followUp",
             "writer");
+    private static final String MORE = "more";
+    private static final List<String> FIELDS = withThoseOfRecords(EVENT_FIELDS);
     private static final List<String> NOT_IN_A_FOLLOW_UP =
-            List.of("position", "timestamp", "key", "appendSize", "followUp", "writer");
-    private static final String ENDED = "followUpEnded";
-    private static final String RULES = "rules";
+            withThoseOfRecords(List.of("position", "timestamp", "key", "appendSize", "followUp", "writer"));
     private static final int LONGEST_ECHO = 200;
     private static final char BYTE_ORDER_MARK = 0xFEFF;
 
@@ -97,11 +98,8 @@ final class LineParser {
         try (JsonParser json = factory.createParser(line, 0, text.position())) {
             if (json.nextToken() == null) return null;
             expect(json, JsonToken.START_OBJECT, "line", "a JSON object");
-            SourceLine event = switch (json.nextFieldName()) {
-                case ENDED -> followUpEnd(json);
-                case RULES -> rules(json);
-                case null, default -> sourceEvent(json);
-            };
+            json.nextToken();
+            SourceLine event = sourceLine(json);
             if (json.nextToken() != null)
                 throw malformed("line", "has more after its event; give each a line of its own");
             return event;
@@ -128,15 +126,38 @@ final class LineParser {
         FollowUp followUp;
 
         String writer = "";
+        boolean more;
+
+        /** One of the line's fields that only an event has. */
+        @Nullable
+        String eventField;
+
+        /** Null unless the line has a field that only a record has. */
+        @Nullable
+        RecordFields record;
     }
 
-    private SourceEvent sourceEvent(JsonParser json) throws IOException {
+    private static List<String> withThoseOfRecords(List<String> fields) {
+        return Stream.of(fields, List.of(MORE), RecordFields.NAMES)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private SourceLine sourceLine(JsonParser json) throws IOException {
         var envelope = new Envelope();
         Event event = event(json, envelope, List.of());
+        if (envelope.record != null) {
+            if (envelope.eventField == null) return envelope.record.toLine(envelope.more);
+            throw malformed(
+                    envelope.record.firstField(),
+                    "is not a known field of an event, which has " + envelope.eventField
+                            + "; leave it out, or give it a line of its own");
+        }
         if (envelope.timestamp == null) throw malformed("timestamp", "is missing; " + Times.HINT);
         var source = SourceEvent.of(
                 envelope.position, millisOf(envelope.timestamp), envelope.key, envelope.appendSize, event);
         if (!envelope.writer.isEmpty()) source = source.writtenBy(envelope.writer);
+        if (envelope.more) source = source.beforeARecord();
         return envelope.followUp == null ? source : source.followedBy(envelope.followUp);
     }
 
@@ -151,7 +172,9 @@ final class LineParser {
         var fields = new LineFields(json, FIELDS);
         for (String field = fields.next(); field != null; field = fields.next()) {
             if (misplaced.contains(field)) throw malformed(field, "is no field of a follow-up's event; leave it out");
+            if (EVENT_FIELDS.contains(field)) envelope.eventField = field;
             switch (field) {
+                case MORE -> envelope.more = flag(json, field);
                 case "position" -> envelope.position = positive(json, field);
                 case "appendSize" -> envelope.appendSize = positive(json, field);
                 case "timestamp" -> envelope.timestamp = string(json, field);
@@ -163,9 +186,13 @@ final class LineParser {
                 case "id" -> id = uuid(string(json, field));
                 case "metadata" -> metadata = metadata(json);
                 case "amounts" -> amounts = amounts(json);
-                default -> {
+                case "data", "dataBase64" -> {
                     if (data != null) throw malformed(field, "cannot be given too; use either data or dataBase64");
-                    data = field.equals("data") ? data(json) : base64(string(json, field));
+                    data = field.equals("data") ? data(json) : Data.wrap(base64(string(json, field), field));
+                }
+                default -> {
+                    if (envelope.record == null) envelope.record = new RecordFields();
+                    envelope.record.read(field, json);
                 }
             }
         }
@@ -209,65 +236,6 @@ final class LineParser {
         return new Query(items);
     }
 
-    private static SourceLine followUpEnd(JsonParser json) throws IOException {
-        long position = 0;
-        Map<String, String> texts = new HashMap<>();
-        for (var fields = new LineFields(json, List.of(ENDED, "outcome", "reason"));
-                fields.next() instanceof String field; ) {
-            if (field.equals(ENDED)) position = positive(json, field);
-            else texts.put(field, string(json, field));
-        }
-        for (Outcome outcome : Outcome.values()) {
-            if (outcome.name().toLowerCase(Locale.ROOT).equals(texts.get("outcome")))
-                return new SourceLine.FollowUpEnd(position, outcome, texts.getOrDefault("reason", ""));
-        }
-        throw malformed("outcome", "must be committed, dropped or declined");
-    }
-
-    private static SourceLine rules(JsonParser json) throws IOException {
-        Map<String, Rule> rules = new HashMap<>();
-        for (var fields = new LineFields(json, List.of(RULES)); fields.next() != null; ) {
-            expect(json, JsonToken.START_ARRAY, RULES, "a list of rules");
-            while (json.nextToken() != JsonToken.END_ARRAY) {
-                Rule rule = rule(json);
-                Limits.validate(new RuleChange(rule.name(), rule, RULES));
-                if (rules.put(rule.name(), rule) != null) throw malformed(RULES, "has " + rule.name() + " twice");
-                if (rules.size() > Limits.RULES) throw malformed(RULES, "may number " + Limits.RULES + " at most");
-            }
-        }
-        return new SourceLine.Rules(List.copyOf(rules.values()));
-    }
-
-    private static Rule rule(JsonParser json) throws IOException {
-        Map<String, String> texts = new HashMap<>();
-        Map<String, List<String>> types = new HashMap<>();
-        Long atMost = null;
-        boolean sum = false;
-        var fields = LineFields.ofObject(json, RULES, "name", "tag", "tagPrefix", "taken", "returned", "atMost", "sum");
-        for (String field = fields.next(); field != null; field = fields.next()) {
-            switch (field) {
-                case "taken", "returned" -> types.put(field, strings(json, field));
-                case "sum" -> sum = json.getBooleanValue();
-                case "atMost" -> {
-                    expect(json, JsonToken.VALUE_NUMBER_INT, field, "a whole number");
-                    atMost = json.getLongValue();
-                }
-                default -> texts.put(field, string(json, field));
-            }
-        }
-        String prefix = texts.get("tagPrefix");
-        if (texts.containsKey("tag") == (prefix != null)) throw malformed(RULES, "each needs either tag or tagPrefix");
-        if (atMost == null && !sum) throw malformed("atMost", "is missing; say how high a balance may go");
-        return new Rule(
-                texts.getOrDefault("name", ""),
-                prefix != null ? prefix : texts.getOrDefault("tag", ""),
-                prefix != null,
-                types.getOrDefault("taken", List.of()),
-                types.getOrDefault("returned", List.of()),
-                atMost == null ? Limit.UNBOUNDED : atMost,
-                sum);
-    }
-
     /** An object or a list is taken as the line spells it, which spares an exporter the quoting. */
     private Data data(JsonParser json) throws IOException {
         if (json.currentToken().isStructStart()) {
@@ -296,24 +264,6 @@ final class LineParser {
         } catch (ArithmeticException _) {
             throw malformed("timestamp", "must lie between 1970 and now");
         }
-    }
-
-    private static Data base64(String text) {
-        try {
-            return Data.wrap(Base64.getDecoder().decode(text));
-        } catch (IllegalArgumentException e) {
-            throw malformed("dataBase64", "is not base64; use the standard alphabet with no line breaks");
-        }
-    }
-
-    private static List<String> strings(JsonParser json, String field) throws IOException {
-        expect(json, JsonToken.START_ARRAY, field, "a list of strings");
-        List<String> tags = new ArrayList<>(4);
-        while (json.nextToken() != JsonToken.END_ARRAY) {
-            expect(json, JsonToken.VALUE_STRING, field, "a list of strings");
-            tags.add(json.getText());
-        }
-        return tags;
     }
 
     private static Map<String, String> metadata(JsonParser json) throws IOException {
@@ -352,21 +302,6 @@ final class LineParser {
         }
         throw malformed(
                 "id", "must be a UUID such as 0190a3c2-5e7b-7c3d-9f10-2b6a8d4e1f00; put other ids into the metadata");
-    }
-
-    private static long positive(JsonParser json, String field) throws IOException {
-        if (json.currentToken() != JsonToken.VALUE_NUMBER_INT || json.getLongValue() < 1)
-            throw malformed(field, "must be a whole number, 1 or more");
-        return json.getLongValue();
-    }
-
-    private static String string(JsonParser json, String field) throws IOException {
-        expect(json, JsonToken.VALUE_STRING, field, "a string");
-        return json.getText();
-    }
-
-    private static void expect(JsonParser json, JsonToken token, String field, String wanted) {
-        if (json.currentToken() != token) throw malformed(field, "must be " + wanted);
     }
 
     static String excerpt(String text) {

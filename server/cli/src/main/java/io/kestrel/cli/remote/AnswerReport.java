@@ -80,7 +80,7 @@ record AnswerReport(int exitCode, String text, ObjectNode json) {
         return exitCode;
     }
 
-    private static ObjectNode describe(Declined declined, ObjectNode json) {
+    static ObjectNode describe(Declined declined, ObjectNode json) {
         switch (declined.reason()) {
             case BrokenLimit(int limit, String tag, long balance, long atMost) ->
                 json.put("limit", limit).put("tag", tag).put("balance", balance).put("atMost", atMost);

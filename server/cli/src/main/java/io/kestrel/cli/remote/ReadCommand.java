@@ -69,8 +69,15 @@ public final class ReadCommand implements Runnable {
     @Option(
             names = "--export",
             description =
-                    "Print all events as JSON, with their appends' keys, for 'kestrel import'. It needs an admin's token.")
+                    "Print the whole history as JSON, with keys, rules, follow-ups and consumers, for 'kestrel import'. It needs an admin's token.")
     boolean export;
+
+    @Option(
+            names = "--until",
+            paramLabel = "HASH",
+            description = "With --export: end at the batch with this hash, which 'kestrel salvage' names.")
+    @Nullable
+    String until;
 
     // Saves the round in which the leader confirms a fresh read, and works without a majority. Off because the answer
     // may miss acknowledged appends. Use it for displays, or with a position that you know. The gain was not measured,
@@ -95,6 +102,7 @@ public final class ReadCommand implements Runnable {
             export(consistency);
             return;
         }
+        if (until != null) throw CommandFailure.invalid("--until goes with --export. Other reads take --before.");
         var selection = new Selection(filter.query(), Position.of(after), Position.of(before), mode(), limit);
         connection.read(client -> {
             if (count || sum) printFigure(client.read(Read.of(selection).with(consistency)));
@@ -121,8 +129,8 @@ public final class ReadCommand implements Runnable {
                 || backwards
                 || limit != Selection.NO_LIMIT
                 || before != Position.END.value())
-            throw CommandFailure.invalid("--export prints the whole history. Only --after can narrow it.");
-        new Export(connection, output).print(Position.of(after).value(), consistency);
+            throw CommandFailure.invalid("--export prints the whole history. Only --after and --until can narrow it.");
+        new Export(connection, output, Position.of(after).value(), consistency, until).print();
     }
 
     private void printFigure(ReadResult result) {

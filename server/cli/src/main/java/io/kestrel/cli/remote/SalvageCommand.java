@@ -5,8 +5,7 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
-import io.kestrel.log.batch.ControlRecord;
-import io.kestrel.log.repair.LogCheck;
+import io.kestrel.log.repair.LogSalvage;
 import io.kestrel.node.heal.FolderCheck;
 import io.kestrel.node.salvage.CutFile;
 import io.kestrel.node.salvage.CutName;
@@ -17,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Parameters;
         description = "Print the events that a node has cut from its log, or those of a folder that was given up.",
         footer = """
 
-        It prints one event a line, with its key, as 'kestrel import' reads them. It needs
+        It prints the lines of 'kestrel read --export', which 'kestrel import' reads. It needs
         no cluster, and changes nothing unless --clear is given.
 
         Examples:
@@ -37,7 +38,7 @@ import picocli.CommandLine.Parameters;
           kestrel salvage /mnt/old-disk/kestrel --after 40 > lost.jsonl
 
         Exit codes:
-          0 all was printed, 1 some is damaged or unreadable, 2 invalid""")
+          0 all was printed, 1 some is damaged or left out, 2 invalid""")
 @SuppressWarnings("NullAway.Init")
 public final class SalvageCommand implements Callable<Integer> {
     @Parameters(paramLabel = "PATH", description = "A file in a node's folder cut/, or a stopped node's data folder.")
@@ -55,9 +56,7 @@ public final class SalvageCommand implements Callable<Integer> {
     Output output = new Output();
 
     private final List<String> problems = new ArrayList<>();
-    private long events;
-    private long closedKeys;
-    private long reached = -1;
+    private @Nullable Batch last;
 
     @Override
     public Integer call() {
@@ -82,44 +81,50 @@ public final class SalvageCommand implements Callable<Integer> {
     }
 
     private void printAll() throws IOException {
-        if (Files.isDirectory(path)) printFolder();
-        else problems.addAll(CutFile.read(path, this::print));
-        if (closedKeys > 0) output.note("It also closes %,d keys, which take no position.".formatted(closedKeys));
+        var lines = new HistoryLines(after, output);
+        boolean isFolder = Files.isDirectory(path);
+        Consumer<Batch> print = batch -> {
+            if (last != null || isFolder) noteAGapBefore(batch);
+            else output.note("It follows the batch with the hash " + batch.previousHash() + ".");
+            last = batch;
+            lines.add(batch);
+        };
+        try {
+            if (isFolder) readFolder(print);
+            else problems.addAll(CutFile.read(path, print));
+        } finally {
+            lines.finish();
+        }
         problems.forEach(problem -> output.note("problem: " + problem));
-        output.note("Printed %,d events. The last ones may never have been acknowledged.".formatted(events));
+        output.note("Printed %,d events and %,d other records. The last ones may never have been acknowledged."
+                .formatted(lines.events(), lines.records()));
     }
 
-    private void printFolder() throws IOException {
+    private void readFolder(Consumer<Batch> print) throws IOException {
         FolderCheck.requireStopped(path, "Stop it, or export from it with 'kestrel read --export'.");
-        problems.addAll(LogCheck.of(path.resolve("log"), ChainHead.EMPTY, _ -> {}, this::print)
-                .problems());
+        LogSalvage.Summary log = LogSalvage.read(path.resolve("log"), after, print);
+        problems.addAll(log.problems());
+        output.note(
+                "Its log ends in term %d. Another node's may hold acknowledged events that it lacks, even if that is shorter."
+                        .formatted(log.lastTerm()));
         Path cut = CutName.folderIn(path);
-        for (CutName name : CutName.allIn(cut)) output.note("What it had cut earlier is in " + name.in(cut) + ".");
-    }
-
-    private void print(Batch batch) {
-        long missingFrom = Math.max(after, reached) + 1;
-        if (reached >= 0 && batch.firstPosition() > missingFrom)
-            problems.add("positions %d to %d are missing".formatted(missingFrom, batch.firstPosition() - 1));
-        reached = batch.lastPosition();
-        // A batch of control records alone lies after its last position.
-        if (reached < after || (reached == after && batch.eventCount() > 0)) return;
-        Export.print(batch, after, reached, output);
-        events += reached - Math.max(after, batch.firstPosition() - 1);
-        batch.forEachControlRecord(this::describe);
-    }
-
-    private void describe(ControlRecord record) {
-        switch (record) {
-            case ControlRecord.KeyClosed _ -> closedKeys++;
-            case ControlRecord.RuleAdded added -> noteRule("sets", added.rule().toString());
-            case ControlRecord.RuleRemoved removed -> noteRule("removes", removed.name());
-            case ControlRecord.RowSet _, ControlRecord.RowRemoved _ -> {}
-            case ControlRecord.FollowUpEnded _ -> {}
+        for (CutName name : CutName.allIn(cut)) {
+            boolean wasCommitted = name.state() == CutName.State.LOST || name.state() == CutName.State.UNCHECKED;
+            if (wasCommitted && name.lastPosition() >= after)
+                problems.add("committed entries were cut from this log; salvage " + name.in(cut) + " too");
+            else output.note("What it had cut earlier is in " + name.in(cut) + ".");
         }
     }
 
-    private void noteRule(String verb, String rule) {
-        output.note("After position %d it %s a rule: %s".formatted(reached, verb, EventFormat.printable(rule)));
+    /** Records take no position, so those that a missing batch has at {@code --after} itself are wanted too. */
+    private void noteAGapBefore(Batch batch) {
+        ChainHead reached = last == null ? ChainHead.EMPTY : last.head();
+        long before = batch.firstPosition() - 1;
+        if (reached.accepts(batch) || Math.max(before, reached.position()) < after) return;
+        long missingFrom = Math.max(after, reached.position()) + 1;
+        problems.add(
+                missingFrom <= before
+                        ? "positions %d to %d are missing".formatted(missingFrom, before)
+                        : "the hash chain breaks after position %d, so records may be missing there".formatted(before));
     }
 }

@@ -59,10 +59,7 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
                             problems.add("%s: the term falls at entry %d".formatted(file, entry.index()));
                         if (record.batch() instanceof Batch batch) onBatch.accept(batch);
                     });
-            for (Hole hole : scan.holes()) {
-                problems.add("%s: entries %d to %d, from byte %d on, are damaged or missing"
-                        .formatted(file, hole.firstIndex(), hole.lastIndex(), hole.offset()));
-            }
+            for (Hole hole : scan.holes()) problems.add(describe(hole, file));
             if (scan.fileHeaderIsDamaged()) problems.add(file + ": its header is damaged");
             if (scan.brokenAtIndex() != 0)
                 problems.add(file + ": the hash chain breaks at entry " + scan.brokenAtIndex());
@@ -81,5 +78,10 @@ public record LogCheck(int segments, Fingerprint last, List<String> problems, Li
         if (new DataLossMarker(directory).read() != 0)
             notes.add("this node lost synced entries, and has not been confirmed since");
         return new LogCheck(tail.segments.size(), tail.tip, List.copyOf(problems), List.copyOf(notes));
+    }
+
+    static String describe(Hole hole, Path file) {
+        return "%s: entries %d to %d, from byte %d on, are damaged or missing"
+                .formatted(file, hole.firstIndex(), hole.lastIndex(), hole.offset());
     }
 }

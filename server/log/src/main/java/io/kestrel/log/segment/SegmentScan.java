@@ -77,6 +77,7 @@ public final class SegmentScan {
     private boolean holdsLargeRecord;
     private boolean compressed;
     private boolean samples;
+    private boolean goesPastBreaks;
     private boolean hasLeftOneUnhashed;
     private boolean fileHeaderIsDamaged;
     private boolean chainIsInterrupted;
@@ -130,6 +131,15 @@ public final class SegmentScan {
         scan.onRecord = onRecord;
         scan.unlinked = unlinked;
         return scan.readThrough(lastIndex, segment.file(directory), onBytesRead);
+    }
+
+    /** {@code onRecord} hears of every record that is intact in itself, whether or not it follows from the one before. */
+    public static SegmentScan pastBreaks(long lastIndex, Path directory, Segment segment, Consumer<LogRecord> onRecord)
+            throws IOException {
+        var scan = new SegmentScan(segment, null);
+        scan.onRecord = onRecord;
+        scan.goesPastBreaks = true;
+        return scan.readThrough(lastIndex, segment.file(directory), _ -> {});
     }
 
     /** Scans a file that has just been written, and so through the page cache. {@code onRecord} hears of the intact records. */
@@ -347,7 +357,7 @@ public final class SegmentScan {
             else if (!header.previousLink().equals(before.link())) onBrokenLink(header.index());
         }
         if (record == null) holes.add(new Hole(header.index(), header.index(), offset, offset + header.recordBytes()));
-        else if (brokenAtIndex == 0) onRecord.accept(record);
+        else if (brokenAtIndex == 0 || goesPastBreaks) onRecord.accept(record);
         table.put(header, offset, record == null ? null : record.batch());
         if (firstLinkedIndex == 0 && header.link() != null) {
             firstLinkedIndex = header.index();

@@ -34,6 +34,15 @@ public record FollowUpTotals(FollowUpTurn cursor, long scheduled, long committed
         return new ControlRecord.RowSet(LAST_DECLINE_KEY, text.getBytes(StandardCharsets.UTF_8));
     }
 
+    public static ControlRecord lastDecline(long position, String reason) {
+        return lastDecline("The follow-up of position " + position + ": " + reason);
+    }
+
+    /** Whether this is the key of any row of follow-ups. */
+    public static boolean ownsRow(byte[] key) {
+        return key[0] == DueRange.OWNER;
+    }
+
     public long pending() {
         return scheduled - committed - dropped - declined;
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Seals batches, writes them to the log and indexes them, each on a thread of its own. Only a few syncs' worth are in flight. */
 final class BatchPipeline implements AutoCloseable {
@@ -35,6 +36,9 @@ final class BatchPipeline implements AutoCloseable {
     private List<BatchBuilder> gathered = new ArrayList<>();
     private long gatheredBytes;
     private volatile boolean closed;
+
+    /** The next run may replace it, unless another follows it. For the index's thread. */
+    private @Nullable Batch shortBatch;
 
     BatchPipeline(ImportFolder folder, EventIndex index) {
         this.folder = folder;
@@ -78,8 +82,9 @@ final class BatchPipeline implements AutoCloseable {
             return made;
         });
         written = written.thenAcceptBothAsync(packed, (_, made) -> addToLog(made), logThread);
-        // The index may run ahead of the log in memory. Its files never do.
-        indexed = indexed.thenAcceptBothAsync(packed, (_, made) -> addToIndex(made), indexThread);
+        // The index follows the log, so it never has a short batch that a crash could leave last.
+        indexed = indexed.thenAcceptBothAsync(
+                written.thenCompose(_ -> packed), (_, made) -> addToIndex(made), indexThread);
         inFlight.add(CompletableFuture.allOf(written, indexed));
     }
 
@@ -98,7 +103,9 @@ final class BatchPipeline implements AutoCloseable {
 
     private void addToIndex(List<Batch> batches) {
         for (Batch batch : batches) {
-            if (batch.plainBytes() >= ImportedLog.BATCH_BYTES) index.add(batch);
+            if (shortBatch != null) index.add(shortBatch);
+            shortBatch = batch.plainBytes() < ImportedLog.BATCH_BYTES ? batch : null;
+            if (shortBatch == null) index.add(batch);
         }
     }
 

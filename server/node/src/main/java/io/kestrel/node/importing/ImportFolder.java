@@ -121,7 +121,7 @@ public final class ImportFolder implements AutoCloseable {
         // The last run may have ended in a power cut.
         else if (!isFinished()) index.discardIfDamaged();
         end.begin();
-        FormatFile.inspect(path, EntryFormat.NEWEST).raiseTo(EntryFormat.COMPRESSED_BATCHES);
+        FormatFile.inspect(path, EntryFormat.NEWEST).raiseTo(EntryFormat.NEWEST);
         DataFolder.withdrawPledge(path);
         // If damage has cost the log its tail, the source supplies that again. No cluster has relied on it.
         log.forgetLoss();

@@ -1,5 +1,7 @@
 package io.kestrel.node.importing;
 
+import static io.kestrel.model.InvalidRequestException.malformed;
+
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.Batch;
@@ -41,8 +43,7 @@ final class ImportedFollowUps {
                         Arrays.copyOfRange(bytes, at, at + length),
                         _ -> {}));
         unindexed.forEachControlRecord(record -> {
-            if (record instanceof ControlRecord.FollowUpEnded ended)
-                end(new SourceLine.FollowUpEnd(ended.turn().position(), ended.outcome(), ended.reason()), _ -> {});
+            if (record instanceof ControlRecord.FollowUpEnded ended) end(ended, _ -> {});
         });
     }
 
@@ -55,13 +56,23 @@ final class ImportedFollowUps {
         log.accept(totals.setting());
     }
 
-    /** Returns false, and writes nothing, if none is pending at that position. */
-    boolean end(SourceLine.FollowUpEnd end, Consumer<ControlRecord> log) {
-        if (!(pending.remove(end.position()) instanceof DueRange row)) return false;
+    boolean isPending(long position) {
+        return pending.containsKey(position);
+    }
+
+    int pending() {
+        return pending.size();
+    }
+
+    void end(ControlRecord.FollowUpEnded end, Consumer<ControlRecord> log) {
+        if (!(pending.remove(end.turn().position()) instanceof DueRange row))
+            throw malformed(
+                    "followUpEnded", "names position " + end.turn().position() + ", which has no pending follow-up");
         totals = totals.withEnded(end.outcome());
         log.accept(new ControlRecord.FollowUpEnded(row.turn(), end.outcome(), end.reason()));
+        if (end.outcome() == ControlRecord.FollowUpEnded.Outcome.DECLINED)
+            log.accept(FollowUpTotals.lastDecline(row.last(), end.reason()));
         log.accept(row.removal());
         log.accept(totals.setting());
-        return true;
     }
 }

@@ -5,21 +5,25 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.BatchBuilder;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.read.BatchCursor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log of an import. A batch ends with the first append that takes it to {@link #BATCH_BYTES}, so the hash chain depends
- * on the events alone, and not on how many runs brought them. Only the last batch can be short, and the next run fills it up.
+ * The log of an import. A batch ends with the first append or record that takes it to {@link #BATCH_BYTES}, and before an append
+ * that follows a record of the source. So each record keeps its place among the events, and the hash chain depends on the lines
+ * alone, and not on how many runs brought them. If the last batch is short, the next run carries on with it.
  */
 final class ImportedLog {
     /** Before compression. Releases with the same entry format must arrive at the same hash, so this never changes. */
@@ -55,6 +59,17 @@ final class ImportedLog {
             // The log ends earlier then, and the source must begin earlier.
         }
         if (Files.deleteIfExists(keptPath)) Disk.syncDirectory(directory);
+    }
+
+    /** Reads the whole log. */
+    boolean hasRemovedARuleOf(Set<String> names) {
+        for (BatchCursor all = log.batchesAfter(ChainHead.EMPTY); all.next() instanceof Batch batch; ) {
+            if (batch.controlRecords().stream()
+                    .anyMatch(
+                            record -> record instanceof ControlRecord.RuleRemoved(String name) && names.contains(name)))
+                return true;
+        }
+        return false;
     }
 
     @Nullable

@@ -7,7 +7,6 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexView;
-import io.kestrel.log.batch.AppendKey;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.BatchBuilder;
 import io.kestrel.log.batch.ControlRecord;
@@ -19,14 +18,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One run of an import: the serial step, which gives a source's events their positions and judges each by those before it.
  *
- * <p>There is no bookmark to go stale. The log says how far earlier runs came, and every event of the source that falls
+ * <p>There is no bookmark to go stale. The log says how far earlier runs came, and every line of the source that falls
  * within it is compared with it. So resuming after a kill and adding what a source has gained are the same thing.
  */
 public final class Importer implements AutoCloseable {
@@ -51,10 +53,18 @@ public final class Importer implements AutoCloseable {
         public void make(List<? extends SourceLine> events) {
             if (view != null) usedAt = KeyCheck.lookUp(events, view);
         }
+
+        private long usedAt(int line, List<? extends SourceLine> events, EventIndex index) {
+            if (usedAt == null) usedAt = KeyCheck.lookUp(events, index.view());
+            return usedAt[line];
+        }
     }
 
     /** Nothing of the append that this event belongs to has been taken. */
     public record Rejection(int eventNumber, InvalidRequestException reason) {}
+
+    /** What the history holds beside its events. */
+    public record Totals(int rules, long closedKeys, int pendingFollowUps) {}
 
     private record Timed(SourceEvent event, long timestampMillis) {}
 
@@ -64,7 +74,7 @@ public final class Importer implements AutoCloseable {
     private final BatchPipeline pipeline;
     private final ImportedFollowUps followUps;
     private final ImportedRules rules;
-    private final KeyCheck keys = new KeyCheck();
+    private final KeyCheck keys;
 
     /** The last position that earlier runs took. */
     private final long held;
@@ -76,6 +86,16 @@ public final class Importer implements AutoCloseable {
     private long appendBytes;
     private boolean begun;
     private boolean sawARecord;
+
+    /** Whether the last line said that a record follows it. */
+    private boolean awaitsARecord;
+
+    /** Whether the builder has a record of the source, after which it takes no event. */
+    private boolean endsInARecord;
+
+    /** Null until a record follows the source's latest event. */
+    private @Nullable RecordsAfterEvent records;
+
     private boolean tookARecord;
     private volatile boolean reachedNewEvents;
     private @Nullable Batch compared;
@@ -97,10 +117,11 @@ public final class Importer implements AutoCloseable {
         builder = ImportedLog.newBatchAfter(folder.batches.endOfFullBatches().position());
         if (folder.batches.shortBatch() instanceof Batch last) {
             builder.reopen(last);
-            for (AppendKey key : AppendKey.allIn(last)) keys.take(key.key(), key.firstPosition());
+            endsInARecord = last.controlRecords().stream().anyMatch(record -> SourceRecord.portable(record) != null);
         }
         index = folder.index.openAt(folder.batches.endOfFullBatches());
         try {
+            keys = new KeyCheck(index.view().end(), folder.batches.shortBatch());
             followUps = new ImportedFollowUps(index.view(), folder.batches.shortBatch());
             rules = new ImportedRules(index.view().end().rules().all(), folder.batches.shortBatch());
         } catch (RuntimeException failure) {
@@ -119,22 +140,18 @@ public final class Importer implements AutoCloseable {
     /** Takes the source's next events, or those before one that it rejects. After a rejection, only {@link #save} is left. */
     public @Nullable Rejection add(List<? extends SourceLine> events, KeyLookUps lookUps) {
         latestAllowedMillis = settings.clock().millis() + CLOCK_TOLERANCE.toMillis();
-        long[] usedAt = lookUps.usedAt;
-        if (lookUps.view != null) keys.forgetThrough(lookUps.view.head());
+        if (lookUps.view != null) keys.forgetThrough(lookUps.view.end());
         for (int i = 0; i < events.size(); i++) {
+            int line = i;
+            LongSupplier usedInIndex = () -> lookUps.usedAt(line, events, index);
             try {
-                if (!(events.get(i) instanceof SourceEvent event)) {
-                    if (events.get(i) instanceof SourceLine.Rules line) setRules(line);
-                    else endFollowUp((SourceLine.FollowUpEnd) events.get(i));
-                    continue;
+                switch (events.get(i)) {
+                    case SourceEvent event -> addEvent(event, usedInIndex);
+                    case SourceRecord record -> addRecord(record, usedInIndex);
+                    case SourceLine.NothingNew(long after) -> placeRecord(OptionalLong.of(after));
+                    case SourceLine.Rules all -> setRules(all);
+                    case SourceLine.FollowUpEnd end -> endFollowUp(end);
                 }
-                long millis = place(event);
-                if (position <= held) compare(event, millis);
-                else if (event.key() instanceof String key) {
-                    if (usedAt == null) usedAt = KeyCheck.lookUp(events, index.view());
-                    requireUnused(key, usedAt[i]);
-                }
-                addToAppend(new Timed(event, millis));
             } catch (InvalidRequestException reason) {
                 return new Rejection(i, reason);
             }
@@ -154,6 +171,10 @@ public final class Importer implements AutoCloseable {
 
     public long raisedTimestamps() {
         return raisedTimestamps;
+    }
+
+    public Totals totals() {
+        return new Totals(rules.size(), keys.closedKeys(), followUps.pending());
     }
 
     /** Syncs every whole append that has been taken. Nothing can be added afterwards. */
@@ -187,6 +208,53 @@ public final class Importer implements AutoCloseable {
         pipeline.close();
         index.close();
         if (index.damage() instanceof DamagedIndexException damage) folder.index.discard(damage);
+    }
+
+    private void addEvent(SourceEvent event, LongSupplier usedInIndex) {
+        if (lacksARecord()) throw malformed("line", "is an event, but " + describeLackingRecord());
+        long millis = place(event);
+        records = null;
+        awaitsARecord = event.more();
+        if (position <= held) compare(event, millis);
+        else if (event.key() instanceof String key) takeKey(key, position, usedInIndex.getAsLong());
+        addToAppend(new Timed(event, millis));
+    }
+
+    private void addRecord(SourceRecord line, LongSupplier usedInIndex) {
+        placeRecord(line.after());
+        awaitsARecord = line.more();
+        if (records().pass(line)) return;
+        if (position < held)
+            throw malformed(
+                    "record",
+                    "lies after position %d, where an earlier run went on without it. Import the whole history into an empty folder"
+                            .formatted(position));
+        if (line.content() instanceof ControlRecord.KeyClosed closed)
+            takeKey(closed.key(), KeyCheck.CLOSED, usedInIndex.getAsLong());
+        takeRecord(line.content());
+    }
+
+    private void placeRecord(OptionalLong after) {
+        requireNoOpenAppend("record");
+        if (!begun) beginAfter(settings.after().orElse(after.orElse(0)));
+        if (after.orElse(position) != position)
+            throw malformed(
+                    "after", "is %d, but the line follows position %d".formatted(after.orElseThrow(), position));
+    }
+
+    private RecordsAfterEvent records() {
+        if (records == null)
+            records = position <= held ? RecordsAfterEvent.in(folder.log, position) : new RecordsAfterEvent(position);
+        return records;
+    }
+
+    private boolean lacksARecord() {
+        return awaitsARecord || (records != null && !records.areAllPassed());
+    }
+
+    private String describeLackingRecord() {
+        return "a record is missing after position %d: %s"
+                .formatted(position, awaitsARecord ? "the line before says \"more\"" : "more were imported there");
     }
 
     /** Moves on to the event's position, and returns the time that it gets. */
@@ -251,9 +319,10 @@ public final class Importer implements AutoCloseable {
                 : "in its contents, its key, its writer or the size of its append";
     }
 
-    private void requireUnused(String key, long usedInIndex) {
-        long usedAt = usedInIndex != KeyCheck.UNUSED ? usedInIndex : keys.take(key, position);
+    private void takeKey(String key, long at, long usedInIndex) {
+        long usedAt = usedInIndex != KeyCheck.UNUSED ? usedInIndex : keys.take(key, at);
         if (usedAt == KeyCheck.UNUSED) return;
+        if (usedAt == KeyCheck.CLOSED) throw malformed("key", "was already closed, which is final");
         throw malformed(
                 "key",
                 "was already used at position %d. A key names one append, and only that append's first event carries it"
@@ -280,6 +349,7 @@ public final class Importer implements AutoCloseable {
 
     private void takeAppend() {
         check(position - append.size() == taken, "an append that ends at %d does not follow %d", position, taken);
+        if (endsInARecord) endBatch();
         for (Timed timed : append) builder.add(timed.event().encoded(), timed.timestampMillis());
         if (append.getLast().event().encoded().followUp() instanceof byte[] message)
             followUps.schedule(position, timestampMillis, message, builder::add);
@@ -291,22 +361,35 @@ public final class Importer implements AutoCloseable {
     private void endFollowUp(SourceLine.FollowUpEnd end) {
         requireNoOpenAppend("followUpEnded");
         sawARecord = true;
-        if (followUps.end(end, builder::add)) {
-            onRecordTaken();
-        } else if (position > held || end.position() > held) {
-            throw malformed("followUpEnded", "names position " + end.position() + ", which has no pending follow-up");
-        }
+        if (followUps.isPending(end.position()) || position > held || end.position() > held)
+            takeRecord(SourceRecord.endOfFollowUp(end.position(), end.outcome(), end.reason()));
     }
 
     /** Those from before the end of what earlier runs took are out of date. */
     private void setRules(SourceLine.Rules line) {
         requireNoOpenAppend("rules");
         sawARecord = true;
+        if (!begun && settings.after().isPresent()) beginAfter(settings.after().getAsLong());
         if (begun && position < held) return;
-        for (ControlRecord change : rules.changeTo(line.all())) {
-            builder.add(change);
-            onRecordTaken();
+        List<ControlRecord> changes = rules.changesTo(line.all());
+        if (!begun && held > 0 && undoesAnEarlierRun(changes))
+            throw malformed(
+                    "rules",
+                    ("would undo a change that an earlier run brought, and a source with no event does not show which is "
+                                    + "newer. If these are the rules after position %d, say so with --after %d")
+                            .formatted(held, held));
+        changes.forEach(this::takeRecord);
+    }
+
+    private boolean undoesAnEarlierRun(List<ControlRecord> changes) {
+        Set<String> added = new HashSet<>();
+        for (ControlRecord change : changes) {
+            if (!(change instanceof ControlRecord.RuleAdded set)
+                    || rules.has(set.rule().name())) return true;
+            added.add(set.rule().name());
         }
+        pipeline.drain();
+        return !added.isEmpty() && folder.batches.hasRemovedARuleOf(added);
     }
 
     private void requireNoOpenAppend(String field) {
@@ -314,13 +397,19 @@ public final class Importer implements AutoCloseable {
             throw malformed(field, "belongs between appends, but " + describeUnfinishedAppend(position));
     }
 
-    private void onRecordTaken() {
+    private void takeRecord(ControlRecord record) {
+        rules.apply(record);
+        if (record instanceof ControlRecord.FollowUpEnded end) followUps.end(end, builder::add);
+        else builder.add(record);
+        if (begun && position >= held) records().add(record);
+        endsInARecord = true;
         tookARecord = true;
         if (builder.sizeBytes() >= ImportedLog.BATCH_BYTES) endBatch();
     }
 
     private void endBatch() {
         pipeline.add(builder);
+        endsInARecord = false;
         builder = ImportedLog.newBatchAfter(taken);
     }
 
@@ -334,6 +423,7 @@ public final class Importer implements AutoCloseable {
                     "The source ends at position %d, but an earlier run took more. If it has lost events, import it into an empty folder."
                             .formatted(position));
         }
+        if (lacksARecord()) throw new ImportException("The source ends, but " + describeLackingRecord() + ".");
         if (expected.isPresent() && expected.getAsLong() != taken)
             throw new ImportException(
                     "The history ends at position %d, but --expect says %d.".formatted(taken, expected.getAsLong()));

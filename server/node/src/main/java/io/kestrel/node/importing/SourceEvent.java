@@ -19,9 +19,16 @@ import org.jspecify.annotations.Nullable;
  * @param key only the first event of an append has it
  * @param appendSize how many events that append has; 1 if there is no key
  * @param limitBytes what it counts towards {@link Limits#APPEND_BYTES}
+ * @param more whether the next line must be a record
  */
 public record SourceEvent(
-        long position, long timestampMillis, @Nullable String key, int appendSize, int limitBytes, EncodedEvent encoded)
+        long position,
+        long timestampMillis,
+        @Nullable String key,
+        int appendSize,
+        int limitBytes,
+        EncodedEvent encoded,
+        boolean more)
         implements SourceLine {
 
     /** @throws InvalidRequestException if a node would not take it from a client */
@@ -38,14 +45,18 @@ public record SourceEvent(
                     "appendSize", "an append may hold " + Limits.EVENTS_PER_APPEND + " events; leave its key out");
         int size = (int) appendSize;
         return new SourceEvent(
-                position, timestampMillis, key, size, Limits.sizeOf(event), EncodedEvent.of(event, key, size));
+                position, timestampMillis, key, size, Limits.sizeOf(event), EncodedEvent.of(event, key, size), false);
     }
 
     public SourceEvent writtenBy(String writer) {
         if (!StoredEvent.WRITER.matcher(writer).matches())
             throw malformed(
                     "writer", "must be a token's name: up to 63 letters, digits, dots, dashes, underscores and @");
-        return new SourceEvent(position, timestampMillis, key, appendSize, limitBytes, encoded.writtenBy(writer));
+        return new SourceEvent(position, timestampMillis, key, appendSize, limitBytes, encoded.writtenBy(writer), more);
+    }
+
+    public SourceEvent beforeARecord() {
+        return new SourceEvent(position, timestampMillis, key, appendSize, limitBytes, encoded, true);
     }
 
     /** For the last event of an append. */
@@ -59,6 +70,7 @@ public record SourceEvent(
                 key,
                 appendSize,
                 bytes,
-                encoded.followedBy(FollowUpMessage.encode(followUp)));
+                encoded.followedBy(FollowUpMessage.encode(followUp)),
+                more);
     }
 }

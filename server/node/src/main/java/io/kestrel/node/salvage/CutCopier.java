@@ -12,7 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** Copies one suffix of a log into a {@link CutFile}. What cannot be read is left out, since that may be the reason for the cut. */
+/** Copies one suffix of a log into a {@link CutFile}. What cannot be read is left out and marked, since that may be the reason for the cut. */
 final class CutCopier {
     private final SegmentLog log;
     private final Path folder;
@@ -20,6 +20,7 @@ final class CutCopier {
     private CutFile.@Nullable Writer writer;
     private long firstPosition;
     private long lastPosition;
+    private boolean skipped;
 
     CutCopier(SegmentLog log, Path folder) {
         this.log = log;
@@ -48,6 +49,7 @@ final class CutCopier {
                 hash = head.hash().toString();
             }
             if (writer == null) return null;
+            if (skipped || broken != 0) writer.add(CutFile.GAP);
             writer.finish();
             var state = namedIndex <= committed ? CutName.State.UNCHECKED : CutName.State.KEPT;
             var name = new CutName(firstPosition, lastPosition, namedIndex, hash, state);
@@ -74,10 +76,13 @@ final class CutCopier {
                 writer = new CutFile.Writer(draft);
                 firstPosition = batch.firstPosition();
             }
+            if (skipped) writer.add(CutFile.GAP);
+            skipped = false;
             writer.add(entry.payload());
             lastPosition = batch.lastPosition();
             return batch.head();
         } catch (DamagedLogException _) {
+            skipped = true;
             return null;
         }
     }

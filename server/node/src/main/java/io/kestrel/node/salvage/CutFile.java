@@ -3,17 +3,12 @@ package io.kestrel.node.salvage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kestrel.log.batch.Batch;
-import io.kestrel.log.batch.MalformedBatchException;
 import io.kestrel.log.io.Disk;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,7 +17,10 @@ import java.util.function.Consumer;
  * the last length shows that none is missing.
  */
 public final class CutFile {
-    private static final byte[] MARK = "kestrel cut 1\n".getBytes(US_ASCII);
+    static final byte[] MARK = "kestrel cut 1\n".getBytes(US_ASCII);
+
+    /** Takes the place of a batch where entries could not be read. */
+    static final byte[] GAP = "gap".getBytes(US_ASCII);
 
     private CutFile() {}
 
@@ -63,27 +61,8 @@ public final class CutFile {
 
     /** Gives {@code reader} each intact batch, in order. Returns what is wrong with the rest. */
     public static List<String> read(Path path, Consumer<Batch> reader) throws IOException {
-        List<String> problems = new ArrayList<>();
-        long size = Files.size(path);
-        try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
-            if (!Arrays.equals(in.readNBytes(MARK.length), MARK))
-                return List.of(path + " does not begin like a file from a node's folder cut/");
-            for (long offset = MARK.length; ; ) {
-                long left = size - offset - Integer.BYTES;
-                int length = left < 0 ? -1 : in.readInt();
-                if (length == 0 && left == 0) return problems;
-                if (length <= 0 || length > left) {
-                    problems.add("%s is damaged or cut short from byte %d on".formatted(path, offset));
-                    return problems;
-                }
-                try {
-                    reader.accept(Batch.parse(in.readNBytes(length)));
-                } catch (MalformedBatchException damage) {
-                    problems.add(
-                            "%s: the batch at byte %d is damaged: %s".formatted(path, offset, damage.getMessage()));
-                }
-                offset += Integer.BYTES + length;
-            }
+        try (var file = FileChannel.open(path)) {
+            return new CutReader(path, file, reader).readAll();
         }
     }
 }

@@ -18,8 +18,10 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.segment.SegmentCatalog;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
+import io.kestrel.model.Position;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -105,6 +107,37 @@ class ImporterTest {
             assertThat(addAll(importer, events(4003, 4004))).isNull();
             assertThat(addAll(importer, List.of(end(4000)))).isNull();
             assertThat(addAll(importer, List.of(end(3998)))).contains("no pending follow-up");
+        }
+    }
+
+    /** Records end batches early, and the index must never have one that a run could still replace. */
+    @Test
+    @Tag("slow")
+    void recordsSurviveAPowerCutAtAnyMoment() throws IOException {
+        List<SourceLine> lines = new ArrayList<>();
+        for (int position = 2; position <= 8; position += 2) {
+            lines.addAll(events(position - 1, position));
+            var answer = new AppendResult.Declined(new AppendResult.Abandoned(), Position.of(position), false);
+            for (int number = 1; number <= 2; number++)
+                lines.add(new SourceRecord(
+                        new ControlRecord.KeyClosed(position + "." + number, answer),
+                        OptionalLong.of(position),
+                        OptionalLong.of(number),
+                        false));
+        }
+        ChainHead whole = run(root.resolve("whole"), lines);
+        List<SourceLine> gained = lines.subList(2, lines.size());
+        var random = new SplittableRandom(1);
+
+        int operations = 0;
+        for (boolean cut = true; cut; operations++) {
+            Path folder = root.resolve("cut-" + operations);
+            run(folder, lines.subList(0, 3));
+            cut = runUntilPowerCut(folder, gained, operations, random);
+
+            assertThat(run(folder, gained)).isEqualTo(whole);
+            assertThat(check(folder)).isEqualTo(whole);
+            assertThat(warnings).noneMatch(warning -> warning.contains("does not end on a batch"));
         }
     }
 
@@ -300,7 +333,8 @@ class ImporterTest {
         }
     }
 
-    private boolean runUntilPowerCut(Path folder, List<SourceEvent> source, int operations, SplittableRandom random)
+    private boolean runUntilPowerCut(
+            Path folder, List<? extends SourceLine> source, int operations, SplittableRandom random)
             throws IOException {
         var left = new AtomicInteger(operations);
         var health = new DiskHealth() {

@@ -15,6 +15,7 @@ import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
 import io.kestrel.node.salvage.CutName.State;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +35,7 @@ class CutSuffixesTest {
 
     private final AtomicInteger writesThatFindNoRoom = new AtomicInteger();
     private final Path folder;
+    private final Path logFolder;
     private final SegmentLog log;
     private final CutSuffixes cuts;
     private volatile boolean syncsFail;
@@ -53,7 +55,8 @@ class CutSuffixesTest {
         };
         Path data = Files.createDirectory(root.resolve("data"));
         folder = CutName.folderIn(data);
-        log = SegmentLog.open(root.resolve("log"), LogOptions.tiny());
+        logFolder = root.resolve("log");
+        log = SegmentLog.open(logFolder, LogOptions.tiny());
         cuts = new CutSuffixes(
                 new FaultyDisk(root.resolve("undo"), health, _ -> false).wrap(data), log, Assertions::fail);
         addAnEntryWithoutABatch();
@@ -148,6 +151,53 @@ class CutSuffixesTest {
                 assertThat(CutFile.read(file, _ -> {})).as("at byte %d", at).isNotEmpty();
             }
         }
+    }
+
+    @Test
+    void aFlippedBitCostsAtMostTheBatchThatItIsIn() throws IOException {
+        cuts.keepAfter(0, 0);
+        Path file = CutName.allIn(folder).getFirst().in(folder);
+        byte[] whole = Files.readAllBytes(file);
+        List<Batch> all = new ArrayList<>();
+        assertThat(CutFile.read(file, all::add)).isEmpty();
+
+        for (int bit = 0; bit < Byte.SIZE * whole.length; bit++) {
+            int at = bit / Byte.SIZE;
+            byte[] changed = whole.clone();
+            changed[at] ^= (byte) (1 << (bit % Byte.SIZE));
+            Files.write(file, changed);
+            List<ChainHead> intact = new ArrayList<>();
+            int end = "kestrel cut 1\n".length();
+            for (Batch batch : all) {
+                end += Integer.BYTES + batch.bytes().length;
+                if (at >= end || at < end - batch.bytes().length) intact.add(batch.head());
+            }
+
+            List<ChainHead> found = new ArrayList<>();
+            assertThat(CutFile.read(file, batch -> found.add(batch.head()))).isNotEmpty();
+            assertThat(found).as("at byte %d", at).isEqualTo(intact);
+        }
+    }
+
+    @Test
+    void aCopySaysThatItsLastBatchCouldNotBeRead() throws IOException {
+        try (var files = Files.newDirectoryStream(logFolder, "*.log")) {
+            for (Path segment : files) {
+                byte[] bytes = Files.readAllBytes(segment);
+                int at = new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("Sold");
+                if (at >= 0) bytes[at] ^= 1;
+                Files.write(segment, bytes);
+            }
+        }
+
+        cuts.keepAfter(KEPT_INDEX, 0);
+
+        List<Long> found = new ArrayList<>();
+        assertThat(CutFile.read(CutName.allIn(folder).getFirst().in(folder), batch -> found.add(batch.lastPosition())))
+                .singleElement()
+                .asString()
+                .contains("were not copied");
+        assertThat(found).containsExactly(2L);
     }
 
     private void cut(long committedIndex) {

@@ -1,0 +1,125 @@
+package io.kestrel.cli.remote;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.common.Output;
+import io.kestrel.log.batch.AppendKey;
+import io.kestrel.log.batch.AppendPart;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.model.FollowUp;
+import io.kestrel.node.importing.SourceRecord;
+import io.kestrel.protocol.FromWire;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prints all that batches hold after a position, as {@code kestrel import} reads it: a line for each event and each record.
+ *
+ * <p>A count of events does not show that records are missing, so a line says whether one follows it. The last line waits until
+ * that is known.
+ */
+final class HistoryLines {
+    private static final int CHARS_AT_ONCE = 256 << 10;
+
+    private final long after;
+    private final Output output;
+    private final StringBuilder lines = new StringBuilder();
+    private @Nullable ObjectNode last;
+    private ChainHead reached = ChainHead.EMPTY;
+
+    /** False from a missing batch until the next event, since that batch may have had any number of records. */
+    private boolean canNumber = true;
+
+    private long recordsSinceEvent;
+    private long events;
+    private long records;
+
+    HistoryLines(long after, Output output) {
+        this.after = after;
+        this.output = output;
+    }
+
+    void add(Batch batch) {
+        if (!reached.accepts(batch)) {
+            canNumber = false;
+            setLast(null);
+        }
+        reached = batch.head();
+        if (batch.eventCount() > 0) {
+            canNumber = true;
+            recordsSinceEvent = 0;
+        }
+        if (batch.lastPosition() < after) return;
+        addEvents(batch);
+        batch.forEachControlRecord(this::addRecord);
+    }
+
+    /** For an output that would be empty, which an import could not tell from one that broke off. */
+    void addNothingNew() {
+        setLast(JsonNodeFactory.instance.objectNode().put("after", after));
+    }
+
+    void finish() {
+        setLast(null);
+        write();
+    }
+
+    long events() {
+        return events;
+    }
+
+    long records() {
+        return records;
+    }
+
+    private void addEvents(Batch batch) {
+        Map<Long, AppendKey> keys = AppendKey.allIn(batch).stream()
+                .collect(Collectors.toMap(AppendKey::firstPosition, Function.identity()));
+        Map<Long, FollowUp> followUps = new HashMap<>();
+        batch.forEachPart(
+                AppendPart.FOLLOW_UP,
+                (_, position, bytes, at, length) -> followUps.put(position, FromWire.followUp(bytes, at, length)));
+        for (long position = Math.max(after + 1, batch.firstPosition()); position <= batch.lastPosition(); position++) {
+            ObjectNode json = EventFormat.toJson(batch.event(position));
+            if (keys.get(position) instanceof AppendKey append) {
+                json.put("key", append.key());
+                if (append.eventCount() > 1) json.put("appendSize", append.eventCount());
+            }
+            setLast(
+                    followUps.get(position) instanceof FollowUp followUp
+                            ? FollowUpFormat.addedTo(json, followUp)
+                            : json);
+            events++;
+        }
+    }
+
+    private void addRecord(ControlRecord record) {
+        if (!(SourceRecord.portable(record) instanceof ControlRecord portable)) return;
+        ObjectNode json = RecordFormat.toJson(portable).put("after", reached.position());
+        if (canNumber) json.put("number", ++recordsSinceEvent);
+        if (last != null) last.put("more", true);
+        setLast(json);
+        records++;
+    }
+
+    private void setLast(@Nullable ObjectNode line) {
+        if (last != null) lines.append(last).append('\n');
+        last = line;
+        if (lines.length() >= CHARS_AT_ONCE) write();
+    }
+
+    private void write() {
+        output.jsonLines(lines);
+        lines.setLength(0);
+        if (output.isClosed())
+            throw new CommandFailure(
+                    ExitCode.FAILED, "The export is incomplete: its output was closed, or the disk is full.");
+    }
+}

@@ -1,0 +1,37 @@
+package io.kestrel.node.importing;
+
+import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.log.batch.ControlRecord.FollowUpEnded;
+import io.kestrel.log.batch.FollowUpTurn;
+import io.kestrel.node.followup.FollowUpTotals;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A control record of the source, and its place in the log.
+ *
+ * @param content as {@link #portable} gives it
+ * @param after the position of the last event before it, if the source says
+ * @param number counts the portable records since that event from 1, if the source says
+ * @param more whether the next line must be a record too
+ */
+public record SourceRecord(ControlRecord content, OptionalLong after, OptionalLong number, boolean more)
+        implements SourceLine {
+
+    /**
+     * What a record says in any log that has the same events. That is nothing for the rows of follow-ups, which depend on where
+     * batches end. An import works those out again, and the times at which follow-ups fall due.
+     */
+    public static @Nullable ControlRecord portable(ControlRecord record) {
+        return switch (record) {
+            case ControlRecord.KeyClosed _, ControlRecord.RuleAdded _, ControlRecord.RuleRemoved _ -> record;
+            case FollowUpEnded ended -> endOfFollowUp(ended.turn().position(), ended.outcome(), ended.reason());
+            case ControlRecord.RowSet row -> FollowUpTotals.ownsRow(row.key()) ? null : record;
+            case ControlRecord.RowRemoved row -> FollowUpTotals.ownsRow(row.key()) ? null : record;
+        };
+    }
+
+    public static FollowUpEnded endOfFollowUp(long position, FollowUpEnded.Outcome outcome, String reason) {
+        return new FollowUpEnded(new FollowUpTurn(0, position), outcome, reason);
+    }
+}
