@@ -22,7 +22,4 @@ new member cannot pull a running cluster's time back. The operator's confirmatio
 
 `RestartDuringClockStepTest`.
 
-## Still open
-
-A majority that restarts together may stamp a batch, or outvote the last voter that holds the step back, before it hears
-from that one. Keeping the step in the data folder would close that, also for a restart of all voters.
+A majority that restarts together is [another bug](restarted-and-new-voters-believe-a-step.md).

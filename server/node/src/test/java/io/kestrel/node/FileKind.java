@@ -28,6 +28,8 @@ enum FileKind {
     RESTORE_ID(Worth.NONE, "restore-id"),
     IMPORT(Worth.NONE, "import/.*"),
     LOCK(Worth.NONE, "lock"),
+    /** The other voters tell of a step too. */
+    CLOCK(Worth.NONE, "clock"),
     PLACED(Worth.NONE, "(log/)?placed(-.*)?|synced"),
 
     SCRUB_PLACE(Worth.NONE, "scrub-place"),

@@ -3,6 +3,8 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,11 +38,13 @@ class LeaderClockTest {
     }
 
     @Test
-    void norDoesOneThatBootsAheadAndLeadsAtOnceBesideADeadVoter() {
+    void norDoesOneThatBootsAheadAndLeadsAtOnceBesideADeadVoter() throws IOException {
         try (var nodes = new WholeNodes(directory)) {
             nodes.found();
             nodes.stop("n3");
             nodes.stop("n1");
+            // Its note would show the step, which after a real boot it cannot.
+            Files.delete(nodes.disk("n1").resolve("clock"));
             nodes.clockErrors.put("n1", Duration.ofDays(400));
             nodes.start("n1");
             lead(nodes, "n1");

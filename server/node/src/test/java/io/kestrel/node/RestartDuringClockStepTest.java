@@ -4,7 +4,10 @@ import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.node.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +48,7 @@ class RestartDuringClockStepTest {
     }
 
     @Test
-    void aVoterLearnsOfTheStepFromOneThatAnswersLate() {
+    void aVoterLearnsOfTheStepFromOneThatAnswersLate() throws IOException {
         restartN1WhileN2IsPaused();
         pauseOfN2.complete(null);
         await(() -> holdsBack("n1"));
@@ -57,8 +60,29 @@ class RestartDuringClockStepTest {
         assertThat(timeOfASale("seat:A1")).isBefore(Instant.now().plusSeconds(60));
     }
 
-    private void restartN1WhileN2IsPaused() {
+    @Test
+    void votersThatRestartTogetherStillHoldItBack() {
+        List.of("n1", "n2").forEach(nodes::stop);
+        List.of("n1", "n2").forEach(nodes::start);
+
+        await(() -> holdsBack("n1") && holdsBack("n2"));
+        assertThat(timeOfASale("seat:A1")).isBefore(Instant.now().plusSeconds(60));
+    }
+
+    @Test
+    void soDoesANewVoterWhoseCommandLineNamesNoOther() {
+        nodes.clockErrors.put("n4", STEP);
+        nodes.moveToNewMachine("n4");
+        nodes.startAlone("n4");
+
+        await(() -> nodes.node(nodes.leader()).administration().addVoter("n4", nodes.address("n4")).handle((_, failure) -> failure == null).join());
+
+        await(() -> holdsBack("n4"));
+    }
+
+    private void restartN1WhileN2IsPaused() throws IOException {
         nodes.stop("n1");
+        Files.delete(nodes.disk("n1").resolve("clock"));
         pauseOfN2 = new CompletableFuture<>();
         nodes.start("n1");
         await(() -> warnings("n1").contains("ahead of the other voters'"));

@@ -82,6 +82,11 @@ final class WholeNodes implements AutoCloseable {
         running.put(id, KestrelNode.start(config(id, address(id), true, disk(id), founders), ordering));
     }
 
+    /** As with no {@code --voters}. */
+    void startAlone(String id) {
+        running.put(id, KestrelNode.start(config(id, address(id), true, disk(id), Map.of(id, address(id)))));
+    }
+
     /** No command line names it. */
     void addVoter(String id) {
         moveToNewMachine(id);
@@ -192,7 +197,7 @@ final class WholeNodes implements AutoCloseable {
                 .withOnFatal(fatal::add));
     }
 
-    private String address(String id) {
+    String address(String id) {
         return Objects.requireNonNull(addresses.get(id));
     }
 

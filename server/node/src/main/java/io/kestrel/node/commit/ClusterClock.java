@@ -9,6 +9,8 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Loop;
+import io.kestrel.log.io.MachineBoot;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
@@ -40,13 +42,19 @@ public final class ClusterClock implements AutoCloseable {
     private static final byte[] ACCEPT_AND_READ = {1};
 
     private final SteadyClock own;
+    private final ClockFile file;
     private final AppliedLog applied;
     private final Consensus consensus;
     private final PeerNetwork network;
     private final ClockReadings readings;
     private final Loop loop;
+
+    /** Apart, so that a hung disk does not stop the readings. */
+    private final Loop saving;
+
     private volatile boolean compared;
     private boolean hasLoggedStep;
+    private boolean wasConfirmed;
     private final Set<String> othersHoldingBack = ConcurrentHashMap.newKeySet();
 
     /** The voters that may yet tell of a step from before this process began. Any one of them may be the only one that saw it. */
@@ -54,20 +62,25 @@ public final class ClusterClock implements AutoCloseable {
 
     public ClusterClock(
             InstantSource own,
+            Path dataFolder,
             AppliedLog applied,
             Consensus consensus,
             PeerNetwork network,
             Consumer<Throwable> onFatal) {
         this.own = new SteadyClock(own, System::nanoTime);
+        file = new ClockFile(dataFolder, this.own, MachineBoot::now);
         this.applied = applied;
         this.consensus = consensus;
         this.network = network;
         readings = new ClockReadings(() -> applied.head().timestampMillis());
         loop = new Loop("clock", this::round, onFatal);
+        saving = new Loop("clock-file", this::save, onFatal);
     }
 
     /** Only for a voter. */
     public void start() {
+        file.restore();
+        file.save();
         network.serve(PeerServices.CLOCK, request -> {
             if (Arrays.equals(request, ACCEPT_AND_READ)) acceptStep();
             SteadyClock.Reading now = own.read();
@@ -77,6 +90,12 @@ public final class ClusterClock implements AutoCloseable {
                     .toBytes());
         });
         loop.start();
+        saving.start();
+    }
+
+    private long save() {
+        file.save();
+        return BETWEEN_ROUNDS.toNanos();
     }
 
     /** A clock is most often wrong just after a boot, so nothing is stamped before this holds. */
@@ -141,7 +160,7 @@ public final class ClusterClock implements AutoCloseable {
 
     private static String describeStep(long heldBackMillis) {
         return ("This node's clock has stepped forward by %d s. The step is held back, so that no follow-up falls due because of it. "
-                        + "If the new time is right, run `kestrel confirm-clock`. If it is wrong, correct the clock before you restart the node.")
+                        + "If the new time is right, run `kestrel confirm-clock`. If it is wrong, correct the clock.")
                 .formatted(heldBackMillis / 1000);
     }
 
@@ -161,8 +180,10 @@ public final class ClusterClock implements AutoCloseable {
         List<String> ids = others.stream().map(Member::id).toList();
         readings.keepOnly(ids);
         othersHoldingBack.retainAll(ids);
-        if (compared) unheard.retainAll(ids);
+        // Until it is confirmed, a new node may know of no voter but itself.
+        if (wasConfirmed) unheard.retainAll(ids);
         else unheard.addAll(ids);
+        wasConfirmed |= lastChance;
         CompletableFuture.allOf(
                         others.stream().map(voter -> ask(voter, others.size())).toArray(CompletableFuture<?>[]::new))
                 .join();
@@ -194,5 +215,6 @@ public final class ClusterClock implements AutoCloseable {
     @Override
     public void close() {
         loop.closeWithin(Duration.ZERO);
+        saving.closeWithin(BETWEEN_ROUNDS);
     }
 }

@@ -44,7 +44,7 @@ final class SteadyClock {
         acceptedOffsetMillis = -monotonicMillis() + wall.millis();
     }
 
-    /** For a process that has started after the step, and hears of it from a voter that holds it back. */
+    /** For a process that has started after the step, and learns of it from its predecessor or another voter. */
     synchronized void holdBackTo(long millis) {
         if (read().millis() - millis > LARGE_STEP_MILLIS) acceptedOffsetMillis = millis - monotonicMillis();
     }
