@@ -4,6 +4,7 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.segment.EntryDigests;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
@@ -61,6 +62,8 @@ public final class SegmentAdoption {
         if (wanted.size() > 1 && !ownTail.verifyIn(directory, _ -> {})) return false;
         for (FinishedSegment copy : wanted.subList(1, wanted.size())) {
             Segment segment = copy.segment();
+            EntryDigests.addCopy(
+                    directory, staging, segment, copy.before(), copy.last().index());
             Disk.rename(segment.file(staging), segment.file(directory));
             Disk.rename(segment.offsetIndex(staging), segment.offsetIndex(directory));
             // One at a time, or a power loss could leave a gap.

@@ -51,6 +51,18 @@ class EntryDigestsTest {
     }
 
     @Test
+    void aRepairedEntryIsGuardedLikeAnyOther() throws IOException {
+        Path changed = new Segment(1, 1).file(write(disk.path("/other"), withAnotherTermAt(5)));
+        for (int time = 0; time < 2; time++) {
+            take(changed);
+            try (var log = open()) {
+                assertThatThrownBy(() -> log.entry(5)).isInstanceOf(DamagedLogException.class);
+                log.repair().repair(1, expected.asPeer());
+            }
+        }
+    }
+
+    @Test
     void aCheckOfTheFolderFindsItAndChangesNothing() throws IOException {
         byte[] digests = Files.readAllBytes(folder.resolve("digests"));
         for (long index = 1; index < ENTRIES; index++) {

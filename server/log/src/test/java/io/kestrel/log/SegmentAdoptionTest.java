@@ -1,11 +1,13 @@
 package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.repair.LogCheck;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.Segment;
@@ -92,6 +94,32 @@ class SegmentAdoptionTest {
                     assertThat(log.entry(entry.index())).isEqualTo(entry);
             }
             assertThat(LogCheck.of(folder, ChainHead.EMPTY, _ -> {}).problems()).isEmpty();
+        }
+    }
+
+    @Test
+    void aTermThatChangesInACopyIsDamage() throws IOException {
+        write("source", OPTIONS, entries);
+        write("own", OPTIONS, List.of());
+        List<FinishedSegment> copies = copy("source", 0);
+        SegmentAdoption.adopt(dir.resolve("own"), OPTIONS, staging(), copies);
+        Segment second = copies.get(1).segment();
+        int index = (int) second.firstIndex() + 3;
+        List<LogEntry> changed = new ArrayList<>(entries);
+        changed.set(
+                index - 1,
+                new LogEntry(
+                        index, 2, LogEntry.Kind.BATCH, entries.get(index - 1).payload()));
+        write("changed", OPTIONS, changed);
+
+        Files.copy(
+                second.file(dir.resolve("changed")),
+                second.file(dir.resolve("own")),
+                StandardCopyOption.REPLACE_EXISTING);
+
+        try (SegmentLog log = SegmentLog.open(dir.resolve("own"), OPTIONS)) {
+            assertThatThrownBy(() -> log.entry(index)).isInstanceOf(DamagedLogException.class);
+            assertThat(log.entry(index + 1)).isEqualTo(entries.get(index));
         }
     }
 

@@ -138,7 +138,7 @@ final class HolePatch implements Closeable {
             advance(draft, end, records.get(to - 1).header().fingerprint());
             return to;
         }
-        catalog.unlinked.digests.erase(nextIndex(), records.get(to - 1).header().index());
+        catalog.unlinked.digests.replace(records.subList(from, to));
 
         if (startsSegment) catalog.insert(segment);
         SegmentTable table = catalog.tableInMemory(segment);

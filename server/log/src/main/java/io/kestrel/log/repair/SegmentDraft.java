@@ -67,7 +67,7 @@ final class SegmentDraft implements Closeable {
         Path file = segment.file(catalog.directory);
         new Quarantine(catalog.directory).copy(file, 0, Long.MAX_VALUE);
         rewrite.commit(catalog.directory);
-        catalog.unlinked.digests.erase(segment.firstIndex(), lastIndex);
+        catalog.unlinked.digests.replace(catalog.directory, segment, before, lastIndex);
         catalog.remember(scan.table());
         catalog.files.forget(segment);
     }

@@ -1,5 +1,6 @@
 package io.kestrel.log.segment;
 
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.io.Bytes;
 import io.kestrel.log.io.Disk;
@@ -9,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -77,22 +79,40 @@ public final class EntryDigests {
     /** For consecutive records that have just been synced. A lack of room or of open files only leaves a gap. */
     public void append(List<LogRecord> written) throws IOException {
         if (written.getFirst().header().link() != null) return;
-        List<LogRecord> records = written.stream()
-                .takeWhile(record -> record.header().link() == null)
-                .toList();
-        if (records.getLast().header().chain().position() == 0) return;
-        var rows = ByteBuffer.allocate(records.size() * ROW_BYTES);
-        for (LogRecord record : records) {
-            RecordHeader header = record.header();
+        long last = write(written.stream().map(LogRecord::header).toList());
+        if (last > 0) lastIndex = last;
+    }
+
+    /** For a verified copy of a peer's segment, which is about to join the closed log in {@code directory}. */
+    public static void addCopy(Path directory, Path staging, Segment copy, Fingerprint before, long last)
+            throws IOException {
+        new EntryDigests(directory).writeThoseIn(staging, copy, before, last);
+    }
+
+    private void writeThoseIn(Path folder, Segment segment, Fingerprint before, long last) throws IOException {
+        if (before.isLinked()) return;
+        List<RecordHeader> headers = new ArrayList<>();
+        var scan = SegmentScan.ofVerifiedCopy(folder, segment, before, last, record -> headers.add(record.header()));
+        if (!scan.isDamaged()) write(headers);
+    }
+
+    /** Returns the last index that got a row, or 0. */
+    private long write(List<RecordHeader> consecutive) throws IOException {
+        List<RecordHeader> headers =
+                consecutive.stream().takeWhile(header -> header.link() == null).toList();
+        if (headers.isEmpty() || headers.getLast().chain().position() == 0) return 0;
+        var rows = ByteBuffer.allocate(headers.size() * ROW_BYTES);
+        for (RecordHeader header : headers) {
             int at = rows.position();
             rows.putInt(chainOf(header)).putInt(digestOf(header));
             rows.putInt(checksum(rows.array(), at, header.index()));
         }
         try (var file = Disk.openForWriting(path)) {
-            Disk.write(file, (records.getFirst().header().index() - 1) * ROW_BYTES, rows.array());
-            lastIndex = records.getLast().header().index();
+            Disk.write(file, (headers.getFirst().index() - 1) * ROW_BYTES, rows.array());
+            return headers.getLast().index();
         } catch (IOException e) {
             if (Disk.hasFailed(e)) throw e;
+            return 0;
         }
     }
 
@@ -110,8 +130,21 @@ public final class EntryDigests {
     }
 
     /** For entries that a peer has supplied. Its word counts for more than a row. */
-    public void erase(long firstIndex, long last) throws IOException {
-        if (firstIndex > lastIndex) return;
+    public void replace(List<LogRecord> supplied) throws IOException {
+        List<RecordHeader> headers = supplied.stream().map(LogRecord::header).toList();
+        if (headers.getFirst().index() > lastIndex) return;
+        erase(headers.getFirst().index(), headers.getLast().index());
+        write(headers);
+    }
+
+    /** The same for a whole segment. */
+    public void replace(Path directory, Segment segment, Fingerprint before, long last) throws IOException {
+        if (segment.firstIndex() > lastIndex) return;
+        erase(segment.firstIndex(), last);
+        writeThoseIn(directory, segment, before, last);
+    }
+
+    private void erase(long firstIndex, long last) throws IOException {
         long from = (firstIndex - 1) * ROW_BYTES;
         long to = Math.min(last, lastIndex) * ROW_BYTES;
         try (var file = Disk.openForWriting(path)) {
