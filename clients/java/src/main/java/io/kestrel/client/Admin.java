@@ -29,6 +29,7 @@ import io.kestrel.protocol.ViewWire;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +46,22 @@ import org.jspecify.annotations.Nullable;
 public final class Admin {
     private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private record Answering(Node node, NodeStatus status) {}
+    /** Earlier nodes take the same calls, but vouch within a history, and keep to no limits on a change of voters. */
+    private static final int FIRST_SAFE_PROTOCOL = 4;
+
+    private record Answering(Node node, NodeStatus status) {
+        Node ofASafeRelease() {
+            if (status.details().get("voterVersions") instanceof Map<?, ?> voters
+                    && voters.get(status.node()) instanceof Map<?, ?> own
+                    && own.get("protocol") instanceof Number protocol
+                    && protocol.intValue() < FIRST_SAFE_PROTOCOL)
+                throw InvalidRequestException.malformed(
+                        "node",
+                        status.node()
+                                + " runs an earlier release, on which this is not safe. Nothing was changed. Upgrade it first.");
+            return node;
+        }
+    }
 
     private final Route route;
     private final Duration timeout;
@@ -63,7 +79,7 @@ public final class Admin {
 
     /** Returns once the new voter has caught up and counts. */
     public void addVoter(String id, String peerAddress) {
-        ask(
+        changeVoters(
                 AdminGrpc.getAddVoterMethod(),
                 AdminWire.AddVoterRequest.newBuilder()
                         .setId(id)
@@ -73,7 +89,7 @@ public final class Admin {
 
     /** The same, and {@code replaced} leaves in the same change. */
     public void replaceVoter(String replaced, String id, String peerAddress) {
-        ask(
+        changeVoters(
                 AdminGrpc.getReplaceVoterMethod(),
                 AdminWire.ReplaceVoterRequest.newBuilder()
                         .setReplaced(replaced)
@@ -83,7 +99,7 @@ public final class Admin {
     }
 
     public void removeVoter(String id) {
-        ask(
+        changeVoters(
                 AdminGrpc.getRemoveVoterMethod(),
                 AdminWire.RemoveVoterRequest.newBuilder().setId(id).build());
     }
@@ -180,16 +196,14 @@ public final class Admin {
 
     /** Gives the word to the node at the client's first address. It does not wait for the new history. */
     public void vouch(Vouch vouch) {
-        Loop.await(() -> onLoop(nodes -> Unary.call(
-                route,
-                nodes.get(0),
-                AdminGrpc.getVouchMethod(),
-                AdminWire.VouchRequest.newBuilder()
-                        .setAcceptLoss(vouch.word().acceptsLoss())
-                        .setParentDead(vouch.declaresParentDead())
-                        .setAll(vouch.all())
-                        .build(),
-                timeout)));
+        var request = AdminWire.VouchRequest.newBuilder()
+                .setAcceptLoss(vouch.word().acceptsLoss())
+                .setParentDead(vouch.declaresParentDead())
+                .setAll(vouch.all())
+                .build();
+        Loop.await(() -> onLoop(nodes -> statusOf(nodes.get(0), timeout)
+                .thenCompose(first ->
+                        Unary.call(route, first.ofASafeRelease(), AdminGrpc.getVouchMethod(), request, timeout))));
     }
 
     /** Has the node at the client's first address read and check all of its data. Allow time for that. */
@@ -235,6 +249,11 @@ public final class Admin {
     private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request) {
         return Loop.await(() -> onLoop(nodes ->
                 firstToAnswer(nodes).thenCompose(first -> Unary.call(route, first.node(), method, request, timeout))));
+    }
+
+    private <Q extends MessageLite> void changeVoters(MethodDescriptor<Q, ?> method, Q request) {
+        Loop.await(() -> onLoop(nodes -> firstToAnswer(nodes)
+                .thenCompose(first -> Unary.call(route, first.ofASafeRelease(), method, request, timeout))));
     }
 
     private <Q extends MessageLite, A> A askUntilTimeout(MethodDescriptor<Q, A> method, Q request) {

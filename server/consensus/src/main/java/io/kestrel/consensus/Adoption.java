@@ -62,6 +62,13 @@ final class Adoption {
     /** Blocks. */
     void review() {
         if (!request().isFiled()) return;
+        if (!request().isCurrent(folder)) {
+            LOG.warn(
+                    "The folder of {} was adopted before a reboot, a copy or another run, so that word is void.",
+                    context.id());
+            request().withdraw();
+            return;
+        }
         LOG.warn("An operator adopts the log of {}", context.id());
         adopt();
     }

@@ -116,8 +116,8 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
     /** Null unless they need the vote of one that awaits adoption. */
     @Nullable
     String forAdoption(String folder, String address) {
-        List<String> unadopted = those(voter -> standingOf(voter) == Standing.UNCONFIRMED
-                && statuses.get(voter) instanceof PeerStatus status
+        List<String> unadopted = those(voter -> statuses.get(voter) instanceof PeerStatus status
+                && status.standing() != Standing.LOST_DATA
                 && status.awaitsAdoption());
         Map<String, PeerStatus> others = new TreeMap<>(statuses);
         unadopted.forEach(others::remove);
@@ -126,7 +126,7 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
         String otherwise = rest.adviceToVouch(address) == null
                 ? "Otherwise start the voters that the cluster last had."
                 : "Otherwise stop that node, and the status will say how to go on without it.";
-        return ("it needs the vote of %s. A folder of an earlier release has none without a valid seal, since an old copy from before "
+        return ("it needs the vote of %s. A folder of an earlier release has none by itself, since an old copy from before "
                         + "the voters changed would look the same. Where it is the very disk that the node last ran on, run "
                         + "`kestrel member adopt %s` on its machine, once. %s")
                 .formatted(names(unadopted), folder, otherwise);

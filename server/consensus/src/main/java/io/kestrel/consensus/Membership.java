@@ -5,7 +5,6 @@ import io.kestrel.consensus.core.MembershipChange.Command;
 import io.kestrel.consensus.core.MembershipChange.Kind;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
-import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.wire.Decoder;
@@ -24,8 +23,6 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
     /** Catching up takes as long as the log is long. A leader that dies is noticed by its connection. */
     private static final Duration FORWARD_LIMIT = Duration.ofDays(7);
 
-    private static final int FIRST_PROTOCOL_WITH_LIMITS = 4;
-
     void serve() {
         context.network()
                 .serveWithinHistory(
@@ -34,7 +31,7 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
     }
 
     private static Command parse(Decoder in) {
-        return new Command(in.choice(Kind.values()), in.text(), in.text(), in.hasMore() ? in.text() : "");
+        return new Command(in.choice(Kind.values()), in.text(), in.text(), in.text());
     }
 
     /** Blocks. */
@@ -47,11 +44,6 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
     private void forward(String leader, Command command) {
         String address = context.addressOf(leader);
         if (address == null) throw Raft.unavailable("there is no leader just now");
-        // That release keeps to no limits, and would take a replacement for an addition.
-        if (command.kind() != Kind.TRANSFER && !speaksThisProtocol(address))
-            throw Raft.unavailable(
-                    "%s leads, and runs the previous release or does not answer. Finish the upgrade first, or hand over to an upgraded voter with `kestrel member transfer-leader`."
-                            .formatted(leader));
         byte[] request = new Encoder()
                 .choice(command.kind())
                 .text(command.id())
@@ -61,11 +53,6 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
         AdminReply.await(
                 leader,
                 context.network().call(address, Lane.CALLS, ConsensusServices.MEMBERSHIP, request, FORWARD_LIMIT));
-    }
-
-    private boolean speaksThisProtocol(String address) {
-        return context.network().versionsAt(address) instanceof Versions theirs
-                && theirs.newestProtocol() >= FIRST_PROTOCOL_WITH_LIMITS;
     }
 
     private void lead(Command command) {

@@ -113,18 +113,54 @@ class LogOwnerTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void aSealAdoptsAFolderOfAnEarlierReleaseThatNamesItsOwner() {
+    void noSealAdoptsAFolderOfAnEarlierReleaseButAnOperatorDoesForGood() throws IOException {
         try (var cluster = TestCluster.sealed(directory, 1)) {
             TestNode only = cluster.leader();
             only.stop();
             TestCluster.asAnEarlierReleaseLeftIt(only);
 
-            cluster.commitAmong(List.of(only.start()), "a");
-
+            assertAwaitsAdoption(cluster, only.start());
+            AdoptionRequest.file(only.directory);
+            cluster.commitAmong(List.of(only), "a");
             only.stop();
             only.loseSeal();
+
             cluster.commitAmong(List.of(only.start()), "b");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOperatorsWordHoldsNeitherAfterAnotherRunNorInACopy(boolean isCopied) throws IOException {
+        try (var cluster = TestCluster.founded(directory, 1)) {
+            TestNode only = cluster.leader();
+            only.stop();
+            TestCluster.asAnEarlierReleaseLeftIt(only);
+            AdoptionRequest.file(only.directory);
+            Path log = only.directory.resolve("log");
+            Path copy = directory.resolve("copy");
+            TestCluster.copy(log, copy);
+
+            if (isCopied) {
+                TestCluster.delete(log);
+                Files.move(copy, log);
+            } else {
+                cluster.commitAmong(List.of(only.start()), "a");
+                only.stop();
+                TestCluster.asAnEarlierReleaseLeftIt(only);
+                // An earlier release leaves the request where it is.
+                try (var requests = Files.newDirectoryStream(copy, "adopt-*")) {
+                    for (Path request : requests) Files.copy(request, log.resolve(request.getFileName()));
+                }
+            }
+
+            assertAwaitsAdoption(cluster, only.start());
+        }
+    }
+
+    private static void assertAwaitsAdoption(TestCluster cluster, TestNode node) {
+        cluster.await("it to say so", () -> node.waitingFor().contains("kestrel member adopt " + node.directory));
+        cluster.assertNobodyIsConfirmed(List.of(node));
     }
 
     @Test

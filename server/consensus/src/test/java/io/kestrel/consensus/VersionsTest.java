@@ -95,16 +95,16 @@ class VersionsTest {
         }
     }
 
-    /** It compares no hash chains. */
+    /** It vouches within a history, and keeps to no limits on a change of voters. */
     @Test
-    void aNodeOfProtocolTwoIsRefused() {
+    void aNodeOfProtocolThreeIsRefused() {
         try (var cluster = TestCluster.founded(directory, 3)) {
             TestNode old = cluster.nodes.getLast();
             old.kill();
-            old.versions = new Versions("a69ddc4f", 2, 2, EntryFormat.NEWEST);
+            old.versions = new Versions("2f8ca06c", 2, 3, EntryFormat.NEWEST);
             old.start();
 
-            cluster.await("its complaint", () -> old.waitingFor().contains("speaks protocol 2 at most"));
+            cluster.await("its complaint", () -> old.waitingFor().contains("speaks protocol 3 at most"));
             cluster.commit("one");
             assertThat(old.consensus().confirmed()).isFalse();
         }

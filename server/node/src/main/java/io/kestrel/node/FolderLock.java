@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.slf4j.Logger;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 /** Keeps a second node out of a data folder. The file holds the owner's process id, for operators and scripts. */
 public final class FolderLock implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FolderLock.class);
+
+    /** Earlier releases lock one byte more, by which they can be told. */
+    private static final long LOCKED_BYTES = Long.MAX_VALUE - 1;
 
     private final FileChannel file;
 
@@ -55,6 +59,15 @@ public final class FolderLock implements AutoCloseable {
         }
     }
 
+    /** For a process other than the node's, since closing the file would end that one's lock. */
+    public static boolean isHeldByAnEarlierRelease(Path folder) throws IOException {
+        try (FileChannel file = FileChannel.open(folder.resolve("lock"), StandardOpenOption.READ)) {
+            return file.tryLock(LOCKED_BYTES, 1, true) == null;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
     private static StartupException inUse(Path folder, FileChannel file) throws IOException {
         return new StartupException(
                 "The data folder %s is in use by another node (process %s). Stop that one, or give this node a folder of its own."
@@ -63,7 +76,7 @@ public final class FolderLock implements AutoCloseable {
 
     private static boolean tryLock(FileChannel file, boolean shared) throws IOException {
         try {
-            return file.tryLock(0, Long.MAX_VALUE, shared) != null;
+            return file.tryLock(0, LOCKED_BYTES, shared) != null;
         } catch (OverlappingFileLockException _) {
             return false;
         }

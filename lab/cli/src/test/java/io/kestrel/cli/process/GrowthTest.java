@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -62,8 +63,9 @@ class GrowthTest extends RealProcessTest {
     /** The limit includes the first build of the previous release. */
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
-    void ifThePreviousReleaseHasGrownItThatDiskSellsNothingAndThenCatchesUp() throws IOException {
-        PreviousRelease previous = PreviousRelease.findOrBuild();
+    void ifAnEarlierReleaseHasGrownItThatDiskSellsNothingAndThenCatchesUp() throws IOException {
+        PreviousRelease previous = PreviousRelease.findOrBuild(PreviousRelease.WITHOUT_LIMITS);
+        PreviousRelease between = PreviousRelease.findOrBuild();
         Map<String, NodeSpec> ofThisBuild = new HashMap<>();
         cluster = closedAfterwards(LocalCluster.prepare(options(1).customise(spec -> {
             ofThisBuild.put(spec.id(), spec);
@@ -90,12 +92,14 @@ class GrowthTest extends RealProcessTest {
                     founder.spec().grpc());
         }
         Buyers buyers = startBuyers();
-        for (LocalNode node : cluster.nodes()) {
-            node.stop();
-            node.reconfigure(_ -> Objects.requireNonNull(ofThisBuild.get(node.id())));
-            node.start();
-            cluster.awaitReady();
-            buyers.awaitMoreSales();
+        for (UnaryOperator<NodeSpec> release : List.<UnaryOperator<NodeSpec>>of(between::runs, spec -> spec)) {
+            for (LocalNode node : cluster.nodes()) {
+                node.stop();
+                node.reconfigure(_ -> release.apply(Objects.requireNonNull(ofThisBuild.get(node.id()))));
+                node.start();
+                cluster.awaitReady();
+                buyers.awaitMoreSales();
+            }
         }
         int sales = audit(buyers).size();
         committed(client().append(sale("once", "ada")));

@@ -23,7 +23,6 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
-import io.kestrel.node.previous.SingleCalls;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.ToWire;
 import java.nio.ByteBuffer;
@@ -39,8 +38,6 @@ class PeerFuzzTest extends RealProcessTest {
     private static final int WAVES = 40;
     private static final int CALLS_AT_ONCE = 50;
     private static final Duration GIVE_UP = Duration.ofMillis(200);
-    private static final byte GROUP = 0;
-    private static final byte RULE_CHANGE = 1;
 
     /** A mangled copy may be a sound rule. None can decline a sale, whose type this does not name. */
     private static final Rule RULE = Rule.onPrefix("r", "p", 1, "Taken").less("Back");
@@ -80,7 +77,7 @@ class PeerFuzzTest extends RealProcessTest {
         }
 
         byte[] malformed = ruleChange(RuleChange.set(RULE.less("Taken")));
-        attacker.call(address, SingleCalls.APPEND, malformed, PATIENCE)
+        attacker.call(address, PeerServices.BUNDLE, malformed, PATIENCE)
                 .exceptionally(_ -> null)
                 .join();
 
@@ -107,12 +104,12 @@ class PeerFuzzTest extends RealProcessTest {
                         branch(new Encoder().text("n9")).toBytes()),
                 new Sample(PeerServices.BUNDLE, bundle(tip, limited)),
                 new Sample(PeerServices.RELAYED_BUNDLE, bundle(tip, limited)),
-                new Sample(SingleCalls.APPEND, append()),
-                new Sample(SingleCalls.RELAYED_APPEND, append()),
-                new Sample(SingleCalls.APPEND, forwarded(GROUP, ToWire.group(Group.of(limited)))),
-                new Sample(SingleCalls.APPEND, forwarded(GROUP, ToWire.group(Group.abandoning("order-1")))),
-                new Sample(SingleCalls.APPEND, ruleChange(new RuleChange(RULE.name(), RULE, "set"))),
-                new Sample(SingleCalls.RELAYED_APPEND, ruleChange(new RuleChange(RULE.name(), null, "remove"))));
+                new Sample(PeerServices.BUNDLE, group(Group.of(sale("B1", "cy")))),
+                new Sample(PeerServices.RELAYED_BUNDLE, group(Group.of(sale("B1", "cy")))),
+                new Sample(PeerServices.BUNDLE, group(Group.of(limited))),
+                new Sample(PeerServices.BUNDLE, group(Group.abandoning("order-1"))),
+                new Sample(PeerServices.BUNDLE, ruleChange(new RuleChange(RULE.name(), RULE, "set"))),
+                new Sample(PeerServices.RELAYED_BUNDLE, ruleChange(new RuleChange(RULE.name(), null, "remove"))));
     }
 
     private enum Wish {
@@ -125,8 +122,9 @@ class PeerFuzzTest extends RealProcessTest {
         Encoder out = member(new Encoder().choice(wish));
         branch(out.fingerprint(last).flag(true));
         // The largest entry that it takes whole, and how much it has of the next.
-        if (wish == Wish.ENTRIES) out.number(1 << 20).number(0);
-        return out.toBytes();
+        out.number(wish == Wish.ENTRIES ? 1 << 20 : 0).number(0);
+        // The zones of the asker and of its branch's one member, and no vacancies by zone.
+        return out.text("").text("").number(0).toBytes();
     }
 
     private static Encoder branch(Encoder out) {
@@ -152,22 +150,17 @@ class PeerFuzzTest extends RealProcessTest {
         return new Bundle("n1", 0, requests).encode();
     }
 
-    private static byte[] append() {
-        return forwarded(GROUP, ToWire.group(Group.of(sale("B1", "cy"))));
+    private static byte[] group(Group group) {
+        return forwarded(Forwarded.Kind.GROUP, ToWire.group(group));
     }
 
     private static byte[] ruleChange(RuleChange change) {
-        return forwarded(RULE_CHANGE, RuleWire.toWire(change));
+        return forwarded(Forwarded.Kind.RULE_CHANGE, RuleWire.toWire(change));
     }
 
-    private static byte[] forwarded(byte kind, Message message) {
-        byte[] body = message.toByteArray();
-        return ByteBuffer.allocate(2 * Long.BYTES + 1 + body.length)
-                .putLong(7)
-                .putLong(PATIENCE.toNanos())
-                .put(kind)
-                .put(body)
-                .array();
+    private static byte[] forwarded(Forwarded.Kind kind, Message message) {
+        var request = new Forwarded(7, PATIENCE.toNanos(), kind, ByteBuffer.wrap(message.toByteArray()), null);
+        return new Bundle("n1", 0, List.of(request)).encode();
     }
 
     private static byte[] number(long value) {

@@ -15,22 +15,29 @@ import java.util.Objects;
 
 /** The jars of the release that clusters are upgraded from. They are built once, from this repository's history. */
 record PreviousRelease(Path lib) {
-    static final String COMMIT = "2f8ca06c";
-    static final int NEWEST_PROTOCOL = 3;
-    static final int NEWEST_FORMAT = 3;
+    static final String COMMIT = "d09e3105";
+    static final int NEWEST_PROTOCOL = 4;
+    static final int NEWEST_FORMAT = 4;
+
+    /** The last release that kept to no limits on a change of voters. This build does not talk to it. */
+    static final String WITHOUT_LIMITS = "2f8ca06c";
 
     private static final Path ROOT = Path.of("../..");
 
     /** As in {@link ReleaseTest}, since the cores are shared with other tests. */
     private static final Duration FOR_A_BUILD = Duration.ofMinutes(12);
 
+    static PreviousRelease findOrBuild() throws IOException {
+        return findOrBuild(COMMIT);
+    }
+
     /** One test builds it, and those of other threads and JVMs wait. */
-    static synchronized PreviousRelease findOrBuild() throws IOException {
+    static synchronized PreviousRelease findOrBuild(String commit) throws IOException {
         Path cache = Path.of(Objects.requireNonNullElse(
                 System.getenv("XDG_CACHE_HOME"), System.getProperty("user.home") + "/.cache"));
-        Path lib = cache.resolve("kestrel-release-" + COMMIT);
+        Path lib = cache.resolve("kestrel-release-" + commit);
         Programs.holding(Files.createDirectories(cache).resolve(lib.getFileName() + ".lock"), () -> {
-            if (!Files.isDirectory(lib)) build(cache, lib);
+            if (!Files.isDirectory(lib)) build(commit, cache, lib);
         });
         return new PreviousRelease(lib);
     }
@@ -51,19 +58,19 @@ record PreviousRelease(Path lib) {
     }
 
     /** A shallow or partial clone, or a copy of the sources, lacks the commit's files. That skips the test, even in CI. */
-    private static void exportOrSkip(Path tar) {
+    private static void exportOrSkip(String commit, Path tar) {
         try {
-            Programs.run(ROOT, "git", "archive", "--output", tar.toString(), COMMIT);
+            Programs.run(ROOT, "git", "archive", "--output", tar.toString(), commit);
         } catch (Programs.Failure lacking) {
-            new Skips(false).because("The upgrade from " + COMMIT + " was not tested: git does not have that commit.");
+            new Skips(false).because("The upgrade from " + commit + " was not tested: git does not have that commit.");
         }
     }
 
     /** The jars appear in one rename, so a build that was cut short leaves nothing to trip over. */
-    private static void build(Path cache, Path lib) throws IOException {
+    private static void build(String commit, Path cache, Path lib) throws IOException {
         Path sources = Files.createTempDirectory(cache, "kestrel-sources-").toAbsolutePath();
         try {
-            exportOrSkip(sources.resolve("sources.tar"));
+            exportOrSkip(commit, sources.resolve("sources.tar"));
             Programs.run(sources, "tar", "-xf", "sources.tar");
             String maven = "mvn -B -q -Pdist -Dmaven.test.skip -pl server/cli -am package";
             List<String> command = new ArrayList<>(List.of("env", "JAVA_HOME=" + System.getProperty("java.home")));

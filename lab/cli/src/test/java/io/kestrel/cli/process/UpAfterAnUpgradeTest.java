@@ -7,12 +7,13 @@ import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.RunningNodes;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** {@code up} in a folder that the previous release's {@code up} has made. */
+/** {@code up} in a folder that an earlier release's {@code up} has made. */
 class UpAfterAnUpgradeTest extends RealProcessTest {
     @AfterEach
     void leaveNothingRunning() {
@@ -26,22 +27,14 @@ class UpAfterAnUpgradeTest extends RealProcessTest {
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
     void afterARebootOneCommandAdoptsItThoughAVoterOfThreeWasRemoved() throws IOException {
-        PreviousRelease previous = PreviousRelease.findOrBuild();
-        cluster = closedAfterwards(LocalCluster.prepare(options(3).customise(previous::runs)));
-        cluster.startAll();
-        cluster.found();
-        cluster.awaitReady();
-        committed(client().append(sale("A1", "ada")));
+        PreviousRelease previous = sellOnAnEarlierRelease();
         String first = cluster.node("n1").spec().grpc();
-        assertThat(kestrel(
-                                "member",
-                                "replace",
-                                "n3",
-                                "n4",
-                                cluster.node("n3").spec().peer())
-                        .endedWith(ExitCode.INVALID)
-                        .err())
-                .contains("earlier release");
+        String peer = cluster.node("n3").spec().peer();
+        for (String change : List.of("replace n3 n4 " + peer, "add n4 " + peer, "remove n3", "vouch n2", "vouch --all"))
+            assertThat(kestrel(("member " + change).split(" ", -1))
+                            .endedWith(ExitCode.INVALID)
+                            .err())
+                    .contains("runs an earlier release");
         previous.kestrel("member", "remove", "n3", "--connect", first, "--timeout", "120");
         cluster.stopAll();
         cluster.killAllAndLoseSeals();
@@ -54,5 +47,38 @@ class UpAfterAnUpgradeTest extends RealProcessTest {
         CommandRun.of("member", "adopt", folder).succeeded();
         CommandRun.of("up", "--detach", "--dir", folder).succeeded();
         assertThat(CommandRun.of("read", "--dir", folder).succeeded().out()).contains("seat:A1");
+    }
+
+    @Test
+    @Timeout(value = 20, unit = TimeUnit.MINUTES)
+    void withItsSealsItNeedsNoCommand() throws IOException {
+        sellOnAnEarlierRelease();
+        cluster.stopAll();
+        String folder = cluster.dir().toString();
+
+        CommandRun.of("up", "--detach", "--dir", folder).succeeded();
+
+        assertThat(CommandRun.of("read", "--dir", folder).succeeded().out()).contains("seat:A1");
+    }
+
+    @Test
+    @Timeout(value = 20, unit = TimeUnit.MINUTES)
+    void itCannotBeAdoptedWhileThatReleaseRuns() throws IOException {
+        sellOnAnEarlierRelease();
+
+        CommandRun refused =
+                CommandRun.of("member", "adopt", cluster.node("n1").dataDir().toString());
+
+        assertThat(refused.endedWith(ExitCode.INVALID).err()).contains("An earlier release is running");
+    }
+
+    private PreviousRelease sellOnAnEarlierRelease() throws IOException {
+        PreviousRelease earlier = PreviousRelease.findOrBuild(PreviousRelease.WITHOUT_LIMITS);
+        cluster = closedAfterwards(LocalCluster.prepare(options(3).customise(earlier::runs)));
+        cluster.startAll();
+        cluster.found();
+        cluster.awaitReady();
+        committed(client().append(sale("A1", "ada")));
+        return earlier;
     }
 }

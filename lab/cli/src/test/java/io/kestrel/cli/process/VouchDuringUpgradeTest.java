@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The previous release takes every fork for an accepted loss, and stores it as one. */
+/** A voter of the previous release follows a history that this one has begun. */
 class VouchDuringUpgradeTest extends RealProcessTest {
     /** The limit includes the first build of the previous release. */
     @Test

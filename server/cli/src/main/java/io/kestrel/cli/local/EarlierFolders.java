@@ -1,12 +1,15 @@
 package io.kestrel.cli.local;
 
 import io.kestrel.cli.common.ClusterException;
+import io.kestrel.consensus.folder.AdoptionRequest;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.rejoin.ClusterSize;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.StartupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -68,8 +71,24 @@ public final class EarlierFolders {
             this.cluster = cluster;
         }
 
+        /** A seal proves such a folder unless its node has moved to another machine, which those of a local cluster never do. */
+        private boolean adoptTheSealed() {
+            boolean filed = false;
+            for (LocalNode voter : cluster.voters()) {
+                if (voter.status()
+                        .filter(status -> "sealed".equals(status.details().get("standing")))
+                        .isEmpty()) continue;
+                try {
+                    filed |= AdoptionRequest.file(voter.dataDir());
+                } catch (IOException e) {
+                    throw new UncheckedIOException("cannot adopt " + voter.dataDir(), e);
+                }
+            }
+            return filed;
+        }
+
         void requireNotAwaited() {
-            if (!awaitAdoption(cluster.voters())) lastHopeNanos = System.nanoTime();
+            if (!awaitAdoption(cluster.voters()) || adoptTheSealed()) lastHopeNanos = System.nanoTime();
             else if (System.nanoTime() - lastHopeNanos > LASTING.toNanos())
                 throw new ClusterException(adviceToAdopt(cluster.dir()));
         }

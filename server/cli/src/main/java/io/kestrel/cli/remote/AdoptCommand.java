@@ -7,6 +7,7 @@ import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.EarlierFolders;
 import io.kestrel.consensus.folder.AdoptionRequest;
 import io.kestrel.model.StartupException;
+import io.kestrel.node.FolderLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +37,8 @@ final class AdoptCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         String text = file()
-                ? folder + " is adopted. Its node goes on at once, or when it is next started."
+                ? folder
+                        + " is adopted. Its node goes on at once, or when it is next started, unless the machine reboots first."
                 : folder + " was adopted already.";
         output.result(
                 () -> text,
@@ -49,6 +51,12 @@ final class AdoptCommand implements Callable<Integer> {
                 .map(cluster -> EarlierFolders.ofVoters(folder, cluster))
                 .filter(found -> !found.isEmpty())
                 .orElse(List.of(folder));
+        for (Path voter : voters) {
+            if (FolderLock.isHeldByAnEarlierRelease(voter))
+                throw CommandFailure.invalid(
+                        "An earlier release is running on " + voter
+                                + ". Nothing was changed. Start the node with this release, and adopt the folder if its status asks for that.");
+        }
         try {
             boolean filed = false;
             for (Path voter : voters) filed |= AdoptionRequest.file(voter);

@@ -11,7 +11,6 @@ import io.kestrel.cli.common.Table;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
-import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Vouch;
 import java.util.Comparator;
 import java.util.List;
@@ -89,15 +88,8 @@ public final class MemberCommand {
             @Parameters(paramLabel = "PEER", description = "The new node's peer address, as HOST:PORT.") Address peer,
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
-        new AdminCall(connection, output).keepAsking(newId + " is catching up", admin -> {
-            try {
-                admin.replaceVoter(oldId, newId, peer.toString());
-            } catch (UnavailableException failure) {
-                if (!String.valueOf(failure.getMessage()).contains("no such method")) throw failure;
-                throw CommandFailure.invalid(
-                        "The leader runs an earlier release, which cannot replace a voter in one change. Upgrade it, or hand over to an upgraded voter with 'kestrel member transfer-leader ID'.");
-            }
-        });
+        new AdminCall(connection, output)
+                .keepAsking(newId + " is catching up", admin -> admin.replaceVoter(oldId, newId, peer.toString()));
         done(output, newId + " has replaced " + oldId + ", which can be stopped.");
     }
 

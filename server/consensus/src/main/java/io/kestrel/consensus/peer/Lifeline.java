@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Lifeline {
     private static final Logger LOG = LoggerFactory.getLogger(Lifeline.class);
-    private static final int SINCE_PROTOCOL = 4;
 
     /** A process with less is gone at once, and has no memory to spare for more threads. */
     private static final long LEAST_HEAP_BYTES = 256 << 20;
@@ -30,11 +29,8 @@ public final class Lifeline {
         enabled = Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && ThreadOwnedSocket.isSupported();
     }
 
-    static boolean isWantedBetween(Hello own, Hello peer) {
-        return enabled
-                && own.lane() == PeerNetwork.Lane.CONTROL
-                && own.history() != null
-                && own.versions().protocolWith(peer.versions()).orElse(0) >= SINCE_PROTOCOL;
+    static boolean isWantedBy(Hello own) {
+        return enabled && own.lane() == PeerNetwork.Lane.CONTROL && own.history() != null;
     }
 
     /** Blocks until the peer has introduced itself, or the control connection has ended. */

@@ -362,7 +362,7 @@ public final class PeerNetwork implements AutoCloseable {
                         if (peer.cluster().equals(options.cluster())) heardAt.put(route.address, peer);
                         else heardAt.remove(route.address);
                         String objection = route.acrossHistories ? objectionTo(peer, null) : objectionTo(peer);
-                        if (objection == null && Lifeline.isWantedBetween(own, peer))
+                        if (objection == null && Lifeline.isWantedBy(own))
                             thread("lifeline-to-" + route.address)
                                     .start(() -> Lifeline.open(
                                             connection,

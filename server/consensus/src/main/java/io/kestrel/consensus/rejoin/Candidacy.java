@@ -14,14 +14,21 @@ public record Candidacy(Log log, Set<String> commandLine) {
     public enum Log {
         /** Nothing says whose it is, and no seal can. It never stands, and votes only if it is trusted. */
         OWNERLESS,
-        /** It stands and votes only if it is trusted. */
+        /**
+         * It stands and votes only if it is trusted by more than a seal. That expires only by another voter's log, and none of
+         * the voters that such a log names need have heard that the node moved to another machine.
+         */
         OF_AN_EARLIER_RELEASE,
         /** This release has founded it, a leader has confirmed its node, or an operator has adopted it. */
         ADOPTED
     }
 
     public boolean mayVote(Standing standing) {
-        return log == Log.ADOPTED || standing.trusted();
+        return switch (log) {
+            case OWNERLESS -> standing.trusted();
+            case OF_AN_EARLIER_RELEASE -> standing.isAtLeast(Standing.VOUCHED);
+            case ADOPTED -> true;
+        };
     }
 
     /** @param voters by this node's log */

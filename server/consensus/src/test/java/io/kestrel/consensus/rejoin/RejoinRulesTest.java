@@ -51,12 +51,13 @@ class RejoinRulesTest {
     }
 
     @Test
-    void andOnALogOfAnEarlierReleaseItMustBeTrusted() {
+    void andOnALogOfAnEarlierReleaseItMustBeTrustedByMoreThanASeal() {
         Voters alone = Voters.of(List.of("a"));
         var earlier = new Candidacy(Candidacy.Log.OF_AN_EARLIER_RELEASE, Set.of("a"));
 
         assertThat(stands(UNCONFIRMED, earlier, alone)).isFalse();
-        assertThat(stands(Standing.SEALED, earlier, alone)).isTrue();
+        assertThat(stands(Standing.SEALED, earlier, alone)).isFalse();
+        assertThat(stands(Standing.CATCHING_UP, earlier, alone)).isTrue();
         assertThat(stands(UNCONFIRMED, Candidacy.ORDINARY, alone)).isTrue();
     }
 
@@ -65,10 +66,12 @@ class RejoinRulesTest {
         var earlier = new Candidacy(Candidacy.Log.OF_AN_EARLIER_RELEASE, Set.of("a"));
         Rejoin<String> rebooted = process(UNCONFIRMED);
         Rejoin<String> sealed = process(Standing.SEALED);
-        List.of(rebooted, sealed).forEach(voter -> voter.setCandidacy(earlier));
+        Rejoin<String> heard = process(Standing.CATCHING_UP);
+        List.of(rebooted, sealed, heard).forEach(voter -> voter.setCandidacy(earlier));
 
         assertThat(rebooted.mayGrant(2, TENTH)).isFalse();
-        assertThat(sealed.mayGrant(2, TENTH)).isTrue();
+        assertThat(sealed.mayGrant(2, TENTH)).isFalse();
+        assertThat(heard.mayGrant(2, TENTH)).isTrue();
     }
 
     @Test

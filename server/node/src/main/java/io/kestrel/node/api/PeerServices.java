@@ -4,7 +4,7 @@ import io.kestrel.consensus.peer.PeerNetwork;
 
 /** The numbers of the calls that nodes make to each other. They are part of the peer protocol, so none is ever reused. */
 public final class PeerServices {
-    // Protocol 3 has the first number, and the 33rd after it, for single appends.
+    // The first number, and the 33rd after it, are retired.
     public static final int FRESH_HEAD = PeerNetwork.FIRST_NODE_SERVICE + 1;
     public static final int CALLER_GONE = PeerNetwork.FIRST_NODE_SERVICE + 5;
 

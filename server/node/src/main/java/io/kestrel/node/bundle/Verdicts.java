@@ -76,7 +76,7 @@ public final class Verdicts {
         return ticket;
     }
 
-    public static List<AppendResult> decodeResult(ByteBuffer groupResult) {
+    private static List<AppendResult> decodeResult(ByteBuffer groupResult) {
         try {
             return FromWire.groupResult(Wire.GroupResult.parseFrom(groupResult));
         } catch (InvalidProtocolBufferException malformed) {

@@ -18,7 +18,6 @@ import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.consumer.Dealer;
 import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.followup.FollowUpTimer;
-import io.kestrel.node.previous.SingleCalls;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
@@ -105,8 +104,8 @@ public final class Appends implements AutoCloseable {
         var receipts = new Receipts(network, workers.deadlines(), workers.verdicts());
         var intake = new Intake(network, callers, receipts, spotChecks, workers);
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
-        intake.serve(PeerServices.RELAYED_BUNDLE, SingleCalls.RELAYED_APPEND, pending -> relay(pending, closedKeys));
-        intake.serve(PeerServices.BUNDLE, SingleCalls.APPEND, pending -> accept(pending, Appends::refuseAsNoLeader));
+        intake.serve(PeerServices.RELAYED_BUNDLE, pending -> relay(pending, closedKeys));
+        intake.serve(PeerServices.BUNDLE, pending -> accept(pending, Appends::refuseAsNoLeader));
     }
 
     public CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {

@@ -13,7 +13,6 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
-import io.kestrel.node.previous.SingleCalls;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
 import io.kestrel.protocol.AdminWire;
@@ -31,13 +30,8 @@ import java.util.function.Function;
 record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, SpotChecks spotChecks, Workers workers) {
 
     /** @param onward takes each request as if a client had brought it here */
-    void serve(int service, int previousService, Consumer<PendingAppend> onward) {
+    void serve(int service, Consumer<PendingAppend> onward) {
         network.serve(service, bytes -> take(Bundle.decode(bytes), onward));
-        SingleCalls.serve(network, previousService, request -> {
-            Caller caller = callers.open(request, System.nanoTime());
-            return take(request, caller, onward)
-                    .whenComplete((_, _) -> caller.charge().release());
-        });
     }
 
     private CompletableFuture<byte[]> take(Bundle bundle, Consumer<PendingAppend> onward) {

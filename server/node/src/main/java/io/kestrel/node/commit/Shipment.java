@@ -9,7 +9,6 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Verdicts;
-import io.kestrel.node.previous.SingleCalls;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
 import java.nio.ByteBuffer;
@@ -51,22 +50,9 @@ final class Shipment implements Deadlines.Watched {
 
     void send(Bundle bundle) {
         boolean relayed = consensus.role() == NodeStatus.Role.REPLICA;
-        if (SingleCalls.areNeededAt(network, address)) {
-            for (int i = 0; i < appends.length(); i++) sendSingly(bundle, i, relayed);
-            return;
-        }
-
         byte[] bytes = bundle.encode();
         Lane lane = bytes.length > 2 * Uplink.BUNDLE_BYTES ? Lane.BULK : Lane.CALLS;
         call(lane, relayed ? PeerServices.RELAYED_BUNDLE : PeerServices.BUNDLE, bytes);
-    }
-
-    private void sendSingly(Bundle bundle, int request, boolean relayed) {
-        SingleCalls.send(network, address, relayed, bundle.requests().get(request))
-                .whenComplete((answers, failure) -> {
-                    if (failure == null) answer(answers, request);
-                    else fail(request, PeerCallException.mayHaveArrived(failure));
-                });
     }
 
     private void call(Lane lane, int service, byte[] request) {

@@ -16,15 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param last the entry that the asker's log ends with, or the one to compare
  * @param subtree the asker and all below it; sent now and then
  * @param pieces matters only with a wish for entries
- * @param knowsZones false if the asker has protocol 3, and would misread an answer that names zones
  */
 record FeedRequest(
-        Wish wish,
-        Member asker,
-        Fingerprint last,
-        @Nullable SubtreeSummary subtree,
-        Pieces pieces,
-        boolean knowsZones) {
+        Wish wish, Member asker, Fingerprint last, @Nullable SubtreeSummary subtree, Pieces pieces) {
     /**
      * How the asker takes a large batch.
      *
@@ -33,10 +27,6 @@ record FeedRequest(
      */
     record Pieces(int mostWholeBytes, int receivedBytes) {
         static final Pieces NONE = new Pieces(0, 0);
-    }
-
-    FeedRequest(Wish wish, Member asker, Fingerprint last, @Nullable SubtreeSummary subtree, Pieces pieces) {
-        this(wish, asker, last, subtree, pieces, true);
     }
 
     /** For a wish that brings no entries. */
@@ -67,7 +57,6 @@ record FeedRequest(
         out.member(asker);
         TreeCodec.fingerprint(last, out);
         TreeCodec.optional(out, subtree, SubtreeSummary::writeTo);
-        // Always written, since a node of protocol 3 takes whatever comes here for the pieces.
         out.number(pieces.mostWholeBytes).number(pieces.receivedBytes);
         out.text(asker.zone());
         if (subtree != null) subtree.writeZonesTo(out);
@@ -80,8 +69,7 @@ record FeedRequest(
         Member asker = in.member();
         Fingerprint last = TreeCodec.readFingerprint(in);
         SubtreeSummary subtree = in.flag() ? SubtreeSummary.readFrom(in) : null;
-        Pieces pieces = in.hasMore() ? new Pieces(TreeCodec.readSize(in), TreeCodec.readSize(in)) : Pieces.NONE;
-        if (!in.hasMore()) return new FeedRequest(wish, asker, last, subtree, pieces, false);
+        var pieces = new Pieces(TreeCodec.readSize(in), TreeCodec.readSize(in));
         return new FeedRequest(
                 wish, asker.withZone(in.text()), last, subtree == null ? null : subtree.withZonesFrom(in), pieces);
     }

@@ -46,19 +46,15 @@ record FeedResponse(
         UNFIT
     }
 
-    byte[] encode() {
-        return encode(true);
-    }
-
     /** The buffer is sized exactly, since a small node has no room for a second copy of a large entry. */
-    byte[] encode(boolean withZones) {
-        if (entries.isEmpty()) return encode(new Encoder(256), entries, withZones);
-        int bytes = encode(new Encoder(256), List.of(), withZones).length;
+    byte[] encode() {
+        if (entries.isEmpty()) return encode(new Encoder(256), entries);
+        int bytes = encode(new Encoder(256), List.of()).length;
         for (LogEntry entry : entries) bytes += ENTRY_FIELDS_BYTES + entry.payload().length;
-        return encode(new Encoder(bytes), entries, withZones);
+        return encode(new Encoder(bytes), entries);
     }
 
-    private byte[] encode(Encoder out, List<LogEntry> some, boolean withZones) {
+    private byte[] encode(Encoder out, List<LogEntry> some) {
         out.choice(verdict);
         out.member(sender);
         TreeCodec.fingerprint(tip, out);
@@ -66,10 +62,8 @@ record FeedResponse(
         TreeCodec.list(out, referrals, Vacancy::writeTo);
         TreeCodec.list(out, some, TreeCodec::entry);
         TreeCodec.fingerprint(through, out);
-        if (withZones) {
-            out.flag(true).text(sender.zone());
-            if (clusterView != null) clusterView.writeZonesTo(out);
-        }
+        out.flag(true).text(sender.zone());
+        if (clusterView != null) clusterView.writeZonesTo(out);
         if (piece != null) TreeCodec.piece(piece, out);
         return out.toBytes();
     }

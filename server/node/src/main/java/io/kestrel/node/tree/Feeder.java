@@ -218,8 +218,7 @@ final class Feeder implements AutoCloseable {
         Fingerprint through = feeds ? source.fingerprintAt(last.index() + Math.max(1, entries.size())) : last;
         ClusterView news = child.told == clusterView ? null : clusterView;
         child.told = clusterView;
-        return new FeedResponse(verdict, self, tip, stalenessMillis, news, List.of(), entries, piece, through)
-                .encode(request.knowsZones());
+        return new FeedResponse(verdict, self, tip, stalenessMillis, news, List.of(), entries, piece, through).encode();
     }
 
     /** They end before a batch that must go in pieces. */
@@ -255,7 +254,7 @@ final class Feeder implements AutoCloseable {
                         List.of(),
                         null,
                         tip)
-                .encode(call.request.knowsZones()));
+                .encode());
     }
 
     /** The log reports its own damage for repair. Meanwhile the asker finds another parent. */

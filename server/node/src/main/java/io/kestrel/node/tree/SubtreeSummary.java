@@ -88,7 +88,7 @@ record SubtreeSummary(
                 in.number(), TreeCodec.list(in, Decoder::member), in.flag() ? Vacancy.readFrom(in) : null);
     }
 
-    /** Zones go at the end of a message, where a node of protocol 3 does not look. */
+    /** Zones go at the end of a message. */
     void writeZonesTo(Encoder out) {
         sample.forEach(member -> out.text(member.zone()));
         TreeCodec.list(

@@ -18,7 +18,6 @@ import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.bundle.Verdicts;
-import io.kestrel.node.previous.SingleCalls;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Workers;
@@ -57,8 +56,7 @@ class IntakeTest {
         var callers = new RemoteCallers(leader, memory, workers.deadlines());
         var receipts = new Receipts(leader, workers.deadlines(), workers.verdicts());
         var spotChecks = new SpotChecks(following(), () -> null, indexed, workers.resolves(), _ -> {});
-        new Intake(leader, callers, receipts, spotChecks, workers)
-                .serve(PeerServices.BUNDLE, SingleCalls.APPEND, arrived::add);
+        new Intake(leader, callers, receipts, spotChecks, workers).serve(PeerServices.BUNDLE, arrived::add);
     }
 
     @AfterEach

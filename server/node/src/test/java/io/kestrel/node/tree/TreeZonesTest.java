@@ -8,7 +8,6 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -35,15 +34,6 @@ class TreeZonesTest {
         var request = new FeedRequest(FeedRequest.Wish.PLACE, member("r1", "a"), TIP, alone("r2", "b", 3));
         assertThat(FeedRequest.decode(request.encode())).isEqualTo(request);
         assertThat(FeedResponse.decode(answer("a").encode())).isEqualTo(answer("a"));
-    }
-
-    @Test
-    void anAskerThatKnowsNothingOfZonesIsToldNone() {
-        byte[] request = new FeedRequest(FeedRequest.Wish.PLACE, member("r1", ""), TIP, null).encode();
-        assertThat(FeedRequest.decode(Arrays.copyOf(request, request.length - Integer.BYTES))
-                        .knowsZones())
-                .isFalse();
-        assertThat(FeedResponse.decode(answer("a").encode(false))).isEqualTo(answer(""));
     }
 
     private static FeedResponse answer(String zone) {
