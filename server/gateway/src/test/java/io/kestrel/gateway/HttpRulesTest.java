@@ -2,6 +2,7 @@ package io.kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import java.net.http.HttpRequest;
@@ -59,7 +60,7 @@ class HttpRulesTest extends GatewayTest {
     @Test
     void aRuleThatSumsIsRefusedUntilEveryVoterIsUpgraded() {
         String sums = "{'tagPrefix':'card:','taken':['Charged'],'atMost':0,'sum':true}";
-        store.isUpgraded = false;
+        store.entryFormat = EntryFormat.COMPRESSED_SEGMENTS;
 
         Answer refused = put("credit", sums);
 
@@ -68,7 +69,7 @@ class HttpRulesTest extends GatewayTest {
         assertBad("name", put("no%20name", sums));
         assertThat(store.ruleChanges).isEmpty();
         assertThat(put("six-a-fan", RULE).status()).isEqualTo(200);
-        store.isUpgraded = true;
+        store.entryFormat = EntryFormat.NEWEST;
         assertThat(put("credit", sums).status()).isEqualTo(200);
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.gateway;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Amounts;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -131,11 +132,13 @@ public final class MemoryStore implements EventStore, Administration {
         }
     }
 
-    volatile boolean isUpgraded = true;
+    volatile @Nullable String lastKey;
+    volatile int entryFormat = EntryFormat.NEWEST;
 
     @Override
     public CompletableFuture<List<AppendResult>> append(FlatGroup flat, Caller caller) {
         Group group = decode(flat);
+        lastKey = group.members().getFirst().key();
         lastCaller = caller;
         AppendResult forced = nextAnswers.poll();
         if (forced == null) forced = ready ? forcedAnswer : notReady().asRefusal();
@@ -231,7 +234,7 @@ public final class MemoryStore implements EventStore, Administration {
 
     @Override
     public PingResponse ping() {
-        return new PingResponse(SELF.id(), ready, leader.equals(SELF), 3, false, isUpgraded);
+        return new PingResponse(SELF.id(), ready, leader.equals(SELF), 3, false, entryFormat);
     }
 
     @Override

@@ -86,7 +86,7 @@ record StatusReport(
                 consensus.role() == NodeStatus.Role.LEADER,
                 consensus.term(),
                 serving.isCutOff(),
-                consensus.writableFormat() >= EntryFormat.CHAINED_ENTRIES);
+                consensus.writableFormat());
     }
 
     private @Nullable String waitingFor(boolean ready) {

@@ -35,6 +35,7 @@ import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Duration;
+import io.kestrel.log.batch.EntryFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -196,8 +197,8 @@ public final class Call {
         append.limits().forEach(limit -> ScopeCheck.require(permit, limit));
     }
 
-    boolean isClusterUpgraded() {
-        return admission.store().ping().isUpgraded();
+    int entryFormat() {
+        return admission.store().ping().entryFormat();
     }
 
     public @Nullable UUID history() {
@@ -276,7 +277,7 @@ public final class Call {
     /** Whether this node serves, but in a cluster that may still have voters of the previous release. */
     public boolean awaitsUpgrade() {
         var ping = admission.store().ping();
-        return ping.ready() && !ping.isUpgraded();
+        return ping.ready() && ping.entryFormat() < EntryFormat.APPEND_EXTRAS;
     }
 
     public Position changeRule(Administration admin, RuleChange change) {

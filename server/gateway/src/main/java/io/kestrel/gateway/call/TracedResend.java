@@ -1,7 +1,7 @@
 package io.kestrel.gateway.call;
 
 import com.google.protobuf.CodedOutputStream;
-import io.kestrel.model.Clause;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.KeyLookup;
@@ -24,21 +24,24 @@ public final class TracedResend {
 
     /** Without ids, the trace context may be all that tells two rivals apart. */
     private static boolean isPossible(List<Event> events) {
-        return events.stream().allMatch(event -> event.id() != null && !ResendKey.NIL.equals(event.id()))
+        return ResendKey.areIdentified(events)
                 && events.stream().anyMatch(Event::hasTraceContext);
     }
 
     /**
-     * A key that leaves the trace context out, for a request that {@link #find} cannot recognise. The previous release makes only
-     * the whole request's key, so that one is kept while such a node may get the resend, or if the log has it.
+     * A key that leaves the trace context out. Earlier releases make the whole request's key, so that one is kept while such a node
+     * may get the resend, or if the log has it.
      *
+     * @param onlyConditional whether it has a condition and no tracking position
      * @param rest what the request holds beside its events
      */
-    public static String keyFor(Call call, String ofWholeRequest, List<Event> events, Supplier<byte[]> rest) {
+    public static String keyFor(
+            Call call, String ofWholeRequest, List<Event> events, boolean onlyConditional, Supplier<byte[]> rest) {
         if (!isPossible(events) || isSettled(call, ofWholeRequest)) return ofWholeRequest;
-        String key = Objects.requireNonNull(ResendKey.of("untraced", () -> untraced(events, rest.get()), events, null));
         // After that fresh read, this node knows of any upgrade under which an earlier attempt committed.
-        return call.isClusterUpgraded() ? key : ofWholeRequest;
+        if (call.entryFormat() < (onlyConditional ? EntryFormat.EXTENDED_RECORDS : EntryFormat.CHAINED_ENTRIES))
+            return ofWholeRequest;
+        return Objects.requireNonNull(ResendKey.of("untraced", () -> untraced(events, rest.get()), events));
     }
 
     private static boolean isSettled(Call call, String key) {
@@ -75,24 +78,19 @@ public final class TracedResend {
     }
 
     /**
-     * The last position of these events, if they are stored already. Otherwise null. A first attempt met the condition, so the first
-     * event that now breaks it would be one of its own.
+     * The last position of these events, if they are stored under the whole request's key of another attempt. Otherwise null. That
+     * attempt met the condition, so the first event that now breaks it would be one of its own.
      *
-     * @param conflict a position that breaks the condition
+     * @param first that event, or null if there is none
      */
-    public static @Nullable Position find(Call call, List<Event> events, Clause condition, Position conflict) {
-        if (!isPossible(events)) return null;
-        Snapshot log = call.snapshot(Consistency.atLeast(conflict));
-        List<StoredEvent> first = log.select(Selection.events(condition.query())
-                        .after(condition.after())
-                        .limit(1))
-                .events();
-        if (first.isEmpty()) return null;
+    public static @Nullable Position find(Call call, List<Event> events, Supplier<@Nullable StoredEvent> first) {
+        if (!isPossible(events) || !(first.get() instanceof StoredEvent breaking)) return null;
+        Snapshot log = call.snapshot(Consistency.atLeast(breaking.position()));
         int index = events.stream()
                 .map(Event::id)
                 .toList()
-                .indexOf(first.getFirst().event().id());
-        long before = first.getFirst().position().value() - index - 1;
+                .indexOf(breaking.event().id());
+        long before = breaking.position().value() - index - 1;
         if (index < 0 || before < 0) return null;
 
         return call.holds(log, before, events) ? Position.of(before + events.size()) : null;

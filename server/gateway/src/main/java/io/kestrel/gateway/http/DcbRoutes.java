@@ -15,6 +15,9 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.node.api.Snapshot;
+import io.kestrel.model.StoredEvent;
+import io.kestrel.protocol.ToWire;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,28 +62,39 @@ final class DcbRoutes {
         AppendResult answer = call.settle(append);
         if (answer instanceof AppendResult.Conflict conflict
                 && conflict.cause() instanceof AppendResult.BrokenClause broken
-                && TracedResend.find(
-                                call,
-                                append.events(),
-                                append.condition().clauses().getFirst(),
-                                broken.position())
+                && TracedResend.find(call, append.events(), () -> firstBreaking(append, broken, call))
                         instanceof Position last)
             return new AppendResult.Committed(
                     Position.of(last.value() - append.events().size() + 1), last, true);
         return answer;
     }
 
+    private static @Nullable StoredEvent firstBreaking(Append append, AppendResult.BrokenClause broken, Call call) {
+        Clause clause = append.condition().clauses().getFirst();
+        List<StoredEvent> found = call.snapshot(Consistency.atLeast(broken.position()))
+                .select(Selection.events(clause.query()).after(clause.after()).limit(1))
+                .events();
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
     private static @Nullable String keyOf(Request request, Append append, Call call) {
         if (request.idempotencyKey() instanceof String given) return given;
-        // Two rivals may send the very same bytes, if these have no identity.
-        if (append.events().stream().anyMatch(event -> ResendKey.NIL.equals(event.id()))) return null;
         // Before anything is done with it whose cost only the limits bound.
         Limits.validate(append);
+        if (!(ResendKey.of("dcb", request::body, append.events()) instanceof String ofWholeRequest)) return null;
         List<Clause> clauses = append.condition().clauses();
-        String key = ResendKey.of("dcb", request::body, append.events(), clauses.isEmpty() ? null : clauses.getFirst());
-        return key != null && clauses.isEmpty()
-                ? TracedResend.keyFor(call, key, append.events(), () -> new byte[0])
-                : key;
+        return TracedResend.keyFor(
+                call,
+                ofWholeRequest,
+                append.events(),
+                !clauses.isEmpty(),
+                () -> clauses.isEmpty() ? new byte[0] : bytesOf(clauses.getFirst()));
+    }
+
+    /** Keys hold for the life of the log, so this layout never changes. */
+    private static byte[] bytesOf(Clause clause) {
+        byte[] query = ToWire.query(clause.query()).toByteArray();
+        return ByteBuffer.allocate(Long.BYTES + query.length).putLong(clause.after().value()).put(query).array();
     }
 
     private static Selection narrow(Selection everything, JsonIn in) {

@@ -52,14 +52,14 @@ final class UmaAppend {
     }
 
     private String keyFor(Uma.AppendRequest request) {
-        String asSent = ResendKey.of("umadb", request::toByteArray, events, condition);
+        String asSent = ResendKey.of("umadb", request::toByteArray, events);
         if (asSent == null) return Keys.next();
         String ofWholeRequest = ignoringOrderOfMetadata(request, asSent);
-        if (condition != null && tracking == null) return ofWholeRequest;
         return TracedResend.keyFor(
                 call,
                 ofWholeRequest,
                 events,
+                condition != null && tracking == null,
                 () -> request.toBuilder().clearEvents().build().toByteArray());
     }
 
@@ -67,7 +67,7 @@ final class UmaAppend {
         Uma.AppendRequest sorted = withSortedMetadata(request);
         // Earlier builds made the key from the request as it was sent, and a key holds for the life of the log.
         if (sorted.equals(request) || isSettled(asSent, Consistency.FRESH)) return asSent;
-        return Objects.requireNonNull(ResendKey.of("umadb", sorted::toByteArray, events, condition));
+        return Objects.requireNonNull(ResendKey.of("umadb", sorted::toByteArray, events));
     }
 
     /**
@@ -102,9 +102,9 @@ final class UmaAppend {
                 }
                 case AppendResult.Conflict conflict -> {
                     var broken = (AppendResult.BrokenClause) conflict.cause();
-                    if (condition != null
+                    if (condition instanceof Clause clause
                             && broken.clause() == 0
-                            && TracedResend.find(call, events, condition, broken.position()) instanceof Position last)
+                            && TracedResend.find(call, events, () -> firstBreaking(clause, new UmaView(call))) instanceof Position last)
                         return last.value();
                     reconsider(broken);
                 }
@@ -146,11 +146,15 @@ final class UmaAppend {
 
     private Clause lookPastMarkers(Clause clause) {
         var view = new UmaView(call);
-        StoredEvent match = view.first(Selection.events(clause.query()).after(clause.after()));
+        StoredEvent match = firstBreaking(clause, view);
         if (match == null) return Clause.noneAfter(clause.query(), view.head());
         // The match may be this very append, if another copy of it got past the markers first. The store then says so.
         if (isSettled(key, Consistency.atLeast(view.head()))) return clause;
         throw broken(match.position());
+    }
+
+    private static @Nullable StoredEvent firstBreaking(Clause clause, UmaView view) {
+        return view.first(Selection.events(clause.query()).after(clause.after()));
     }
 
     private static RuntimeException broken(Position position) {

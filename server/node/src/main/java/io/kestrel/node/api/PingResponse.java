@@ -4,9 +4,9 @@ package io.kestrel.node.api;
  * What a node answers to a ping.
  *
  * @param isCutOff whether it has known no leader for some seconds
- * @param isUpgraded whether the cluster has left the previous release behind for good
+ * @param entryFormat the one that the cluster writes. No release that lacks it can return.
  */
-public record PingResponse(String node, boolean ready, boolean leads, long term, boolean isCutOff, boolean isUpgraded) {
+public record PingResponse(String node, boolean ready, boolean leads, long term, boolean isCutOff, int entryFormat) {
     /** For load balancers. A ready node that is cut off answers only the reads that may lag. */
     public boolean servesEveryCall() {
         return ready && !isCutOff;
