@@ -7,6 +7,7 @@ import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.model.StartupException;
+import io.kestrel.consensus.folder.Lineage;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -45,10 +46,15 @@ final class Adoption {
 
     /** Before Raft starts. */
     void publish() {
-        context.self()
-                .rejoin()
-                .setCandidacy(new Candidacy(
-                        folder.logStatus(), context.options().voters().keySet()));
+        Candidacy.Log log = folder.logStatus();
+        if (log == Candidacy.Log.OF_AN_EARLIER_RELEASE && isUnderItsFloor()) log = Candidacy.Log.UNDER_A_FLOOR;
+        context.self().rejoin().setCandidacy(new Candidacy(log, context.options().voters().keySet()));
+    }
+
+    private boolean isUnderItsFloor() {
+        long checkpoint = folder.bootCheckpoint().index();
+        return folder.bootVote().floor().index() > checkpoint
+                || (folder.lineage() instanceof Lineage origin && origin.base().index() == checkpoint);
     }
 
     /** For the ticker's thread. Whether {@link #review} is due. */

@@ -188,11 +188,12 @@ class BootstrapTest {
     /** It is the first of two to be upgraded, and upgrading the second in the same way would leave neither able to lead. */
     @Test
     @EnabledOnOs(OS.LINUX)
-    void aVoterOfTwoThatServesBesideALargerCommandLineSaysThatItCannotLead() {
+    void aVoterOfTwoThatServesBesideALargerCommandLineSaysThatItCannotLead() throws IOException {
         try (var pair = TestCluster.sealed(directory, 2)) {
             TestNode upgraded = pair.others(pair.leader()).getFirst();
             upgraded.stop();
             TestCluster.asAnEarlierReleaseLeftIt(upgraded);
+            AdoptionRequest.file(upgraded.directory);
             pair.newNode();
             upgraded.nameVoters(pair.nodes);
 

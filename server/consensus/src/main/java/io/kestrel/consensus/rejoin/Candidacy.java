@@ -19,13 +19,15 @@ public record Candidacy(Log log, Set<String> commandLine) {
          * the voters that such a log names need have heard that the node moved to another machine.
          */
         OF_AN_EARLIER_RELEASE,
+        /** Not adopted either, but it has its floor from a leader or a vouch, and nothing since. So a seal will do. */
+        UNDER_A_FLOOR,
         /** This release has founded it, a leader has confirmed its node, or an operator has adopted it. */
         ADOPTED
     }
 
     public boolean mayVote(Standing standing) {
         return switch (log) {
-            case OWNERLESS -> standing.trusted();
+            case OWNERLESS, UNDER_A_FLOOR -> standing.trusted();
             case OF_AN_EARLIER_RELEASE -> standing.isAtLeast(Standing.VOUCHED);
             case ADOPTED -> true;
         };
