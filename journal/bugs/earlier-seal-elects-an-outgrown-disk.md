@@ -17,6 +17,10 @@ only by another voter's log, and a log with one voter asks nobody.
 But five voters tolerate two old disks, and two stale seals elect a log of three in the same way. So the size is not
 looked at. `kestrel up` adopts its sealed folders by itself, since its nodes never move to another machine.
 
+The first version also took the vote from a node that had just consented to a vouch, or was refilling an empty disk, since
+those are sealed before they are adopted. `OutgrownDiskTest` caught it. A seal still counts for a node that has a floor
+from a leader or a vouch, and no checkpoint beyond it.
+
 It costs one `member adopt` for each voter in a full-stop upgrade from `2f8ca06c`. A rolling upgrade needs none.
 
 ## Test

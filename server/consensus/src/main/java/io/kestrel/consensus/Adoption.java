@@ -3,11 +3,11 @@ package io.kestrel.consensus;
 import io.kestrel.consensus.folder.AdoptionRequest;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.model.StartupException;
-import io.kestrel.consensus.folder.Lineage;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -48,7 +48,9 @@ final class Adoption {
     void publish() {
         Candidacy.Log log = folder.logStatus();
         if (log == Candidacy.Log.OF_AN_EARLIER_RELEASE && isUnderItsFloor()) log = Candidacy.Log.UNDER_A_FLOOR;
-        context.self().rejoin().setCandidacy(new Candidacy(log, context.options().voters().keySet()));
+        context.self()
+                .rejoin()
+                .setCandidacy(new Candidacy(log, context.options().voters().keySet()));
     }
 
     private boolean isUnderItsFloor() {

@@ -2,6 +2,7 @@ package io.kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -10,10 +11,10 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.gateway.call.ResendKey;
 import io.kestrel.gateway.umadb.DCBGrpc;
 import io.kestrel.gateway.umadb.Uma;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
@@ -27,22 +28,21 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Iterator;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.function.Executable;
 
 class UmaDbTest extends GatewayTest {
     private static final Uma.Query SEAT = Uma.Query.newBuilder()
@@ -119,7 +119,9 @@ class UmaDbTest extends GatewayTest {
     @ValueSource(ints = {EntryFormat.CHAINED_ENTRIES, EntryFormat.NEWEST})
     void aRetryUnderAnotherTraceIsRecognisedPastAMarker(int firstFormat) {
         store.entryFormat = firstFormat;
-        append(Uma.AppendRequest.newBuilder().setTrackingInfo(Uma.TrackingInfo.newBuilder().setSource("upstream").setPosition(7)));
+        append(Uma.AppendRequest.newBuilder()
+                .setTrackingInfo(
+                        Uma.TrackingInfo.newBuilder().setSource("upstream").setPosition(7)));
         Uma.Event sale = sold().build();
         long position = append(unless(ALL, 0).addEvents(traced(sale, "1")));
         store.entryFormat = EntryFormat.NEWEST;

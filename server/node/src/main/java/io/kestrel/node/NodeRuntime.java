@@ -178,7 +178,8 @@ final class NodeRuntime implements AutoCloseable {
 
         ReadIndex readIndex =
                 new ReadIndex(config.id(), consensus, network, verdict::allowsServing, applied, workers.deadlines());
-        ClusterClock clock = own(new ClusterClock(config.clock(), config.folder(), applied, consensus, network, config.onFatal()));
+        ClusterClock clock =
+                own(new ClusterClock(config.clock(), config.folder(), applied, consensus, network, config.onFatal()));
         Appends appends = own(new Appends(
                 size.commit(), clock, consensus, network, state, readIndex, workers, memory, healing::isIndexDisputed));
         Reads reads = new Reads(readiness, applied, indexed, readIndex, workers);

@@ -6,7 +6,6 @@ import io.kestrel.consensus.peer.CertificateStatus;
 import io.kestrel.consensus.peer.Sockets;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.index.api.IndexView;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;

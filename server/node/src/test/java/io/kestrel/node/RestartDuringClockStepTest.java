@@ -7,9 +7,9 @@ import io.kestrel.node.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,7 +75,11 @@ class RestartDuringClockStepTest {
         nodes.moveToNewMachine("n4");
         nodes.startAlone("n4");
 
-        await(() -> nodes.node(nodes.leader()).administration().addVoter("n4", nodes.address("n4")).handle((_, failure) -> failure == null).join());
+        await(() -> nodes.node(nodes.leader())
+                .administration()
+                .addVoter("n4", nodes.address("n4"))
+                .handle((_, failure) -> failure == null)
+                .join());
 
         await(() -> holdsBack("n4"));
     }

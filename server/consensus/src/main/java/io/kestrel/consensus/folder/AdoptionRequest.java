@@ -2,8 +2,8 @@ package io.kestrel.consensus.folder;
 
 import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.wire.Encoder;
-import io.kestrel.model.StartupException;
 import io.kestrel.log.io.MachineBoot;
+import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

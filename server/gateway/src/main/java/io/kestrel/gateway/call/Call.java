@@ -4,6 +4,7 @@ import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.access.StatusFilter;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
@@ -35,7 +36,6 @@ import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Duration;
-import io.kestrel.log.batch.EntryFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;

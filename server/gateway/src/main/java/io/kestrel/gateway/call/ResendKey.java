@@ -1,6 +1,5 @@
 package io.kestrel.gateway.call;
 
-import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -6,7 +6,6 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Position;
-import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.api.Snapshot;
 import java.io.ByteArrayOutputStream;
@@ -24,8 +23,7 @@ public final class TracedResend {
 
     /** Without ids, the trace context may be all that tells two rivals apart. */
     private static boolean isPossible(List<Event> events) {
-        return ResendKey.areIdentified(events)
-                && events.stream().anyMatch(Event::hasTraceContext);
+        return ResendKey.areIdentified(events) && events.stream().anyMatch(Event::hasTraceContext);
     }
 
     /**
@@ -86,10 +84,8 @@ public final class TracedResend {
     public static @Nullable Position find(Call call, List<Event> events, Supplier<@Nullable StoredEvent> first) {
         if (!isPossible(events) || !(first.get() instanceof StoredEvent breaking)) return null;
         Snapshot log = call.snapshot(Consistency.atLeast(breaking.position()));
-        int index = events.stream()
-                .map(Event::id)
-                .toList()
-                .indexOf(breaking.event().id());
+        int index =
+                events.stream().map(Event::id).toList().indexOf(breaking.event().id());
         long before = breaking.position().value() - index - 1;
         if (index < 0 || before < 0) return null;
 

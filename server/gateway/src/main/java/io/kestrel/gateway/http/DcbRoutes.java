@@ -14,8 +14,8 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
-import io.kestrel.node.api.Snapshot;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.node.api.Snapshot;
 import io.kestrel.protocol.ToWire;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -94,7 +94,10 @@ final class DcbRoutes {
     /** Keys hold for the life of the log, so this layout never changes. */
     private static byte[] bytesOf(Clause clause) {
         byte[] query = ToWire.query(clause.query()).toByteArray();
-        return ByteBuffer.allocate(Long.BYTES + query.length).putLong(clause.after().value()).put(query).array();
+        return ByteBuffer.allocate(Long.BYTES + query.length)
+                .putLong(clause.after().value())
+                .put(query)
+                .array();
     }
 
     private static Selection narrow(Selection everything, JsonIn in) {

@@ -104,8 +104,8 @@ final class UmaAppend {
                     var broken = (AppendResult.BrokenClause) conflict.cause();
                     if (condition instanceof Clause clause
                             && broken.clause() == 0
-                            && TracedResend.find(call, events, () -> firstBreaking(clause, new UmaView(call))) instanceof Position last)
-                        return last.value();
+                            && TracedResend.find(call, events, () -> firstBreaking(clause, new UmaView(call)))
+                                    instanceof Position last) return last.value();
                     reconsider(broken);
                 }
                 case AppendResult.Refused refused ->

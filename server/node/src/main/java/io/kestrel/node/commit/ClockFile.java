@@ -40,7 +40,8 @@ final class ClockFile {
         static @Nullable Note parse(byte[] bytes) {
             try {
                 var in = new Decoder(bytes);
-                var note = new Note(new MachineBoot(in.text(), in.number()), new SteadyClock.Reading(in.number(), in.number()));
+                var note = new Note(
+                        new MachineBoot(in.text(), in.number()), new SteadyClock.Reading(in.number(), in.number()));
                 return in.hasMore() ? null : note;
             } catch (MalformedException _) {
                 return null;
@@ -62,7 +63,9 @@ final class ClockFile {
     /** Holds back a step that the last process held back, or that has come since it ended. */
     void restore() {
         try {
-            saved = file.readIfShaped(bytes -> Note.parse(bytes) != null).map(Note::parse).orElse(null);
+            saved = file.readIfShaped(bytes -> Note.parse(bytes) != null)
+                    .map(Note::parse)
+                    .orElse(null);
         } catch (DamagedFileException _) {
             LOG.warn("{} is damaged, so only the other voters can tell this one of a step of the clocks.", file);
             file.discardDamaged();
@@ -97,6 +100,7 @@ final class ClockFile {
     private static boolean stillHolds(Note last, Note now) {
         if (Math.abs(now.reading.heldBackMillis() - last.reading.heldBackMillis()) > TOLERANCE_MILLIS) return false;
         return now.boot.equals(MachineBoot.UNKNOWN)
-                || (now.boot.continues(last.boot) && Math.abs(now.reading.millis() - last.millisAt(now.boot)) <= TOLERANCE_MILLIS);
+                || (now.boot.continues(last.boot)
+                        && Math.abs(now.reading.millis() - last.millisAt(now.boot)) <= TOLERANCE_MILLIS);
     }
 }

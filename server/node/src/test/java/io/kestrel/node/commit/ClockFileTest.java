@@ -27,7 +27,8 @@ class ClockFileTest {
     @BeforeEach
     void restart() {
         long started = trueMillis;
-        clock = new SteadyClock(() -> Instant.ofEpochMilli(trueMillis + error), () -> (trueMillis - started) * 1_000_000);
+        clock = new SteadyClock(
+                () -> Instant.ofEpochMilli(trueMillis + error), () -> (trueMillis - started) * 1_000_000);
         file = new ClockFile(folder, clock, () -> new MachineBoot("boot-" + bootedMillis, trueMillis - bootedMillis));
         file.restore();
         file.save();
