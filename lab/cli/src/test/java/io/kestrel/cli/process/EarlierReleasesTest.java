@@ -46,13 +46,13 @@ class EarlierReleasesTest extends RealProcessTest {
     private static final String CLUSTER = "local-30dc2615";
 
     /** These also set a rule of one seat a fan, which declined the key one-too-many. */
-    private static final List<String> WITH_A_RULE = List.of("bcd52a12", "2f8ca06c");
+    private static final List<String> WITH_A_RULE = List.of("bcd52a12", "2f8ca06c", "d09e3105");
 
     /** Every copy of these folders has the same history and nodes, so another run's seals would call them old. */
     private final Path seals = SealDirectory.usual().path().resolve("test-" + UUID.randomUUID());
 
     @ParameterizedTest
-    @ValueSource(strings = {"4f49d9d", "bcd52a12", "a69ddc4f", "2f8ca06c"})
+    @ValueSource(strings = {"4f49d9d", "bcd52a12", "a69ddc4f", "2f8ca06c", "d09e3105"})
     void itsDataFoldersOpenAndMoveToTheNewestFormat(String release) throws IOException {
         start(unpackedCluster(release));
 
@@ -155,7 +155,9 @@ class EarlierReleasesTest extends RealProcessTest {
         "a69ddc4f, archive, 240",
         "bcd52a12, backup, 200",
         "2f8ca06c, backup, 200",
-        "2f8ca06c, archive, 240"
+        "2f8ca06c, archive, 240",
+        "d09e3105, backup, 200",
+        "d09e3105, archive, 240"
     })
     void itsBackupRestores(String release, String copy, int sales) throws IOException {
         Path restored = dir.resolve("restored");
