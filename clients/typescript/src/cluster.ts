@@ -10,6 +10,7 @@ import { Admin, NodeStatus_Role, type NodeStatus } from "./generated/kestrel/v1/
 import { Node, type home } from "./homes.js";
 import { accepts, hostsOf, split } from "./hosts.js";
 import { Pin } from "./pin.js";
+import { Unheard } from "./unheard.js";
 
 /** While all is well, statuses are refreshed this often, and only by calls. An idle client sends nothing. */
 const REFRESH_MILLIS = 2_000;
@@ -27,6 +28,10 @@ export class Cluster {
   /** Until the cluster is found, no node is used. */
   #discovery?: Discovery;
   #wrongAddresses?: InvalidError;
+  /** Why the addresses that give no answer hold up the search. */
+  #doubt?: string;
+  /** As a node of the client's history last listed them. */
+  #voters: readonly string[] = [];
   #closed = false;
   readonly #closing = new AbortController();
   /** Since when a ready node has had another history, while no node of this client's has had a leader. */
@@ -76,7 +81,7 @@ export class Cluster {
       if (!node) this.#throwIfDenied(began);
       this.refresh(!node?.status?.leader);
       if (node) return node;
-      deadline.reason = this.nodes.map(({ address, problem }) => `${address}: ${problem}`).join("; ");
+      deadline.reason = this.#doubt ?? this.nodes.map(({ address, problem }) => `${address}: ${problem}`).join("; ");
       await deadline.backOff(waits);
     }
     return undefined;
@@ -135,7 +140,8 @@ export class Cluster {
     const nodes = this.nodes;
     if (nodes.some((node) => node.status || node.seeksHosts || (node.cancelAsking && !node.silent))) return;
     const fresh = nodes.filter((node) => !node.cancelAsking && node.askedAt >= since);
-    const denial = fresh.find((node) => node.denial)?.denial ?? (fresh.length > 0 && this.#wrongAddresses);
+    const believed = fresh.find((node) => node.denial && !(node.heard && this.#mayBeAway()));
+    const denial = believed?.denial ?? (fresh.length > 0 && this.#wrongAddresses);
     if (denial) throw denial;
   }
 
@@ -146,12 +152,15 @@ export class Cluster {
       const call = node.connection.unary(Admin.method.status, {}, this.headers(false), STATUS_TIMEOUT_MILLIS);
       node.cancelAsking = call.cancel;
       node.heard = await call.reply;
+      node.timedOut = false;
       node.denial = undefined;
     } catch (error) {
       const { message, invalid } = explain(error);
       node.heard = node.status = undefined;
       node.denial = invalid;
       node.problem = message;
+      node.timedOut ||= performance.now() - node.askedAt > STATUS_TIMEOUT_MILLIS / 2;
+      if (message.includes("ECONNREFUSED")) node.timedOut = false;
     } finally {
       node.cancelAsking = undefined;
       node.untried = false;
@@ -199,7 +208,8 @@ export class Cluster {
     // What was found before the client fell idle says nothing of the time between.
     const earlier =
       this.#supplanted && now - this.#supplanted.confirmed < 2 * REFRESH_MILLIS ? this.#supplanted : undefined;
-    this.#supplanted = denial && !led ? { denial, since: earlier?.since ?? now, confirmed: now } : undefined;
+    this.#supplanted =
+      denial && !led && !this.#mayBeAway() ? { denial, since: earlier?.since ?? now, confirmed: now } : undefined;
   }
 
   /**
@@ -220,6 +230,15 @@ export class Cluster {
       );
   }
 
+  /** Whether its own voters may only be paused or restarting, since no other cluster has most of their addresses. */
+  #mayBeAway(): boolean {
+    const heard = this.nodes.flatMap(({ address, heard }) => (heard ? [[split(address).address, heard] as const] : []));
+    const strangers = new Map(heard.filter(([, status]) => !isOf(this.pin.history!, status)));
+    if (this.#voters.length > 0) return new Unheard(this.#voters, strangers).mayHideTheNamedCluster;
+    const seeds = new Unheard(this.seeds.addresses, new Map(heard));
+    return seeds.besideARehearsal && seeds.addresses.length > 0;
+  }
+
   /** Any status may change the client's history, and with it what every other one means. */
   #review(): void {
     const nodes = this.nodes;
@@ -230,7 +249,9 @@ export class Cluster {
         ({ address, untried, seeksHosts }) =>
           (untried || seeksHosts) && this.seeds.addresses.includes(split(address).address),
       );
-      const found = this.#discovery.judge(heard, unheard);
+      const silent = nodes.filter((node) => node.untried || node.timedOut).map((node) => node.address);
+      const found = this.#discovery.judge(heard, unheard, silent);
+      this.#doubt = found.doubt;
       this.#wrongAddresses = found.denial;
       own = found.own;
       if (found.ready) {
@@ -267,6 +288,8 @@ export class Cluster {
   #learnMembers(node: Node, status: NodeStatus): void {
     const members = status.members.map((member) => member.grpcAddress);
     members.filter((address) => address !== "").forEach((address) => this.#add(address));
+    const voters = status.members.filter((member) => member.voter && member.grpcAddress);
+    if (status.ready) this.#voters = voters.map((voter) => voter.grpcAddress);
     if (node.leads && !members.includes("")) {
       for (const other of this.#nodes.values()) {
         const isListed = [...members, ...this.seeds.addresses].includes(split(other.address).address);

@@ -2,6 +2,7 @@ import { clusterOf, descends, isOf, oneCluster, type AddressList } from "./addre
 import { InvalidError } from "./errors.js";
 import type { NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
 import { split } from "./hosts.js";
+import { Unheard } from "./unheard.js";
 
 /** How long a silent address holds up a client whose addresses do not name their cluster. */
 const SILENCE_MILLIS = 1_000;
@@ -21,12 +22,14 @@ export class Discovery {
   /**
    * @param nodes the latest status of each node that has one, by address
    * @param unheard whether some given address has neither answered nor failed yet
+   * @param silent the addresses and hosts that let a request wait
    * @returns the nodes of the cluster, and one that is `ready` if the search is over; or why waiting will not help
    */
   judge(
     nodes: ReadonlyMap<string, NodeStatus>,
     unheard: boolean,
-  ): { own: NodeStatus[]; ready?: NodeStatus; denial?: InvalidError } {
+    silent: readonly string[],
+  ): { own: NodeStatus[]; ready?: NodeStatus; denial?: InvalidError; doubt?: string } {
     const all = [...nodes.values()];
     if (all.length > 0) this.#waitUntil = Math.min(this.#waitUntil, performance.now() + SILENCE_MILLIS);
     const waiting = unheard && performance.now() < this.#waitUntil;
@@ -34,6 +37,9 @@ export class Discovery {
     const seeds = new Map([...nodes].filter(([address]) => this.given.addresses.includes(split(address).address)));
     const cluster = this.given.cluster ?? oneCluster(seeds);
     if (cluster instanceof InvalidError) return { own: [], denial: cluster };
+    const rest = new Unheard(this.given.addresses, seeds, silent);
+    const doubt = cluster && !this.given.cluster && rest.doubtAbout(cluster);
+    if (doubt) return { own: [], doubt };
 
     const own = all.filter((node) => !node.history || (cluster && this.#isOwn(cluster, node, all)));
     // One that has yet to hear of a vouch has fewer ancestors.
@@ -44,6 +50,7 @@ export class Discovery {
     const wanted = this.history ? `${cluster} with the history ${this.history}` : cluster;
     const found = `${address} is of the cluster ${clusterOf(node)}, and has the history ${node.history}`;
     const message = `addresses: no node of the cluster ${wanted} answers. ${found}`;
+    if (rest.mayHideTheNamedCluster) return { own, doubt: message };
     return { own, denial: new InvalidError("OTHER_HISTORY", "addresses", message) };
   }
 

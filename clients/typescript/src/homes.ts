@@ -29,6 +29,8 @@ export class Node {
   askedAt = -Infinity;
   /** It has neither answered nor failed yet. */
   untried = true;
+  /** A request for its status ran out of time, and it has neither answered nor refused a connection since. */
+  timedOut = false;
   cancelAsking?: () => void;
   /** When the hosts of its name were last sought, and whether that is still under way. */
   hostsSoughtAt = -Infinity;

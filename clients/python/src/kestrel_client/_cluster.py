@@ -17,6 +17,7 @@ from ._hosts import HostChoice, address_of
 from ._pin import Pin
 from ._proto import admin_pb2
 from ._steps import Budget, Call, Metadata, Setback, Steps
+from ._unheard import Unheard
 
 # An attempt that fails after this long was not refused, but left waiting.
 _STUCK_SECONDS = 0.5
@@ -176,10 +177,10 @@ class Cluster:
         if status.history == pinned or self.pin.has_left(status.history) or not status.ready:
             raise Setback(f"{address} and this client were not yet in the same history", refused=True)
         # If it is of this cluster, that has gone on, and the client may not follow.
-        if not _addresses.is_of(pinned, status) and (yield from self._may_be_stray(address, budget)):
+        if not _addresses.is_of(pinned, status) and (yield from self._may_be_stray(address, budget, status)):
             raise Setback(f"{address} has another history, and may belong to another cluster", refused=True)
 
-    def _may_be_stray(self, foreign: str, budget: Budget) -> Steps[bool]:
+    def _may_be_stray(self, foreign: str, budget: Budget, its: admin_pb2.NodeStatus | None = None) -> Steps[bool]:
         """Beside an address of another cluster the client's own voters are still there, if with no leader."""
         with self._lock:
             # A machine that was lost would otherwise use up the time of every call.
@@ -190,9 +191,11 @@ class Cluster:
             suspects = [a for a in others if a in self._waited_for]
             rounds = [[a] for a in others if a not in suspects] + ([suspects] if suspects else [])
         own_voters = set()
+        heard = {address_of(foreign): its or admin_pb2.NodeStatus()}
         for addresses in rounds:
             started, timeout = time.monotonic(), min(_WITNESS_SECONDS, budget.left())
             answers = yield from self._witnesses(addresses, timeout)
+            heard |= answers
             waited = min(timeout, time.monotonic() - started)
             with self._lock:
                 self._waited_for = {a: seconds for a, seconds in self._waited_for.items() if a not in answers}
@@ -207,7 +210,18 @@ class Cluster:
             silent = [a for a in addresses if a not in answers]
             if silent and waited >= timeout / 2 and not self._have_had_their_time(silent, waited):
                 return True  # the call had too little time left to tell
-        return False
+        return self._may_be_away(heard)
+
+    def _may_be_away(self, heard: dict[str, admin_pb2.NodeStatus]) -> bool:
+        """Whether its own voters may only be paused or restarting: no other cluster has most of their addresses."""
+        with self._lock:
+            known = self._homes.known()
+            voters = list(filter(self._homes.is_voter, known))
+        if voters:
+            strangers = {a: node for a, node in heard.items() if not _addresses.is_of(self.pin.history or "", node)}
+            return Unheard(voters, strangers).may_hide_the_named_cluster()
+        seeds = Unheard(known, heard)
+        return seeds.beside_a_rehearsal and bool(seeds.addresses)
 
     def _witnesses(self, addresses: list[str], timeout: float) -> Steps[dict[str, admin_pb2.NodeStatus]]:
         """The status of each that answers. The client may move to the history of one."""

@@ -8,6 +8,7 @@ from ._errors import Invalid
 from ._hosts import address_of, hosts_of
 from ._proto.admin_pb2 import NodeStatus, StatusRequest
 from ._steps import Budget, Call, Calls, Metadata, Setback, Steps
+from ._unheard import Unheard
 
 # How long after the first reply a silent address holds up a client whose addresses do not name their cluster. If that
 # reply is prompt, this fits into one attempt.
@@ -42,6 +43,7 @@ class Discovery:
         self._seeds = seeds
         self._history = history
         self._wait_until = math.inf
+        self._silent: frozenset[str] = frozenset()
 
     def find(self, metadata: Metadata, budget: Budget) -> Steps[tuple[str, NodeStatus, list[str]]]:
         """A ready node of the cluster, its status, and the addresses to avoid. Otherwise `Setback` or `Invalid`."""
@@ -54,6 +56,7 @@ class Discovery:
         outcomes = yield from statuses(hosts, metadata, timeout, replied_at)
         ended = time.monotonic()
         nodes = {address: node for address, node in outcomes.items() if isinstance(node, NodeStatus)}
+        self._note_silences(outcomes)
         denial = next((outcome for outcome in outcomes.values() if isinstance(outcome, Invalid)), None)
         if not nodes and not denial:
             budget.note_failure(ended - started)
@@ -67,6 +70,10 @@ class Discovery:
         if silent and ended < self._wait_until and not (self._name and ready):
             budget.note_failure(ended - began)
             raise Setback("not every address has answered yet")
+        unheard = Unheard(self._seeds, nodes, self._silent)
+        if cluster and not self._name and (doubt := unheard.doubt_about(cluster)):
+            budget.note_failure(ended - began)
+            raise Setback(doubt)
         if ready:
             # One that has yet to hear of a vouch has fewer ancestors.
             best = max(ready, key=lambda address: len(own[address].ancestors))
@@ -80,8 +87,22 @@ class Discovery:
             if node.ready:
                 wanted = f"{cluster} with the history {self._history}" if self._history else cluster
                 found = f"{address} is of the cluster {cluster_of(node)}, and has the history {node.history}"
-                raise Invalid("OTHER_HISTORY", "addresses", f"no node of the cluster {wanted} answers. {found}")
+                why = f"no node of the cluster {wanted} answers. {found}"
+                if unheard.may_hide_the_named_cluster():
+                    budget.note_failure(ended - began)
+                    raise Setback(why)
+                raise Invalid("OTHER_HISTORY", "addresses", why)
         raise Setback("no node of the cluster can be reached")
+
+    def _note_silences(self, outcomes: dict[str, NodeStatus | Setback | Invalid]) -> None:
+        """Once gRPC has given a silent address up, calls to it fail at once. So it stays silent until it refuses."""
+        self._silent = frozenset(
+            address
+            for address, outcome in outcomes.items()
+            if isinstance(outcome, Setback)
+            and "refused" not in str(outcome)
+            and (address in self._silent or str(outcome).startswith("DEADLINE_EXCEEDED"))
+        )
 
     def _is_own(self, cluster: str, node: NodeStatus, nodes: dict[str, NodeStatus]) -> bool:
         if self._history and node.history != self._history and not descends(node, self._history):

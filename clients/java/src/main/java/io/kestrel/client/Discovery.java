@@ -8,6 +8,7 @@ import io.kestrel.model.ClusterId;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Unheard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the cluster that a new client is for, before any call is sent. If the addresses name it, the first of its nodes that
  * is ready settles that. Otherwise every address is heard, with each host of its name, and all must be of one cluster.
+ * {@link Unheard} says whether those that give no answer leave that in doubt.
  */
 final class Discovery {
     static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
@@ -37,6 +39,7 @@ final class Discovery {
     private final @Nullable UUID givenHistory;
 
     private final List<SharedName> names;
+    private final Silences silences;
     private final Map<String, NodeStatus> answers = new LinkedHashMap<>();
     private final Map<String, Throwable> failures = new HashMap<>();
     private final Set<String> asking = new HashSet<>();
@@ -51,6 +54,7 @@ final class Discovery {
     Discovery(ClusterRoute route, Members members, AddressList given, @Nullable UUID givenHistory) {
         this.route = route;
         this.members = members;
+        this.silences = new Silences(route);
         this.given = given;
         this.givenHistory = givenHistory;
         // A history names its cluster too, and goes with every call.
@@ -103,7 +107,7 @@ final class Discovery {
 
     private void ask(Node node) {
         if (node.isDown() || !asking.add(node.address)) return;
-        Unary.status(route, node, STATUS_TIMEOUT).whenComplete((status, failure) -> {
+        silences.statusOf(node, STATUS_TIMEOUT).whenComplete((status, failure) -> {
             asking.remove(node.address);
             if (failure == null) {
                 heard(node, status);
@@ -139,6 +143,14 @@ final class Discovery {
             report(several);
             return;
         }
+        if (given.cluster() == null && cluster != null) {
+            String doubt = unheard().doubtAbout(cluster).orElse(null);
+            if (doubt != null) {
+                cluster = null;
+                report(Failures.unavailable(doubt));
+                return;
+            }
+        }
         List<NodeStatus> own = answers.values().stream().filter(this::isOwn).toList();
         NodeStatus ready = own.stream()
                 .filter(node -> node.ready() && own.stream().noneMatch(other -> succeeds(other, node)))
@@ -157,10 +169,21 @@ final class Discovery {
         if (allHeard) report(whyNoneServes());
     }
 
-    private @Nullable ClusterId clusterAtTheGivenAddresses() {
+    private Unheard unheard() {
+        Set<String> silent = new HashSet<>(silences.among(given.addresses()));
+        names.forEach(name -> silent.addAll(name.silent()));
+        return Unheard.among(given.addresses(), answersAtTheGivenAddresses(), silent);
+    }
+
+    private Map<String, NodeStatus> answersAtTheGivenAddresses() {
         Map<String, NodeStatus> seeds = new LinkedHashMap<>(answers);
         seeds.keySet().retainAll(given.addresses());
         names.forEach(name -> seeds.putAll(name.answers()));
+        return seeds;
+    }
+
+    private @Nullable ClusterId clusterAtTheGivenAddresses() {
+        Map<String, NodeStatus> seeds = answersAtTheGivenAddresses();
         if (seeds.isEmpty()) return cluster;
         // A read replica that a restore has left behind may still list the voters of the restored cluster.
         boolean onlyStoppedReplicas =
@@ -193,16 +216,16 @@ final class Discovery {
         for (Map.Entry<String, NodeStatus> answer : answers.entrySet()) {
             NodeStatus node = answer.getValue();
             if (!node.ready()) continue;
-            return new InvalidRequestException(new Invalid(
-                    Invalid.Kind.OTHER_HISTORY,
-                    "addresses",
-                    "no node of the cluster %s%s answers. %s is of the cluster %s, and has the history %s"
-                            .formatted(
-                                    cluster,
-                                    givenHistory == null ? "" : " with the history " + givenHistory,
-                                    answer.getKey(),
-                                    ClusterId.of(node).orElse(null),
-                                    node.history())));
+            String why = "no node of the cluster %s%s answers. %s is of the cluster %s, and has the history %s"
+                    .formatted(
+                            cluster,
+                            givenHistory == null ? "" : " with the history " + givenHistory,
+                            answer.getKey(),
+                            ClusterId.of(node).orElse(null),
+                            node.history());
+            return unheard().mayHideTheNamedCluster()
+                    ? Failures.unavailable(why)
+                    : new InvalidRequestException(new Invalid(Invalid.Kind.OTHER_HISTORY, "addresses", why));
         }
         return Failures.unavailable(failures.values().stream()
                 .map(Throwable::getMessage)

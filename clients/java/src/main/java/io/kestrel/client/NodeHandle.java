@@ -15,6 +15,7 @@ import io.kestrel.model.Selection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +88,8 @@ public final class NodeHandle implements AutoCloseable {
         return admin(timeout).status();
     }
 
-    /** Empty unless the address's name lists several hosts. Those that do not answer are left out. */
-    public CompletableFuture<Map<String, NodeStatus>> statusOfEachHost(Duration timeout) {
+    /** Empty unless the address's name lists several hosts. A silent one has no status, and one that cannot be reached is left out. */
+    public CompletableFuture<Map<String, Optional<NodeStatus>>> statusOfEachHost(Duration timeout) {
         return SharedName.hearOnce(route, address, timeout);
     }
 

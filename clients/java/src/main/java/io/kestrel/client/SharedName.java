@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,21 +23,28 @@ final class SharedName {
     private final Dialer dialer;
     private final Map<String, NodeStatus> answers = new TreeMap<>();
     private final List<Node> awaited = new ArrayList<>();
+    private final Silences silences;
+    private List<String> hosts = List.of();
     private boolean lookingUp;
     private boolean heard;
     private boolean closed;
 
     SharedName(Route route, String address) {
         this.route = route;
+        this.silences = new Silences(route);
         this.dialer = new Dialer(route.loop.eventLoop, route.loop.socketType, route.credentials.tls, address);
     }
 
     /** May be called off the loop. */
-    static CompletableFuture<Map<String, NodeStatus>> hearOnce(Route route, String address, Duration timeout) {
-        var result = new CompletableFuture<Map<String, NodeStatus>>();
+    static CompletableFuture<Map<String, Optional<NodeStatus>>> hearOnce(
+            Route route, String address, Duration timeout) {
+        var result = new CompletableFuture<Map<String, Optional<NodeStatus>>>();
         SharedName name = new SharedName(route, address);
         Runnable finish = () -> {
-            result.complete(name.answers());
+            Map<String, Optional<NodeStatus>> all = new TreeMap<>();
+            name.silent().forEach(host -> all.put(host, Optional.empty()));
+            name.answers.forEach((host, status) -> all.put(host, Optional.of(status)));
+            result.complete(all);
             name.close();
         };
         Runnable onNews = () -> {
@@ -55,6 +63,10 @@ final class SharedName {
         return new TreeMap<>(answers);
     }
 
+    List<String> silent() {
+        return silences.among(hosts);
+    }
+
     /** Whether every host has answered or failed once. */
     boolean isHeard() {
         return heard;
@@ -67,6 +79,7 @@ final class SharedName {
         dialer.listHostsIfSeveral(hosts -> {
             lookingUp = false;
             if (closed) return;
+            this.hosts = hosts;
             answers.keySet().retainAll(hosts);
             hosts.forEach(host -> awaited.add(new Node(host, route)));
             List.copyOf(awaited).forEach(host -> ask(host, timeout, onNews));
@@ -76,7 +89,7 @@ final class SharedName {
     }
 
     private void ask(Node host, Duration timeout, Runnable onNews) {
-        Unary.status(route, host, timeout).whenComplete((status, failure) -> {
+        silences.statusOf(host, timeout).whenComplete((status, failure) -> {
             if (failure == null) answers.put(host.address, status);
             else answers.remove(host.address);
             awaited.remove(host);

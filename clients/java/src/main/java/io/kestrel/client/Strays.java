@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.model.ClusterId;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Unheard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides what it means that a node has another history. If that is an earlier or a later one of the client's own cluster, the
  * node's ancestors say. Otherwise it is a restored cluster or an address of another one. Beside a stray address the client's own
- * voters are still there, though they may have no leader. Read replicas prove nothing: they outlive a restore.
+ * voters are still there, though they may have no leader, or be paused. Read replicas prove nothing: they outlive a restore.
  */
 final class Strays {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
@@ -65,7 +66,7 @@ final class Strays {
         // The cluster has gone on, and the client may not follow.
         if (new ClusterId(Objects.requireNonNull(route.history())).includes(status))
             return CompletableFuture.completedFuture(false);
-        return askTheOthers(foreign);
+        return askTheOthers(foreign, status);
     }
 
     private void judgeAgain(Node foreign) {
@@ -77,7 +78,8 @@ final class Strays {
         route.loop.eventLoop.schedule(task, Math.max(0, millis), TimeUnit.MILLISECONDS);
     }
 
-    private CompletableFuture<Boolean> askTheOthers(Node foreign) {
+    private CompletableFuture<Boolean> askTheOthers(Node foreign, NodeStatus its) {
+        Map<String, NodeStatus> heard = new HashMap<>(Map.of(foreign.address, its));
         CompletableFuture<Boolean> verdict = new CompletableFuture<>();
         Set<String> ownVoters = new HashSet<>();
         List<CompletableFuture<Void>> answers = new ArrayList<>();
@@ -85,14 +87,29 @@ final class Strays {
             if (other.equals(foreign)) continue;
             answers.add(Unary.status(route, other, STATUS_TIMEOUT).thenAccept(status -> {
                 route.learn(status);
+                heard.put(other.address, status);
                 if (!isOwnVoter(status)) return;
                 ownVoters.add(status.node());
                 if (outweigh(ownVoters.size(), voters(status), foreign)) verdict.complete(true);
             }));
         }
         CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                .whenComplete((all, failure) -> verdict.complete(false));
+                .whenComplete((all, failure) -> verdict.complete(mayBeAway(heard)));
         return verdict;
+    }
+
+    /** Whether the client's own voters may only be paused or restarting, since no other cluster has taken most of their addresses. */
+    private boolean mayBeAway(Map<String, NodeStatus> heard) {
+        Map<String, NodeStatus> strangers = new HashMap<>(heard);
+        strangers.values().removeIf(new ClusterId(Objects.requireNonNull(route.history()))::includes);
+        List<String> voters = route.nodes().stream()
+                .filter(node -> node.member && node.voter)
+                .map(node -> node.address)
+                .toList();
+        if (!voters.isEmpty()) return Unheard.among(voters, strangers, Set.of()).mayHideTheNamedCluster();
+        Unheard seeds =
+                Unheard.among(route.nodes().stream().map(node -> node.address).toList(), heard, Set.of());
+        return seeds.besideARehearsal() && !seeds.addresses().isEmpty();
     }
 
     private boolean isOwnVoter(NodeStatus status) {

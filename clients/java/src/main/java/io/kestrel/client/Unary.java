@@ -13,6 +13,7 @@ import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.StatusWire;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -78,7 +79,7 @@ final class Unary {
             return round.thenCompose(heard -> {
                 if (discovery.isDone()) return ownStatus(route, node, timeout);
                 if (discovery.admits(status)) return CompletableFuture.completedFuture(status);
-                throw Failures.ofAStray(node);
+                throw Objects.requireNonNullElseGet(discovery.obstacle(), () -> Failures.ofAStray(node));
             });
         });
     }

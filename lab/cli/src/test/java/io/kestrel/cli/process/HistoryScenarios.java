@@ -4,6 +4,7 @@ import static io.kestrel.cli.process.RealProcessTest.BRIEFLY;
 import static io.kestrel.cli.process.RealProcessTest.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
@@ -15,10 +16,12 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 
 /** Which cluster a client goes to, and who carries on when that begins a new history. Most have a cluster of their own. */
@@ -55,6 +58,55 @@ abstract class HistoryScenarios extends ClientScenarioFixture {
             isStopped(lost.subscribe(ofSeat, 0).first());
             assertThat(stranger.awaitReady().head().value()).isZero();
         }
+    }
+
+    @Scenario
+    void aRehearsalAtOneAddressIsNeitherUsedNorBelievedWhileTheOtherVotersArePaused() {
+        ClusterOptions options = singleNode().nodes(3);
+        Path backup = options.dir().resolveSibling(tag("backup"));
+        try (LocalCluster own = LocalCluster.start(options)) {
+            String bare = String.join(",", own.grpcAddresses());
+            String named = historyOf(own) + "@" + bare;
+            client.connect(List.of(named)).expect("connected");
+            client.append(sale()).expect("committed");
+            Subscribed running = client.subscribe(Query.ALL, 0);
+            reaches(running, 1);
+            CommandRun.of("backup", backup.toString(), "--connect", named, "--timeout", "120")
+                    .succeeded();
+            LocalNode lent = own.allBut(own.leader()).getFirst();
+            List<LocalNode> rest = own.allBut(lent);
+            lent.kill();
+
+            try (LocalCluster drill = restore(backup, lent.spec().grpc(), "drill")) {
+                rest.forEach(LocalNode::pause);
+                DrivenClient late = clientOf(named);
+                // Longer than any client waits for a silent address.
+                Duration pause = Duration.ofSeconds(8);
+                var calls = Stream.of(clientOf(bare).append(sale()), late.append(sale()), client.read(Query.ALL))
+                        .map(call -> call.timeout(pause).start())
+                        .toList();
+                for (String list : List.of(bare, named)) {
+                    CommandRun.of("append", "SeatSold", "--connect", list, "--timeout", "2")
+                            .endedWith(ExitCode.UNAVAILABLE);
+                    CommandRun.of("member", "list", "--connect", list, "--timeout", "2")
+                            .endedWith(ExitCode.UNAVAILABLE);
+                }
+                calls.forEach(call -> call.join().is("refused"));
+                rest.forEach(LocalNode::resume);
+
+                late.append(sale()).expect("committed").has("last", 2);
+                reaches(running, 1, 2);
+                assertThat(drill.leader().awaitReady().head().value()).isEqualTo(1);
+                clientOf(lent.spec().grpc()).append(sale()).expect("committed");
+            }
+        }
+    }
+
+    @Scenario
+    void aListWithNoIdWorksThoughNothingListensAtMostOfItsAddresses() {
+        client.connect(List.of("127.0.0.1:1", "127.0.0.2:1", cluster.addresses().getFirst()))
+                .expect("connected");
+        client.append(sale()).expect("committed");
     }
 
     @Scenario

@@ -11,6 +11,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
+import io.kestrel.model.Unheard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +36,14 @@ import org.jspecify.annotations.Nullable;
  * @param answers by gRPC address; empty for a node that did not answer
  * @param strangers the nodes of other clusters, by gRPC address
  * @param refusal why it is not known which cluster is meant, or why that one is not there
+ * @param mayPass whether that rests on addresses that gave no answer
  */
 record ClusterProbe(
         @Nullable ClusterId cluster,
         Map<String, Optional<NodeStatus>> answers,
         Map<String, NodeStatus> strangers,
-        @Nullable String refusal) {
+        @Nullable String refusal,
+        boolean mayPass) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final int MOST_AT_ONCE = 64;
 
@@ -86,26 +91,35 @@ record ClusterProbe(
         Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
         listed.forEach(address -> answers.put(address, Optional.empty()));
         ClusterId cluster = given.cluster();
+        Set<String> silent = ConcurrentHashMap.newKeySet();
         ClusterProbe probe;
         try (ClientRuntime runtime = ClientRuntime.start(1)) {
             List<String> next = given.addresses();
             var hosts = askEachHost(runtime, credentials, next, timeout);
             do {
-                answers.putAll(ask(runtime, credentials, next, timeout));
+                answers.putAll(ask(runtime, credentials, next, timeout, silent));
                 try {
                     if (cluster == null) {
-                        Map<String, NodeStatus> all = heard(answers);
-                        hosts.forEach(ofAName -> all.putAll(ofAName.join()));
+                        Map<String, NodeStatus> all = withHosts(answers, hosts, silent);
                         cluster = ClusterId.ofAll(all).orElse(null);
+                        Unheard unheard = Unheard.among(given.addresses(), all, silent);
+                        if (cluster != null && unheard.doubtAbout(cluster).orElse(null) instanceof String doubt)
+                            return new ClusterProbe(
+                                    null, answers, Map.of(), "The addresses name no cluster, and " + doubt + ".", true);
                     }
                 } catch (InvalidRequestException several) {
                     return new ClusterProbe(
                             null,
                             answers,
                             Map.of(),
-                            "The addresses " + several.answer().message() + ".");
+                            "The addresses " + several.answer().message() + ".",
+                            false);
                 }
-                probe = within(cluster, answers);
+                probe = within(
+                        cluster,
+                        answers,
+                        () -> Unheard.among(given.addresses(), withHosts(answers, hosts, silent), silent)
+                                .mayHideTheNamedCluster());
                 next = probe.refusal == null ? probe.notYetAsked() : probe.votersBehind(hosts);
             } while (!next.isEmpty());
         }
@@ -118,8 +132,22 @@ record ClusterProbe(
         return probe;
     }
 
+    /** Waits for the hosts, and adds those that say nothing to {@code silent}. */
+    private static Map<String, NodeStatus> withHosts(
+            Map<String, Optional<NodeStatus>> answers,
+            List<CompletableFuture<Map<String, Optional<NodeStatus>>>> hosts,
+            Set<String> silent) {
+        Map<String, NodeStatus> all = heard(answers);
+        for (var ofAName : hosts)
+            ofAName.join()
+                    .forEach((host, answer) ->
+                            answer.ifPresentOrElse(status -> all.put(host, status), () -> silent.add(host)));
+        return all;
+    }
+
     /** A node with no history may be about to join. */
-    private static ClusterProbe within(@Nullable ClusterId cluster, Map<String, Optional<NodeStatus>> answers) {
+    private static ClusterProbe within(
+            @Nullable ClusterId cluster, Map<String, Optional<NodeStatus>> answers, BooleanSupplier mayBeAway) {
         Map<String, NodeStatus> all = heard(answers);
         Map<String, NodeStatus> strangers = new LinkedHashMap<>(all);
         strangers
@@ -129,7 +157,11 @@ record ClusterProbe(
         strangers.keySet().forEach(address -> own.put(address, Optional.empty()));
         boolean onlyStrangers = !strangers.isEmpty() && strangers.size() == all.size();
         return new ClusterProbe(
-                cluster, own, strangers, onlyStrangers ? "No node of the cluster " + cluster + " answers." : null);
+                cluster,
+                own,
+                strangers,
+                onlyStrangers ? "No node of the cluster " + cluster + " answers." : null,
+                onlyStrangers && mayBeAway.getAsBoolean());
     }
 
     private static Map<String, NodeStatus> heard(Map<String, Optional<NodeStatus>> answers) {
@@ -139,7 +171,8 @@ record ClusterProbe(
     }
 
     ClusterProbe unlessRefused() {
-        if (refusal != null) throw CommandFailure.invalid(String.join(" ", notes()));
+        if (refusal != null)
+            throw new CommandFailure(mayPass ? ExitCode.UNAVAILABLE : ExitCode.INVALID, String.join(" ", notes()));
         return this;
     }
 
@@ -189,9 +222,9 @@ record ClusterProbe(
     }
 
     /** Only strangers have answered, but another host of a name may be of this cluster. */
-    private List<String> votersBehind(List<CompletableFuture<Map<String, NodeStatus>>> hosts) {
+    private List<String> votersBehind(List<CompletableFuture<Map<String, Optional<NodeStatus>>>> hosts) {
         return hosts.stream()
-                .flatMap(ofAName -> ofAName.join().values().stream())
+                .flatMap(ofAName -> heard(ofAName.join()).values().stream())
                 .filter(host -> cluster != null && cluster.includes(host))
                 .flatMap(host -> host.members().stream())
                 .filter(Member::voter)
@@ -266,7 +299,7 @@ record ClusterProbe(
     }
 
     /** The runtime closes the handles. */
-    private static List<CompletableFuture<Map<String, NodeStatus>>> askEachHost(
+    private static List<CompletableFuture<Map<String, Optional<NodeStatus>>>> askEachHost(
             ClientRuntime runtime, Credentials credentials, List<String> addresses, Duration timeout) {
         return addresses.stream()
                 .map(address -> NodeHandle.open(runtime, address, credentials).statusOfEachHost(timeout))
@@ -274,7 +307,12 @@ record ClusterProbe(
     }
 
     private static Map<String, Optional<NodeStatus>> ask(
-            ClientRuntime runtime, Credentials credentials, List<String> addresses, Duration timeout) {
+            ClientRuntime runtime,
+            Credentials credentials,
+            List<String> addresses,
+            Duration timeout,
+            Set<String> silent) {
+        long askedNanos = System.nanoTime();
         Map<String, CompletableFuture<Optional<NodeStatus>>> calls = new LinkedHashMap<>();
         for (String address : addresses) {
             NodeHandle node = NodeHandle.open(runtime, address, credentials);
@@ -282,6 +320,7 @@ record ClusterProbe(
                 node.close();
                 // A node that turns the token away has answered, and what it said is what the operator needs to hear.
                 if (failure != null && failure.getCause() instanceof InvalidRequestException denial) throw denial;
+                if (failure != null && System.nanoTime() - askedNanos > timeout.toNanos() / 2) silent.add(address);
                 return Optional.ofNullable(status);
             }));
         }

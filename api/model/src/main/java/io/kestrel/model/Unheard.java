@@ -1,0 +1,80 @@
+package io.kestrel.model;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The addresses of a list that gave no answer, and are not those of the cluster that did. The cluster that is meant may be
+ * paused or restarting there, while a rehearsal runs at another of them.
+ *
+ * @param silent how many of them let the request wait, and did not turn the connection away
+ * @param held how many of the list are the answering cluster's
+ * @param unplaced how many of its voters may be among {@code addresses}, under a name that it does not know
+ */
+public record Unheard(List<String> addresses, int silent, int held, int unplaced, boolean besideARehearsal) {
+    /**
+     * @param answers of one cluster, by {@link HostAddress}
+     * @param silent likewise
+     */
+    public static Unheard among(Collection<String> list, Map<String, NodeStatus> answers, Set<String> silent) {
+        List<NodeStatus> nodes =
+                answers.values().stream().filter(node -> node.history() != null).toList();
+        List<Member> members =
+                nodes.stream().flatMap(node -> node.members().stream()).toList();
+        Set<String> listed = members.stream().map(Member::grpcAddress).collect(Collectors.toSet());
+        List<String> unheard = new ArrayList<>();
+        List<String> held = new ArrayList<>();
+        for (String address : list) {
+            // A host that turns the connection away does not count: localhost often lists one.
+            List<String> hosts = hostsOf(address, answers.keySet());
+            if (listed.contains(address)) held.add(address);
+            else if (hosts.isEmpty()) (answers.containsKey(address) ? held : unheard).add(address);
+            else {
+                held.addAll(hosts);
+                unheard.addAll(hostsOf(address, silent));
+            }
+        }
+        boolean hasOtherNames = !listed.containsAll(held);
+        Set<String> unplaced =
+                members.stream().filter(Member::voter).map(Member::id).collect(Collectors.toSet());
+        for (Member member : members) {
+            if (hasOtherNames
+                    ? list.contains(member.grpcAddress())
+                    : !member.grpcAddress().isEmpty()) unplaced.remove(member.id());
+        }
+        nodes.forEach(node -> unplaced.remove(node.node()));
+        return new Unheard(
+                unheard,
+                (int) unheard.stream().filter(silent::contains).count(),
+                held.size(),
+                unplaced.size(),
+                nodes.stream().flatMap(node -> node.ancestors().stream()).anyMatch(each -> !each.sameCluster()));
+    }
+
+    /** For a list with no id: why the cluster that answered cannot be taken for the one that is meant. */
+    public Optional<String> doubtAbout(ClusterId answering) {
+        boolean mayBeItsOwn = addresses.size() <= unplaced;
+        boolean doubtful = besideARehearsal ? !mayBeItsOwn || addresses.size() >= held : !mayBeItsOwn && silent > held;
+        if (addresses.isEmpty() || !doubtful) return Optional.empty();
+        return Optional.of(
+                "there is no answer from %s, where the cluster %s has no member, so another may be meant. If not, write %s@ before the addresses"
+                        .formatted(String.join(", ", addresses), answering, answering));
+    }
+
+    /** For a list with an id, at which only another cluster answered: whether its own is worth waiting for. */
+    public boolean mayHideTheNamedCluster() {
+        return silent > 0 || addresses.size() > held;
+    }
+
+    private static List<String> hostsOf(String address, Set<String> all) {
+        return all.stream()
+                .filter(host -> !host.equals(address)
+                        && HostAddress.parse(host).address().equals(address))
+                .toList();
+    }
+}

@@ -1,0 +1,58 @@
+"""The addresses of a list that gave no answer, and are not those of the cluster that did.
+
+The cluster that is meant may be paused or restarting there, while a rehearsal runs at another of them.
+"""
+
+from collections.abc import Collection, Mapping
+
+from ._hosts import address_of
+from ._proto.admin_pb2 import NodeStatus
+
+
+class Unheard:
+    """`answers` are of one cluster. The `silent` let a request wait, and did not turn the connection away."""
+
+    def __init__(self, given: Collection[str], answers: Mapping[str, NodeStatus], silent: Collection[str] = ()) -> None:
+        nodes = [node for node in answers.values() if node.history]
+        members = [member for node in nodes for member in node.members]
+        listed = {member.grpc_address for member in members}
+        self.addresses: list[str] = []
+        held: list[str] = []
+        for address in given:
+            if address in listed:
+                held.append(address)
+            elif hosts := _hosts_of(address, answers):
+                held += hosts
+                # A host that turns the connection away does not count: localhost often lists one.
+                self.addresses += _hosts_of(address, silent)
+            else:
+                (held if address in answers else self.addresses).append(address)
+        self._held = len(held)
+        self._silent = sum(address in silent for address in self.addresses)
+        self.beside_a_rehearsal = any(not ancestor.same_cluster for node in nodes for ancestor in node.ancestors)
+        # Its voters may be in the list under names that it does not know.
+        known = listed - {""} if listed.issuperset(held) else given
+        placed = {member.id for member in members if member.grpc_address in known} | {node.node for node in nodes}
+        self._unplaced = len({member.id for member in members if member.voter} - placed)
+
+    def doubt_about(self, answering: str) -> str | None:
+        """For a list with no id: why the cluster that answered cannot be taken for the one that is meant."""
+        may_be_its_own = len(self.addresses) <= self._unplaced
+        if self.beside_a_rehearsal:
+            doubtful = not may_be_its_own or len(self.addresses) >= self._held
+        else:
+            doubtful = not may_be_its_own and self._silent > self._held
+        if not self.addresses or not doubtful:
+            return None
+        return (
+            f"there is no answer from {', '.join(self.addresses)}, where the cluster {answering} has no member, so"
+            f" another may be meant. If not, write {answering}@ before the addresses"
+        )
+
+    def may_hide_the_named_cluster(self) -> bool:
+        """For a list with an id, at which only another cluster answered: whether its own is worth waiting for."""
+        return self._silent > 0 or len(self.addresses) > self._held
+
+
+def _hosts_of(address: str, hosts: Collection[str]) -> list[str]:
+    return [host for host in hosts if host != address and address_of(host) == address]

@@ -1,0 +1,63 @@
+import type { NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
+import { split } from "./hosts.js";
+
+/**
+ * The addresses of a list that gave no answer, and are not those of the cluster that did. The cluster that is meant may
+ * be paused or restarting there, while a rehearsal runs at another of them.
+ */
+export class Unheard {
+  readonly addresses: string[] = [];
+  readonly besideARehearsal: boolean;
+  readonly #held: string[] = [];
+  readonly #silent: number;
+  /** How many of its voters may be among `addresses`, under a name that it does not know. */
+  readonly #unplaced: number;
+
+  /**
+   * @param answers of one cluster
+   * @param silent those that let a request wait, and did not turn the connection away
+   */
+  constructor(given: readonly string[], answers: ReadonlyMap<string, NodeStatus>, silent: readonly string[] = []) {
+    const nodes = [...answers.values()].filter((node) => node.history);
+    const members = nodes.flatMap((node) => node.members);
+    const listed = new Set(members.map((member) => member.grpcAddress));
+    for (const address of given) {
+      const isItsHost = (host: string) => host !== address && split(host).address === address;
+      const hosts = [...answers.keys()].filter(isItsHost);
+      if (listed.has(address)) this.#held.push(address);
+      else if (hosts.length === 0) (answers.has(address) ? this.#held : this.addresses).push(address);
+      else {
+        this.#held.push(...hosts);
+        // A host that turns the connection away does not count: localhost often lists one.
+        this.addresses.push(...silent.filter(isItsHost));
+      }
+    }
+    this.#silent = this.addresses.filter((address) => silent.includes(address)).length;
+    this.besideARehearsal = nodes.some((node) => node.ancestors.some((each) => !each.sameCluster));
+    const hasOtherNames = this.#held.some((address) => !listed.has(address));
+    const unplaced = new Set(members.filter((member) => member.voter).map((member) => member.id));
+    for (const { id, grpcAddress } of members) {
+      if (hasOtherNames ? given.includes(grpcAddress) : grpcAddress !== "") unplaced.delete(id);
+    }
+    for (const { node } of nodes) unplaced.delete(node);
+    this.#unplaced = unplaced.size;
+  }
+
+  /** For a list with no id: why the cluster that answered cannot be taken for the one that is meant. */
+  doubtAbout(answering: string): string | undefined {
+    const mayBeItsOwn = this.addresses.length <= this.#unplaced;
+    const doubtful = this.besideARehearsal
+      ? !mayBeItsOwn || this.addresses.length >= this.#held.length
+      : !mayBeItsOwn && this.#silent > this.#held.length;
+    if (this.addresses.length === 0 || !doubtful) return undefined;
+    return (
+      `there is no answer from ${this.addresses.join(", ")}, where the cluster ${answering} has no member, so ` +
+      `another may be meant. If not, write ${answering}@ before the addresses`
+    );
+  }
+
+  /** For a list with an id, at which only another cluster answered: whether its own is worth waiting for. */
+  get mayHideTheNamedCluster(): boolean {
+    return this.#silent > 0 || this.addresses.length > this.#held.length;
+  }
+}
