@@ -10,6 +10,8 @@
 **Fix.** `unless` queries are united, the earlier deadline holds, and explanations are asked in order. A second follow-up or receipt throws, since the
 request has room for one. A null throws. Python and TypeScript take each of these as one argument, and have no such methods.
 
+The first version broke traced appends: `Traces` relied on `followedBy` to replace a follow-up. `TracingTest` caught it, and `Traces` builds the append anew.
+
 **Tests.** `GuardsTest` (four tests) and `DecisionGuardsTest`, which fail without the fix.
 
 **Cost.** Code that moved a deadline later, or replaced a follow-up or a receipt, must make a new append.

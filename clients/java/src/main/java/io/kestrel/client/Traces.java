@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendExtras;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
@@ -72,18 +73,20 @@ public final class Traces {
     }
 
     private static Append add(Map<String, String> context, Append append) {
-        var traced = new Append(
+        AppendExtras extras = append.extras();
+        FollowUp later = extras.followUp();
+        if (later != null) {
+            var traced = new FollowUp(later.delay(), add(context, later.events()), later.unless());
+            extras = new AppendExtras(extras.notAfter(), traced, extras.ack());
+        }
+        return new Append(
                 add(context, append.events()),
                 append.condition(),
                 append.limits(),
                 append.key(),
                 append.wantsMissed(),
                 append.neverSent(),
-                append.extras());
-        FollowUp later = append.extras().followUp();
-        return later == null
-                ? traced
-                : traced.followedBy(new FollowUp(later.delay(), add(context, later.events()), later.unless()));
+                extras);
     }
 
     private static List<Event> add(Map<String, String> context, List<Event> events) {

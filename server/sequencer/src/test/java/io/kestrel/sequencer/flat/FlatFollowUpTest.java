@@ -56,7 +56,8 @@ class FlatFollowUpTest {
                         "followUp.events: a request may hold",
                 FollowUp.after(EXPIRY.delay(), Collections.nCopies(2001, Event.of("A", "a", "b", "c", "d", "e"))),
                         "followUp.events: may have 10000 tags",
-                EXPIRY.unless(Query.tagged("")), "followUp.unless.items[0].tags[0]");
+                FollowUp.after(EXPIRY.delay(), EXPIRY.events()).unless(Query.tagged("")),
+                        "followUp.unless.items[0].tags[0]");
 
         invalid.forEach((followUp, message) -> {
             byte[] bytes = ToWire.append(HOLD.followedBy(followUp)).toByteArray();
