@@ -1,6 +1,7 @@
 package io.kestrel.axon;
 
 import io.kestrel.client.AsyncClient;
+import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -10,6 +11,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
 import org.axonframework.eventsourcing.eventstore.GlobalIndexConsistencyMarker;
@@ -26,12 +28,14 @@ final class History implements Pages {
 
     private final AsyncClient client;
     private final Translation translation;
+    private final Query query;
     private Selection rest;
-    private @Nullable Position head;
+    private volatile @Nullable Position head;
 
     History(AsyncClient client, Translation translation, Query query, Position after) {
         this.translation = translation;
         this.client = client;
+        this.query = query;
         this.rest = Selection.events(query).after(after).limit(PAGE_EVENTS);
     }
 
@@ -39,6 +43,11 @@ final class History implements Pages {
     public CompletableFuture<Page> next() {
         Read read = head == null ? Read.of(rest) : Read.of(rest).with(Consistency.atLeast(head));
         return client.read(read).thenApplyAsync(this::toPage, KestrelEventStorageEngine.HANDLERS);
+    }
+
+    /** Empty if nothing has been read. */
+    Optional<Clause> stillHolds() {
+        return Optional.ofNullable(head).map(seen -> Clause.noneAfter(query, seen));
     }
 
     private Page toPage(ReadResult result) {

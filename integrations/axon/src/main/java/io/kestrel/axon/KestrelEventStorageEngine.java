@@ -3,7 +3,6 @@ package io.kestrel.axon;
 import io.kestrel.client.AsyncClient;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Consistency;
-import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -21,6 +20,7 @@ import org.axonframework.eventsourcing.eventstore.EventStorageEngine;
 import org.axonframework.eventsourcing.eventstore.GlobalIndexPosition;
 import org.axonframework.eventsourcing.eventstore.SourcingCondition;
 import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
+import org.axonframework.messaging.core.Context;
 import org.axonframework.messaging.core.MessageStream;
 import org.axonframework.messaging.core.unitofwork.ProcessingContext;
 import org.axonframework.messaging.eventhandling.EventMessage;
@@ -39,6 +39,7 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     static final Executor HANDLERS =
             task -> Thread.ofVirtual().name("kestrel-axon").start(task);
 
+    private final Context.ResourceKey<Transaction> open = Context.ResourceKey.withLabel("kestrelTransaction");
     private final AsyncClient client;
     private final Translation translation;
 
@@ -48,13 +49,18 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
         this.translation = new Translation(converter, client);
     }
 
-    /** Nothing is sent until the transaction commits, which is when the condition is checked. */
+    /**
+     * Nothing is sent until the transaction commits, which is when the condition is checked. But when Axon publishes outside a
+     * unit of work, it waits only for this call, so those events are stored here.
+     */
     @Override
     public CompletableFuture<AppendTransaction<?>> appendEvents(
             AppendCondition condition, @Nullable ProcessingContext context, List<TaggedEventMessage<?>> events) {
         try {
-            List<Event> translated = events.stream().map(translation::toKestrel).toList();
-            return CompletableFuture.completedFuture(new Transaction(client, translated, condition));
+            var transaction = new Transaction(client, translation, events, condition);
+            if (context != null) context.putResource(open, transaction);
+            else if (AppendCondition.none().equals(condition)) return transaction.storeNow();
+            return CompletableFuture.completedFuture(transaction);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -64,7 +70,9 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     public MessageStream<EventMessage> source(SourcingCondition condition, @Nullable ProcessingContext context) {
         // Axon counts from 0, so the first index that it wants is the last position that it does not.
         Position after = Position.of(Math.max(0, GlobalIndexPosition.toIndex(condition.start())));
-        return PagedStream.of(new History(client, translation, Translation.query(condition.criteria()), after));
+        var read = new History(client, translation, Translation.query(condition.criteria()), after);
+        if (context != null && context.getResource(open) instanceof Transaction transaction) transaction.dependOn(read);
+        return PagedStream.of(read);
     }
 
     @Override

@@ -91,13 +91,13 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
         return new KestrelTrackingToken(history, getGlobalIndex() + offset, ancestry, null);
     }
 
-    /** A bound that takes in another history differs, so that Axon opens its stream again, and the engine checks it. */
+    /** A bound that takes in a further checkpoint differs, so that Axon opens its stream again, and the engine checks it. */
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof KestrelTrackingToken token
                 && token.history.equals(history)
                 && token.getGlobalIndex() == getGlobalIndex()
-                && token.checkpoints().keySet().equals(checkpoints().keySet());
+                && token.checkpoints().equals(checkpoints());
     }
 
     @Override

@@ -8,8 +8,10 @@ import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.axonframework.eventsourcing.eventstore.AppendCondition;
 import org.axonframework.eventsourcing.eventstore.AppendEventsTransactionRejectedException;
@@ -17,48 +19,92 @@ import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
 import org.axonframework.eventsourcing.eventstore.EventStorageEngine;
 import org.axonframework.eventsourcing.eventstore.EventStoreException;
 import org.axonframework.eventsourcing.eventstore.GlobalIndexConsistencyMarker;
+import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
 import org.axonframework.messaging.core.unitofwork.ProcessingContext;
 import org.jspecify.annotations.Nullable;
 
 /** One append. The client sends it again under one key for as long as its outcome is in doubt, so it commits at most once. */
 final class Transaction implements EventStorageEngine.AppendTransaction<ConsistencyMarker> {
     private final AsyncClient client;
-    private final List<Event> events;
-    private final ConsistencyMarker marker;
-    private final Condition condition;
-    private final AtomicBoolean finished = new AtomicBoolean();
+    private final Translation translation;
 
-    Transaction(AsyncClient client, List<Event> events, AppendCondition condition) {
+    /** Axon's own list, to which subscribing handlers add until the commit. */
+    private final List<TaggedEventMessage<?>> events;
+
+    private final ConsistencyMarker marker;
+    private final List<Clause> clauses;
+
+    /** What those handlers read, after Axon has made the condition. */
+    private final List<History> lateReads = new CopyOnWriteArrayList<>();
+
+    private final AtomicBoolean finished = new AtomicBoolean();
+    private volatile int sentEvents;
+    private volatile @Nullable ConsistencyMarker storedEarly;
+
+    Transaction(
+            AsyncClient client,
+            Translation translation,
+            List<TaggedEventMessage<?>> events,
+            AppendCondition condition) {
         this.client = client;
+        this.translation = translation;
         this.events = events;
         this.marker = condition.consistencyMarker();
         long after = Math.max(0, GlobalIndexConsistencyMarker.position(marker));
-        this.condition = marker.equals(ConsistencyMarker.INFINITY)
-                ? Condition.NONE
-                : Condition.of(Clause.noneAfter(Translation.query(condition.criteria()), Position.of(after)));
+        this.clauses = marker.equals(ConsistencyMarker.INFINITY)
+                ? List.of()
+                : List.of(Clause.noneAfter(Translation.query(condition.criteria()), Position.of(after)));
+    }
+
+    void dependOn(History read) {
+        lateReads.add(read);
+    }
+
+    /** For a caller that will not wait for the commit. */
+    CompletableFuture<EventStorageEngine.AppendTransaction<?>> storeNow() {
+        return send().thenApply(stored -> {
+            storedEarly = stored;
+            return this;
+        });
     }
 
     @Override
     public CompletableFuture<ConsistencyMarker> commit(@Nullable ProcessingContext context) {
         if (finished.getAndSet(true))
             return CompletableFuture.failedFuture(new IllegalStateException("this transaction has ended already"));
-        // Nothing is written, so there is nothing for the condition to protect.
-        if (events.isEmpty()) return CompletableFuture.completedFuture(ConsistencyMarker.ORIGIN);
+        return storedEarly instanceof ConsistencyMarker stored ? CompletableFuture.completedFuture(stored) : send();
+    }
 
-        Append append = Append.of(events).onlyIf(condition);
-        return client.append(append)
-                .thenApplyAsync(result -> markerOf(result, append.key()), KestrelEventStorageEngine.HANDLERS);
+    private CompletableFuture<ConsistencyMarker> send() {
+        try {
+            List<Event> translated = events.stream().map(translation::toKestrel).toList();
+            sentEvents = translated.size();
+            // Nothing is written, so there is nothing for the condition to protect.
+            if (translated.isEmpty()) return CompletableFuture.completedFuture(ConsistencyMarker.ORIGIN);
+            List<Clause> all = new ArrayList<>(clauses);
+            lateReads.forEach(read -> read.stillHolds().ifPresent(all::add));
+            Append append = Append.of(translated).onlyIf(new Condition(all));
+            return client.append(append)
+                    .thenApplyAsync(result -> markerOf(result, append.key()), KestrelEventStorageEngine.HANDLERS);
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     @Override
     public void rollback(@Nullable ProcessingContext context) {
+        if (storedEarly != null)
+            throw new IllegalStateException("these events are stored, since they had no unit of work and no condition");
         finished.set(true);
     }
 
     @Override
     public CompletableFuture<ConsistencyMarker> afterCommit(
             ConsistencyMarker committed, @Nullable ProcessingContext context) {
-        return CompletableFuture.completedFuture(committed);
+        if (events.size() == sentEvents) return CompletableFuture.completedFuture(committed);
+        return CompletableFuture.failedFuture(new EventStoreException(
+                "Only the first %d events are stored. The others were appended during the commit, and need a new unit of work."
+                        .formatted(sentEvents)));
     }
 
     /** Axon's own exceptions here are the kind that it does not retry. Only a refusal is safe to. */

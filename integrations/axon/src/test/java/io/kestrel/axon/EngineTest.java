@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.axonframework.common.AxonNonTransientException;
@@ -33,14 +34,19 @@ import org.axonframework.eventsourcing.eventstore.AppendCondition;
 import org.axonframework.eventsourcing.eventstore.AppendEventsTransactionRejectedException;
 import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
 import org.axonframework.eventsourcing.eventstore.EventStorageEngine;
+import org.axonframework.eventsourcing.eventstore.EventStore;
 import org.axonframework.eventsourcing.eventstore.GenericTaggedEventMessage;
 import org.axonframework.eventsourcing.eventstore.SourcingCondition;
+import org.axonframework.eventsourcing.eventstore.StorageEngineBackedEventStore;
 import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
+import org.axonframework.messaging.core.EmptyApplicationContext;
 import org.axonframework.messaging.core.FluxUtils;
 import org.axonframework.messaging.core.MessageStream;
 import org.axonframework.messaging.core.MessageType;
+import org.axonframework.messaging.core.unitofwork.SimpleUnitOfWorkFactory;
 import org.axonframework.messaging.eventhandling.EventMessage;
 import org.axonframework.messaging.eventhandling.GenericEventMessage;
+import org.axonframework.messaging.eventhandling.SimpleEventBus;
 import org.axonframework.messaging.eventhandling.conversion.EventConverter;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.ReplayToken;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
@@ -135,6 +141,55 @@ class EngineTest {
     }
 
     @Test
+    void aPublicationOutsideAUnitOfWorkEndsWithTheStoresAnswer() {
+        nodes.client().admin().setRule(Rule.onTag("one-publisher", "seat:" + seat.value(), 1, "Sold"));
+        EventStore store = storeOfTheSeat();
+
+        store.publish(null, List.of(event("Sold", seat).event())).join();
+
+        assertThat(typesOf(ofSeat)).containsExactly("Sold");
+        assertThatThrownBy(store.publish(null, List.of(event("Sold", seat).event()))::join)
+                .hasCauseInstanceOf(AppendDeclinedException.class);
+    }
+
+    @Test
+    void whatASubscribingHandlerAppendsIsStoredWithTheCommandsEvents() {
+        sellAndIssueAfter(() -> {});
+
+        assertThat(typesOf(ofSeat)).containsExactly("Sold", "Issued");
+    }
+
+    @Test
+    void andWhatItHasReadJoinsTheCondition() {
+        assertThatThrownBy(() -> sellAndIssueAfter(() -> append(AppendCondition.none(), List.of(event("Rival", seat)))))
+                .hasRootCauseInstanceOf(AppendEventsTransactionRejectedException.class);
+
+        assertThat(typesOf(ofSeat)).containsExactly("Rival");
+    }
+
+    private void sellAndIssueAfter(Runnable onceTheHandlerHasRead) {
+        EventStore store = storeOfTheSeat();
+        store.subscribe((events, unit) -> {
+            if (!events.getFirst().type().name().equals("Sold")) return CompletableFuture.completedFuture(null);
+            store.transaction(unit)
+                    .source(SourcingCondition.conditionFor(ofSeat))
+                    .reduce(0, (count, entry) -> count + 1)
+                    .join();
+            onceTheHandlerHasRead.run();
+            return store.publish(unit, List.of(event("Issued", seat).event()));
+        });
+        new SimpleUnitOfWorkFactory(EmptyApplicationContext.INSTANCE)
+                .create()
+                .executeWithResult(
+                        unit -> store.publish(unit, List.of(event("Sold", seat).event())))
+                .join();
+    }
+
+    private EventStore storeOfTheSeat() {
+        return new StorageEngineBackedEventStore(engine, new SimpleEventBus(), event -> Set.of(seat));
+    }
+
+    @Test
     void aMarkerCoversTheLastEventSeenAndNoMore() {
         AppendCondition condition = AppendCondition.withCriteria(ofSeat);
         ConsistencyMarker first = append(condition, List.of(event("Held", seat)));
@@ -164,7 +219,7 @@ class EngineTest {
 
     @Test
     void aRolledBackTransactionWritesNothingAndAnotherClientsEventIsRead() {
-        var transaction = engine.appendEvents(AppendCondition.none(), null, event("Sold", seat))
+        var transaction = engine.appendEvents(AppendCondition.withCriteria(ofSeat), null, event("Sold", seat))
                 .join();
         transaction.rollback(null);
         assertThat(transaction.commit(null)).isCompletedExceptionally();
@@ -249,6 +304,8 @@ class EngineTest {
             assertStreamIsRefused(restored, old.getLast());
             assertStreamIsRefused(restored, old.getFirst().lowerBound(old.getLast()));
             assertStreamIsRefused(restored, own.lowerBound(old.getLast()));
+            // Axon opens its stream again for a segment that it claims later only if the bound differs.
+            assertThat(old.getFirst().lowerBound(old.getLast())).isNotEqualTo(old.getFirst());
         }
     }
 
