@@ -10,12 +10,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.springframework.aop.scope.ScopedProxyUtils;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.core.MethodIntrospector;
 import org.springframework.core.annotation.AnnotatedElementUtils;
+import org.springframework.scheduling.annotation.AbstractAsyncConfiguration;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.scheduling.annotation.AsyncAnnotationBeanPostProcessor;
+import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
 
 /** Runs a worker for each {@link KestrelListener}. It starts last and stops first, so handlers can use every other bean. */
@@ -23,7 +28,7 @@ public final class KestrelListeners implements BeanPostProcessor, SmartLifecycle
     private record Found(String bean, Method method, KestrelListener settings) {}
 
     private final ApplicationContext context;
-    private final Set<Found> listeners = ConcurrentHashMap.newKeySet();
+    private final Map<String, List<Found>> listeners = new ConcurrentHashMap<>();
     private final Set<Class<?>> withoutListeners = ConcurrentHashMap.newKeySet();
     private final List<ConsumerWorker> workers = new CopyOnWriteArrayList<>();
     private volatile boolean started;
@@ -39,34 +44,71 @@ public final class KestrelListeners implements BeanPostProcessor, SmartLifecycle
 
     @Override
     public Object postProcessAfterInitialization(Object bean, String name) {
-        Class<?> type = AopUtils.getTargetClass(bean);
-        if (withoutListeners.contains(type)) return bean;
+        register(name, AopUtils.getTargetClass(bean));
+        return bean;
+    }
+
+    private void register(String bean, Class<?> type) {
+        // A scoped bean is called through its proxy, which has the plain name.
+        if (withoutListeners.contains(type) || ScopedProxyUtils.isScopedTarget(bean)) return;
         MethodIntrospector.MetadataLookup<KestrelListener> lookUp =
                 method -> AnnotatedElementUtils.findMergedAnnotation(method, KestrelListener.class);
         Map<Method, KestrelListener> found = MethodIntrospector.selectMethods(type, lookUp);
-        if (found.isEmpty()) withoutListeners.add(type);
-        found.forEach((method, settings) -> {
-            if (!List.of(method.getParameterTypes()).equals(List.of(ConsumerMessage.class)))
-                throw new IllegalStateException("a @KestrelListener takes one ConsumerMessage, unlike " + method);
-            if (method.getReturnType() != void.class)
-                throw new IllegalStateException(
-                        "a @KestrelListener returns void, since its work must be done by then, unlike " + method);
-            listeners.add(new Found(name, method, settings));
-        });
-        return bean;
+        if (found.isEmpty()) {
+            withoutListeners.add(type);
+            return;
+        }
+        if (started && !listeners.containsKey(bean))
+            throw new IllegalStateException(
+                    "the bean %s was made after the start, and its declared type hides its @KestrelListener. Declare it as %s."
+                            .formatted(bean, type.getName()));
+        found.keySet().forEach(method -> requireWorkable(method, type));
+        listeners.put(
+                bean,
+                found.entrySet().stream()
+                        .map(each -> new Found(bean, each.getKey(), each.getValue()))
+                        .toList());
+    }
+
+    private void requireWorkable(Method method, Class<?> type) {
+        if (!List.of(method.getParameterTypes()).equals(List.of(ConsumerMessage.class)))
+            throw new IllegalStateException("a @KestrelListener takes one ConsumerMessage, unlike " + method);
+        if (method.getReturnType() != void.class)
+            throw new IllegalStateException(
+                    "a @KestrelListener returns void, since its work must be done by then, unlike " + method);
+        boolean isAsync = AnnotatedElementUtils.hasAnnotation(method, Async.class)
+                || AnnotatedElementUtils.hasAnnotation(type, Async.class);
+        if (isAsync && (hasBean(AbstractAsyncConfiguration.class) || hasBean(AsyncAnnotationBeanPostProcessor.class)))
+            throw new IllegalStateException(
+                    "a @KestrelListener is acknowledged when it returns, so it cannot be @Async. Use its concurrency instead: "
+                            + method);
+    }
+
+    private boolean hasBean(Class<?> type) {
+        return context.getBeanNamesForType(type, false, false).length > 0;
     }
 
     @Override
     public synchronized void start() {
         if (started) return;
         try {
-            for (Found listener : listeners) workers.add(work(listener));
+            makeLazyListeners();
+            for (List<Found> ofOneBean : listeners.values()) ofOneBean.forEach(listener -> workers.add(work(listener)));
         } catch (RuntimeException e) {
             // Spring does not stop a bean whose start failed.
             stop();
             throw e;
         }
         started = true;
+    }
+
+    /** Nothing else need ever ask for a bean that is lazy or a prototype. */
+    private void makeLazyListeners() {
+        for (String name : context.getBeanNamesForType(Object.class, true, false)) {
+            Class<?> type = context.getType(name, false);
+            if (type != null && !listeners.containsKey(name)) register(name, ClassUtils.getUserClass(type));
+        }
+        List.copyOf(listeners.keySet()).forEach(context::getBean);
     }
 
     /** Through the bean's proxy, so that {@code @Transactional} commits before the acknowledgement. */

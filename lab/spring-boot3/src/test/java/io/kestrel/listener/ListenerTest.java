@@ -16,11 +16,15 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.spring.KestrelAutoConfiguration;
 import io.kestrel.spring.KestrelListener;
+import io.kestrel.spring.KestrelListeners;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.scheduling.annotation.EnableAsync;
 import org.springframework.stereotype.Component;
 
 /** The worker of docs/spring.md. */
@@ -36,9 +40,10 @@ class ListenerTest {
 
         @KestrelListener("tickets")
         void issue(ConsumerMessage message) {
-            Event ticket =
-                    Event.of("TicketIssued", "order:" + message.events().get(0).tagValue("order:"));
-            AppendResult answer = kestrel.append(Append.of(ticket).acknowledging(message.receipt()));
+            List<Event> tickets = message.events().stream()
+                    .map(sale -> Event.of("TicketIssued", "order:" + sale.tagValue("order:")))
+                    .toList();
+            AppendResult answer = kestrel.append(Append.of(tickets).acknowledging(message.receipt()));
             if (!(answer instanceof AppendResult.Committed)) throw new IllegalStateException(answer.toString());
         }
     }
@@ -46,20 +51,17 @@ class ListenerTest {
     @Test
     @WithKestrel
     void aListenerWorksWhileTheApplicationRunsAndNeedsItsConsumerToStart(EmbeddedKestrel node) {
-        var application = new ApplicationContextRunner()
-                .withConfiguration(AutoConfigurations.of(KestrelAutoConfiguration.class))
-                .withPropertyValues("kestrel.connect=" + node.grpcAddress())
-                .withUserConfiguration(TicketIssuer.class);
+        var application = applicationOf(node).withUserConfiguration(TicketIssuer.class);
         ConsumerClient consumers = node.client().consumers();
         consumers.delete("tickets");
         application.run(context -> assertThat(context).getFailure().hasStackTraceContaining("none named tickets"));
 
         consumers.put(
                 ConsumerDefinition.of("tickets", Query.ofTypes("SeatSold")).maxAttempts(1));
-        node.client().append(Append.of(Event.of("SeatSold", "order:1")));
+        node.client().append(Append.of(Event.of("SeatSold", "order:0"), Event.of("SeatSold", "order:1")));
         node.client().append(Append.of(Event.of("SeatSold")));
         application.run(context -> await().atMost(Duration.ofMinutes(2))
-                .until(() -> consumers.list().get(0).lagEvents() == 0));
+                .until(() -> consumers.list().stream().allMatch(consumer -> consumer.lagEvents() == 0)));
 
         assertThat(node.client().count(Query.typeAndTags("TicketIssued", "order:1")))
                 .isEqualTo(1);
@@ -68,5 +70,46 @@ class ListenerTest {
                 .matches(parked -> parked.error().contains("NoSuchElementException"));
         assertThat(Thread.getAllStackTraces().keySet())
                 .noneMatch(thread -> thread.getName().startsWith("kestrel-tickets-"));
+    }
+
+    static class Mailer {
+        @KestrelListener("mail")
+        void mail(ConsumerMessage message) {}
+    }
+
+    @EnableAsync
+    static class AsyncMailer {
+        @Async
+        @KestrelListener("mail")
+        void mail(ConsumerMessage message) {}
+    }
+
+    @Test
+    @WithKestrel
+    void aLazyListenerWorksThoughNobodyAsksForItsBean(EmbeddedKestrel node) {
+        mailing(node)
+                .withBean(Mailer.class, Mailer::new, definition -> definition.setLazyInit(true))
+                .run(context -> assertThat(
+                                context.getBean(KestrelListeners.class).all())
+                        .hasSize(1));
+    }
+
+    @Test
+    @WithKestrel
+    void oneThatWouldBeAcknowledgedBeforeItRunsIsRefused(EmbeddedKestrel node) {
+        mailing(node)
+                .withUserConfiguration(AsyncMailer.class)
+                .run(context -> assertThat(context).getFailure().hasStackTraceContaining("cannot be @Async"));
+    }
+
+    private static ApplicationContextRunner mailing(EmbeddedKestrel node) {
+        node.client().consumers().put(ConsumerDefinition.of("mail", Query.ofTypes("Paid")));
+        return applicationOf(node);
+    }
+
+    private static ApplicationContextRunner applicationOf(EmbeddedKestrel node) {
+        return new ApplicationContextRunner()
+                .withConfiguration(AutoConfigurations.of(KestrelAutoConfiguration.class))
+                .withPropertyValues("kestrel.connect=" + node.grpcAddress());
     }
 }
