@@ -149,7 +149,7 @@ final class RecordFields {
         return new SourceLine.Rules(List.copyOf(rules.values()));
     }
 
-    private static Rule rule(JsonParser json, String name) throws IOException {
+    static Rule rule(JsonParser json, String name) throws IOException {
         Map<String, String> texts = new HashMap<>();
         Map<String, List<String>> types = new HashMap<>();
         Long atMost = null;

@@ -13,17 +13,17 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The rules at the end of the imported log. They must be there before the first leader is, since a follow-up may be due at once. */
-final class ImportedRules {
+public final class ImportedRules {
     private final Map<String, Rule> inForce;
 
     /** @param unindexed the log's last batch, if the index lacks it */
-    ImportedRules(List<Rule> indexed, @Nullable Batch unindexed) {
+    public ImportedRules(List<Rule> indexed, @Nullable Batch unindexed) {
         inForce = byName(indexed);
         if (unindexed != null) unindexed.forEachControlRecord(this::apply);
     }
 
     /** Passes over a record that changes no rule. */
-    void apply(ControlRecord record) {
+    public void apply(ControlRecord record) {
         if (record instanceof ControlRecord.RuleRemoved(String name)) inForce.remove(name);
         if (record instanceof ControlRecord.RuleAdded(Rule rule)) {
             if (inForce.size() >= Limits.RULES && !has(rule.name()))
@@ -36,12 +36,12 @@ final class ImportedRules {
         return inForce.containsKey(name);
     }
 
-    int size() {
+    public int size() {
         return inForce.size();
     }
 
     /** Returns the records that would put exactly these in force. There are none if they are already. */
-    List<ControlRecord> changesTo(List<Rule> rules) {
+    public List<ControlRecord> changesTo(List<Rule> rules) {
         Map<String, Rule> wanted = byName(rules);
         List<ControlRecord> changes = new ArrayList<>();
         for (String name : inForce.keySet()) {
