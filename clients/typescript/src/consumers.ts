@@ -17,7 +17,7 @@ export interface Message {
   receipt: Receipt;
   /** Counts from 1. */
   attempt: number;
-  /** Of its first event. It is the same in each delivery, so it suits as an idempotency key elsewhere. */
+  /** Of its first event. After a restore another event may have it, so it is no idempotency key. */
   position: number;
   events: StoredEvent[];
 }
@@ -65,12 +65,12 @@ export class Consumers {
   async put(name: string, query: Query, options: ConsumerOptions = {}): Promise<void> {
     encode.checkFields("options", options, ["after", "orderBy", "maxAttempts", "ackWithinMillis", "strict"]);
     const after = encode.wholeNumber("after", options.after ?? 0);
-    await this.#ask(method.put, { ...options, name, query: encode.query(query), after });
+    await this.#ask(method.put, { ...options, name, query: encode.query(query), after, key: encode.newKey() });
   }
 
   /** Forgets its position and its parked messages. */
   async delete(consumer: string): Promise<void> {
-    await this.#ask(method.delete, { consumer });
+    await this.#ask(method.delete, { consumer, key: encode.newKey() });
   }
 
   /** In the order of their names. */
@@ -136,12 +136,13 @@ export class Consumers {
   /** Has one parked message, or all, delivered again. Gives how many. */
   async replay(consumer: string, at?: number): Promise<number> {
     const position = at === undefined ? undefined : encode.wholeNumber("position", at);
-    return Number((await this.#ask(method.replay, { consumer, position })).messages);
+    return Number((await this.#ask(method.replay, { consumer, position, key: encode.newKey() })).messages);
   }
 
   /** Gives a parked message up for good, and says whether there was one. */
   async discard(consumer: string, at: number): Promise<boolean> {
-    return (await this.#ask(method.discard, { consumer, position: encode.wholeNumber("position", at) })).messages > 0;
+    const position = encode.wholeNumber("position", at);
+    return (await this.#ask(method.discard, { consumer, position, key: encode.newKey() })).messages > 0;
   }
 
   #ask<I extends DescMessage, O extends DescMessage>(

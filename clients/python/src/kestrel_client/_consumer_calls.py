@@ -9,7 +9,7 @@ from google.protobuf import message as protobuf
 from . import _wire
 from ._cluster import Cluster
 from ._errors import Refused
-from ._model import Query, Receipt, StoredEvent
+from ._model import Query, Receipt, StoredEvent, new_key
 from ._proto import consumers_pb2 as pb
 from ._steps import Budget, Setback, Steps
 
@@ -26,7 +26,7 @@ class Message:
 
     @property
     def position(self) -> int:
-        """Of its first event. It is the same in each delivery, so it suits as an idempotency key elsewhere."""
+        """Of its first event. After a restore another event may have it, so it is no idempotency key."""
         return self.events[0].position
 
 
@@ -73,11 +73,12 @@ class ConsumerCalls:
             max_attempts=max_attempts,
             ack_within_millis=round(ack_within * 1000),
             strict=strict,
+            key=new_key(),
         )
         yield from self._ask("Put", request, pb.ConsumerChanged)
 
     def delete(self, name: str) -> Steps[None]:
-        yield from self._ask("Delete", pb.DeleteConsumerRequest(consumer=name), pb.ConsumerChanged)
+        yield from self._ask("Delete", pb.DeleteConsumerRequest(consumer=name, key=new_key()), pb.ConsumerChanged)
 
     def statuses(self) -> Steps[list[ConsumerStatus]]:
         found = (yield from self._ask("List", pb.ListConsumersRequest(), pb.ConsumerList)).consumers
@@ -102,7 +103,8 @@ class ConsumerCalls:
         return [ParkedMessage(p.position, p.last, p.attempts, p.error) for p in found.parked]
 
     def unpark(self, method: str, name: str, position: int | None) -> Steps[int]:
-        return (yield from self._ask(method, pb.UnparkRequest(consumer=name, position=position), pb.Unparked)).messages
+        request = pb.UnparkRequest(consumer=name, position=position, key=new_key())
+        return (yield from self._ask(method, request, pb.Unparked)).messages
 
     def _ask(self, method: str, request: protobuf.Message, answer: type[AnswerT], wait: float = 0) -> Steps[AnswerT]:
         cluster = self._cluster

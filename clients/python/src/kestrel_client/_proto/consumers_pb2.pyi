@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Consumer(_message.Message):
-    __slots__ = ("name", "query", "after", "order_by", "max_attempts", "ack_within_millis", "strict")
+    __slots__ = ("name", "query", "after", "order_by", "max_attempts", "ack_within_millis", "strict", "key")
     NAME_FIELD_NUMBER: _ClassVar[int]
     QUERY_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
@@ -15,6 +15,7 @@ class Consumer(_message.Message):
     MAX_ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
     ACK_WITHIN_MILLIS_FIELD_NUMBER: _ClassVar[int]
     STRICT_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
     name: str
     query: _store_pb2.Query
     after: int
@@ -22,13 +23,16 @@ class Consumer(_message.Message):
     max_attempts: int
     ack_within_millis: int
     strict: bool
-    def __init__(self, name: _Optional[str] = ..., query: _Optional[_Union[_store_pb2.Query, _Mapping]] = ..., after: _Optional[int] = ..., order_by: _Optional[str] = ..., max_attempts: _Optional[int] = ..., ack_within_millis: _Optional[int] = ..., strict: bool = ...) -> None: ...
+    key: str
+    def __init__(self, name: _Optional[str] = ..., query: _Optional[_Union[_store_pb2.Query, _Mapping]] = ..., after: _Optional[int] = ..., order_by: _Optional[str] = ..., max_attempts: _Optional[int] = ..., ack_within_millis: _Optional[int] = ..., strict: bool = ..., key: _Optional[str] = ...) -> None: ...
 
 class DeleteConsumerRequest(_message.Message):
-    __slots__ = ("consumer",)
+    __slots__ = ("consumer", "key")
     CONSUMER_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
     consumer: str
-    def __init__(self, consumer: _Optional[str] = ...) -> None: ...
+    key: str
+    def __init__(self, consumer: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
 
 class ConsumerChanged(_message.Message):
     __slots__ = ("changed",)
@@ -141,12 +145,14 @@ class ParkedMessage(_message.Message):
     def __init__(self, position: _Optional[int] = ..., last: _Optional[int] = ..., attempts: _Optional[int] = ..., error: _Optional[str] = ...) -> None: ...
 
 class UnparkRequest(_message.Message):
-    __slots__ = ("consumer", "position")
+    __slots__ = ("consumer", "position", "key")
     CONSUMER_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
     consumer: str
     position: int
-    def __init__(self, consumer: _Optional[str] = ..., position: _Optional[int] = ...) -> None: ...
+    key: str
+    def __init__(self, consumer: _Optional[str] = ..., position: _Optional[int] = ..., key: _Optional[str] = ...) -> None: ...
 
 class Unparked(_message.Message):
     __slots__ = ("messages",)

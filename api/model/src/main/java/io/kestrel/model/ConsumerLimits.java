@@ -23,7 +23,7 @@ public final class ConsumerLimits {
     /** A parked message keeps so much of its last error. */
     public static final int ERROR_CHARACTERS = 500;
 
-    /** Every node holds each consumer's query in memory. */
+    /** Every node evaluates each consumer's query for its status. */
     private static final int QUERY_CHARACTERS = 16 << 10;
 
     private static final int RECEIPT_BYTES = 128;

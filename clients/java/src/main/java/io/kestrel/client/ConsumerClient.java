@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.kestrel.model.Causes;
@@ -7,6 +8,8 @@ import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.ConsumerStatus;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Keys;
 import io.kestrel.model.Nack;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
@@ -28,6 +31,8 @@ import java.util.function.Supplier;
 /**
  * Defines consumers and works for them. Each call blocks, and is sent again, to other nodes if need be, until the client's timeout. It
  * then throws {@link UnavailableException}, and may have taken effect. A bad one throws {@link InvalidRequestException}.
+ *
+ * <p>A call that creates, deletes, replays or discards takes effect at most once, and never after it has returned.
  */
 public final class ConsumerClient {
     private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -46,12 +51,12 @@ public final class ConsumerClient {
     /** Creates a consumer, unless it exists. Only its {@code maxAttempts} and {@code ackWithin} can change. It takes a token that grants {@code rules}. */
     public void put(ConsumerDefinition consumer) {
         ConsumerLimits.validate(consumer);
-        ask(ConsumersGrpc.getPutMethod(), ConsumerWire.toWire(consumer));
+        change(ConsumersGrpc.getPutMethod(), ConsumerWire.toWire(consumer));
     }
 
-    /** Forgets its position and its parked messages. Returns whether the attempt that was answered found it. */
+    /** Forgets its position and its parked messages. Returns whether it existed. */
     public boolean delete(String consumer) {
-        return ask(
+        return change(
                         ConsumersGrpc.getDeleteMethod(),
                         ConsumersWire.DeleteConsumerRequest.newBuilder()
                                 .setConsumer(consumer)
@@ -143,12 +148,12 @@ public final class ConsumerClient {
 
     /** Has every parked message delivered again, and returns how many there are. */
     public long replay(String consumer) {
-        return ask(ConsumersGrpc.getReplayMethod(), unpark(consumer).build()).getMessages();
+        return change(ConsumersGrpc.getReplayMethod(), unpark(consumer).build()).getMessages();
     }
 
     /** Returns whether a message was parked at this position. */
     public boolean replay(String consumer, Position position) {
-        return ask(
+        return change(
                                 ConsumersGrpc.getReplayMethod(),
                                 unpark(consumer).setPosition(position.value()).build())
                         .getMessages()
@@ -157,7 +162,7 @@ public final class ConsumerClient {
 
     /** Gives a parked message up for good, and returns whether there was one at this position. */
     public boolean discard(String consumer, Position position) {
-        return ask(
+        return change(
                                 ConsumersGrpc.getDiscardMethod(),
                                 unpark(consumer).setPosition(position.value()).build())
                         .getMessages()
@@ -184,6 +189,20 @@ public final class ConsumerClient {
         return answer.getStaleList().stream()
                 .map(token -> new Receipt(consumer, token))
                 .toList();
+    }
+
+    /** All attempts have one key, so that one which is delayed changes nothing. */
+    private <Q extends Message, A> A change(MethodDescriptor<Q, A> method, Q request) {
+        var key = request.getDescriptorForType().findFieldByName("key");
+        @SuppressWarnings("unchecked")
+        Q keyed = (Q) request.toBuilder().setField(key, Keys.next()).build();
+        try {
+            return ask(method, keyed);
+        } catch (InvalidRequestException invalid) {
+            if (!invalid.answer().field().equals("#" + key.getNumber())) throw invalid;
+            // During an upgrade, a command may reach a node of the previous release, which knows no keys.
+            return ask(method, request);
+        }
     }
 
     private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request) {

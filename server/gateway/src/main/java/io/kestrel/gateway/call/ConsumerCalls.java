@@ -6,6 +6,7 @@ import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.ConsumerStatus;
+import io.kestrel.model.Limits;
 import io.kestrel.model.Nack;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
@@ -37,30 +38,24 @@ public final class ConsumerCalls {
         this.requireOpen = requireOpen;
     }
 
-    public boolean put(ConsumerDefinition consumer) {
+    public boolean put(ConsumerDefinition consumer, @Nullable String key) {
         ConsumerLimits.validate(consumer);
         ScopeCheck.require(permit, "query", consumer.query());
         allowed(consumer.name());
-        return store.put(consumer, caller);
+        return store.put(consumer, valid(key), caller);
     }
 
-    public boolean delete(String consumer) {
-        return store.delete(allowed(consumer), caller);
+    public boolean delete(String consumer, @Nullable String key) {
+        return store.delete(allowed(consumer), valid(key), caller);
     }
 
     /** Those that the token may work for. */
     public List<ConsumerStatus> list() {
-        return store.list(caller).stream()
-                .filter(status ->
-                        permit.scope().reads().confines(status.definition().query()))
-                .toList();
+        return store.list(permit.scope().reads()::confines, caller);
     }
 
     public Optional<ConsumerStatus> find(String consumer) {
-        allowed(consumer);
-        return list().stream()
-                .filter(status -> status.definition().name().equals(consumer))
-                .findFirst();
+        return store.find(allowed(consumer), caller);
     }
 
     /** The call's timeout bounds each question to the leader, and not the wait. */
@@ -103,12 +98,17 @@ public final class ConsumerCalls {
         return page;
     }
 
-    public long replay(String consumer, @Nullable Position position) {
-        return store.replay(allowed(consumer), position, caller);
+    public long replay(String consumer, @Nullable Position position, @Nullable String key) {
+        return store.replay(allowed(consumer), position, valid(key), caller);
     }
 
-    public long discard(String consumer, Position position) {
-        return store.discard(allowed(consumer), position, caller);
+    public long discard(String consumer, Position position, @Nullable String key) {
+        return store.discard(allowed(consumer), position, valid(key), caller);
+    }
+
+    private static @Nullable String valid(@Nullable String key) {
+        if (key != null) Limits.validateKey(key);
+        return key;
     }
 
     /** The consumer may have been replaced by another of its name since it was checked. */

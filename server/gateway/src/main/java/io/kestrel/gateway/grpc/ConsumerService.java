@@ -1,7 +1,10 @@
 package io.kestrel.gateway.grpc;
 
+import com.google.protobuf.ByteString;
+import io.grpc.MethodDescriptor;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
+import io.kestrel.model.ConsumerStatus;
 import io.kestrel.model.Position;
 import io.kestrel.protocol.ConsumerWire;
 import io.kestrel.protocol.ConsumersGrpc;
@@ -11,20 +14,28 @@ import io.kestrel.protocol.direct.Encoded;
 import io.kestrel.protocol.direct.MessagesCodec;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** {@code kestrel.v1.Consumers}. */
 final class ConsumerService {
+    private static final MethodDescriptor<ConsumersWire.ListConsumersRequest, Encoded> LIST =
+            ConsumersGrpc.getListMethod().toBuilder(
+                            ConsumersGrpc.getListMethod().getRequestMarshaller(), Encoded.MARSHALLER)
+                    .build();
+
     private ConsumerService() {}
 
     static Service bind(AdmissionControl admission) {
         return new Service(ConsumersGrpc.getServiceDescriptor(), admission, GrpcServer::toStatus)
                 .unary(
                         ConsumersGrpc.getPutMethod(),
-                        (request, call) -> changed(call.consumers().put(ConsumerWire.fromWire(request))))
+                        (request, call) ->
+                                changed(call.consumers().put(ConsumerWire.fromWire(request), key(request.getKey()))))
                 .unary(
                         ConsumersGrpc.getDeleteMethod(),
-                        (request, call) -> changed(call.consumers().delete(request.getConsumer())))
-                .unary(ConsumersGrpc.getListMethod(), (_, call) -> list(call))
+                        (request, call) ->
+                                changed(call.consumers().delete(request.getConsumer(), key(request.getKey()))))
+                .unary(LIST, (_, call) -> list(call))
                 .unary(MessagesCodec.RECEIVE, ConsumerService::receive)
                 .unary(
                         ConsumersGrpc.getAckMethod(),
@@ -35,14 +46,23 @@ final class ConsumerService {
                 .unary(ConsumersGrpc.getReplayMethod(), ConsumerService::replay)
                 .unary(
                         ConsumersGrpc.getDiscardMethod(),
-                        (request, call) ->
-                                unparked(call.consumers().discard(request.getConsumer(), position(request))));
+                        (request, call) -> unparked(call.consumers()
+                                .discard(request.getConsumer(), position(request), key(request.getKey()))));
     }
 
-    private static ConsumersWire.ConsumerList list(Call call) {
-        var answer = ConsumersWire.ConsumerList.newBuilder();
-        call.consumers().list().forEach(status -> answer.addConsumers(ConsumerWire.toWire(status)));
-        return answer.build();
+    /** Lists of one, end to end, are one list. So only one query is decoded at a time. */
+    private static Encoded list(Call call) {
+        ByteString answer = ByteString.EMPTY;
+        for (ConsumerStatus status : call.consumers().list())
+            answer = answer.concat(ConsumersWire.ConsumerList.newBuilder()
+                    .addConsumers(ConsumerWire.toWire(status))
+                    .build()
+                    .toByteString());
+        return new Encoded(answer.toByteArray(), answer.size());
+    }
+
+    private static @Nullable String key(String given) {
+        return given.isEmpty() ? null : given;
     }
 
     private static Encoded receive(ConsumersWire.ReceiveRequest request, Call call) {
@@ -65,8 +85,11 @@ final class ConsumerService {
     }
 
     private static ConsumersWire.Unparked replay(ConsumersWire.UnparkRequest request, Call call) {
-        return unparked(
-                call.consumers().replay(request.getConsumer(), request.hasPosition() ? position(request) : null));
+        return unparked(call.consumers()
+                .replay(
+                        request.getConsumer(),
+                        request.hasPosition() ? position(request) : null,
+                        key(request.getKey())));
     }
 
     private static Position position(ConsumersWire.UnparkRequest request) {

@@ -33,9 +33,15 @@ final class ConsumerRoutes {
                                 changing(
                                         "changed",
                                         (request, calls) -> calls.put(
-                                                request.json(in -> ConsumerJson.definition(in, nameIn(request))))))
+                                                request.json(in -> ConsumerJson.definition(in, nameIn(request))),
+                                                request.idempotencyKey())))
                         .needing(Grant.RULES),
-                Route.of(HttpMethod.DELETE, ONE, changing("changed", (request, calls) -> calls.delete(nameIn(request))))
+                Route.of(
+                                HttpMethod.DELETE,
+                                ONE,
+                                changing(
+                                        "changed",
+                                        (request, calls) -> calls.delete(nameIn(request), request.idempotencyKey())))
                         .needing(Grant.RULES),
                 Route.post(ONE + "/receive", ConsumerRoutes::receive).needing(Grant.APPEND),
                 Route.post(ONE + "/ack", changing("stale", ConsumerRoutes::ack)).needing(Grant.APPEND),
@@ -82,11 +88,11 @@ final class ConsumerRoutes {
     }
 
     private static long replay(Request request, ConsumerCalls calls) {
-        return calls.replay(nameIn(request), positionIn(request).orElse(null));
+        return calls.replay(nameIn(request), positionIn(request).orElse(null), request.idempotencyKey());
     }
 
     private static long discard(Request request, ConsumerCalls calls) {
-        return calls.discard(nameIn(request), positionIn(request).orElse(Position.of(0)));
+        return calls.discard(nameIn(request), positionIn(request).orElse(Position.of(0)), request.idempotencyKey());
     }
 
     private static Optional<Position> positionIn(Request request) {

@@ -257,6 +257,7 @@ paths:
     put:
       operationId: putConsumer
       summary: Create a consumer, or change its `maxAttempts` and `ackWithinMillis`
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Consumer"}}}}
       responses:
         "200": {$ref: "#/components/responses/ConsumerChanged"}
@@ -264,6 +265,7 @@ paths:
     delete:
       operationId: deleteConsumer
       summary: Delete a consumer, with its position and its parked messages
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       responses:
         "200": {$ref: "#/components/responses/ConsumerChanged"}
         default: {$ref: "#/components/responses/Failure"}
@@ -359,6 +361,7 @@ paths:
     post:
       operationId: replay
       summary: Deliver one parked message again, or without a position all
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       requestBody: {content: {application/json: {schema: {type: object, additionalProperties: false, properties: {position: {$ref: "#/components/schemas/Position"}}}}}}
       responses:
         "200": {$ref: "#/components/responses/Unparked"}
@@ -368,6 +371,7 @@ paths:
     post:
       operationId: discard
       summary: Give one parked message up for good
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, additionalProperties: false, required: [position], properties: {position: {$ref: "#/components/schemas/Position"}}}}}

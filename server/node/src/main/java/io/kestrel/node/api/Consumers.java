@@ -7,31 +7,38 @@ import io.kestrel.model.ConsumerStatus;
 import io.kestrel.model.Nack;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's calls about consumers. They block, and are meant for a virtual thread. Requests must have passed {@code ConsumerLimits}.
  * Each fails only with {@link InvalidRequestException}, or with {@link UnavailableException}, after which it may have taken effect.
+ *
+ * <p>A call with a key takes effect at most once, and each copy of it gets the same answer.
  */
 public interface Consumers {
     /** Comes before any other call. It throws if this node is not ready, or the cluster cannot have consumers yet. */
     void requireAvailable();
 
     /** Returns whether anything changed. */
-    boolean put(ConsumerDefinition consumer, Caller caller);
+    boolean put(ConsumerDefinition consumer, @Nullable String key, Caller caller);
 
     /** Returns whether it existed. */
-    boolean delete(String consumer, Caller caller);
+    boolean delete(String consumer, @Nullable String key, Caller caller);
 
     /** Empty if there is none of that name. Unlike the others, this call does not block. */
     CompletableFuture<Optional<ConsumerDefinition>> definition(String consumer, Consistency consistency, Caller caller);
 
-    /** As of a fresh head, in the order of their names. */
-    List<ConsumerStatus> list(Caller caller);
+    /** As of a fresh head, in the order of their names. The list decodes each as it is read, so keep only one at a time. */
+    List<ConsumerStatus> list(Predicate<Query> wanted, Caller caller);
+
+    /** As of a fresh head. */
+    Optional<ConsumerStatus> find(String consumer, Caller caller);
 
     /** It waits for a fraction of a second at most, so that a caller can find out between calls whether its client is still there. */
     List<ConsumerMessage> receive(String consumer, int max, Duration wait, Caller caller);
@@ -51,8 +58,8 @@ public interface Consumers {
      *
      * @param position null for all that are parked
      */
-    long replay(String consumer, @Nullable Position position, Caller caller);
+    long replay(String consumer, @Nullable Position position, @Nullable String key, Caller caller);
 
     /** Returns 1 if that message was parked, and otherwise 0. */
-    long discard(String consumer, Position position, Caller caller);
+    long discard(String consumer, Position position, @Nullable String key, Caller caller);
 }

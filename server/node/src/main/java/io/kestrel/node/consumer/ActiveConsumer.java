@@ -1,6 +1,5 @@
 package io.kestrel.node.consumer;
 
-import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.UnavailableException;
@@ -12,9 +11,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * One consumer on the leader, from its first use there. It feeds its {@link Dispatcher} from the index and the log, and holds the
  * workers' calls that wait for a message.
  *
- * <p>{@link #step} runs on the {@link Dealer}'s thread, and reads the disk without the dealer's lock. All else is called with that lock.
+ * <p>{@link #step} and {@link #prepareUnpark} run on the {@link Dealer}'s thread, and read the disk without the dealer's lock. All else is
+ * called with that lock.
  */
 final class ActiveConsumer {
     private static final int EVENTS_A_STEP = 1024;
@@ -30,30 +30,42 @@ final class ActiveConsumer {
 
     private record Waiter(int max, long mostBytes, long untilNanos, CompletableFuture<List<Dealt>> answer) {}
 
-    private record Unpark(long position, boolean discards, CompletableFuture<Long> count) {}
-
-    final ConsumerRows rows;
+    final String name;
+    private final ConsumerRows rows;
     private final ConsumerDefinition firstDefinition;
     private final Lock lock;
+    private final ChangeLog changes;
     private final MessageFinder finder;
     private final Queue<Waiter> waiters = new ArrayDeque<>();
-    private final Queue<Unpark> unparks = new ConcurrentLinkedQueue<>();
     /** The index shows a message as parked for a moment after it was replayed, and must not be believed until then. */
     private final ChangeLog.Barrier unparked;
 
-    /** Null until all of the stored state is in it. No receipt holds before that. */
+    private final ChangeLog.Barrier evicted;
+
+    /** Both are null until the consumer's progress has been read. */
     private @Nullable Dispatcher dispatcher;
 
-    private @Nullable Loading loading;
-
-    private record Loading(Dispatcher dispatcher, ArrayDeque<StateChanges.Entry> left) {}
+    private @Nullable StateLoader loader;
+    private boolean hasLoadedWhatFits;
 
     ActiveConsumer(StoredConsumer consumer, Lock lock, AppliedLog applied, ChangeLog changes) {
+        this.name = consumer.definition().name();
         this.rows = new ConsumerRows(consumer.id());
         this.firstDefinition = consumer.definition();
         this.lock = lock;
+        this.changes = changes;
         this.finder = new MessageFinder(consumer.definition(), applied);
         this.unparked = changes.new Barrier();
+        this.evicted = changes.new Barrier();
+    }
+
+    /** Hands its dispatcher's changes to the next batch. */
+    void record(Dispatcher source) {
+        List<OpenMessage> settled = source.takeChanges(rows.writer(changes::add));
+        changes.onCommit(() -> {
+            source.committed(settled);
+            deal();
+        });
     }
 
     @Nullable
@@ -78,10 +90,11 @@ final class ActiveConsumer {
     /**
      * Returns when it must be called again at the latest.
      *
+     * @param mayPark whether the next batch has room for the messages whose time is up
      * @param dismissNanos the calls that were to wait until then are answered with no messages
      */
-    long onTime(long nowNanos, long dismissNanos) {
-        if (dispatcher != null) dispatcher.onTime(nowNanos);
+    long onTime(long nowNanos, boolean mayPark, long dismissNanos) {
+        if (dispatcher != null && mayPark) dispatcher.onTime(nowNanos);
         deal();
         waiters.removeIf(waiter ->
                 dismissNanos - waiter.untilNanos() >= 0 && waiter.answer().complete(List.of()));
@@ -90,48 +103,35 @@ final class ActiveConsumer {
         return restNanos;
     }
 
-    /** @param position zero to replay all */
-    CompletableFuture<Long> unpark(long position, boolean discards) {
-        var request = new Unpark(position, discards, new CompletableFuture<>());
-        unparks.add(request);
-        return request.count();
-    }
-
     void failCalls(RuntimeException why) {
         while (waiters.poll() instanceof Waiter waiter) waiter.answer().completeExceptionally(why);
-        while (unparks.poll() instanceof Unpark request) request.count().completeExceptionally(why);
     }
 
     /** Does a few milliseconds of work, and returns whether there is more. */
     boolean step(IndexView view) {
-        if (!(dispatcher instanceof Dispatcher loaded)) return load(view);
-        boolean more = locked(() -> unparked.isPassedBy(view)) && unpark(loaded, view);
-        more |= refill(loaded, view);
-        return advance(loaded, view) || more;
+        if (!(dispatcher instanceof Dispatcher target && loader instanceof StateLoader stored)) return open(view);
+        giveKeys(target, view);
+        boolean more = !stored.isDone() && stored.step(new StoredState(target, view));
+        hasLoadedWhatFits |= !more || stored.hasAllMessages();
+        if (locked(() -> unparked.isPassedBy(view) && target.wantsToReplay())) goOnWithReplay(target, view);
+        more |= refill(target, view);
+        return advance(target, view) || more;
     }
 
-    private boolean load(IndexView view) {
-        if (loading == null) {
-            if (!(rows.progress(view) instanceof ConsumerProgress progress)) return false;
-            long firstSerial = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
-            loading = new Loading(
-                    new Dispatcher(firstDefinition, progress, 0, firstSerial),
-                    new ArrayDeque<>(rows.open(view, progress.settledThrough())));
-        }
-        Dispatcher restored = loading.dispatcher();
-        long[] next = loading.left().stream()
-                .limit(EVENTS_A_STEP)
-                .mapToLong(StateChanges.Entry::position)
-                .toArray();
-        for (MessageOutline message : finder.outline(view, next))
-            restored.restore(message, loading.left().remove());
-        if (!loading.left().isEmpty()) return true;
-        rows.deferred(view).forEach(restored::restoreDeferred);
-        loading = null;
-        return locked(() -> {
-            dispatcher = restored;
-            return true;
-        });
+    private boolean open(IndexView view) {
+        if (!(rows.progress(view) instanceof ConsumerProgress progress)) return false;
+        long firstSerial = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
+        var opened = new Dispatcher(firstDefinition, progress, 0, firstSerial);
+        loader = new StateLoader(opened, lock);
+        Dealer.runHolding(lock, () -> dispatcher = opened);
+        return true;
+    }
+
+    private void giveKeys(Dispatcher target, IndexView view) {
+        long position = locked(target::awaitingKeys);
+        if (position == 0) return;
+        MessageOutline whole = finder.outline(view, new long[] {position}).getFirst();
+        Dealer.runHolding(lock, () -> target.giveKeys(whole));
     }
 
     /** Only this thread moves the frontier and the deferrals, so they stay as they are during a search. */
@@ -159,52 +159,108 @@ final class ActiveConsumer {
         return false;
     }
 
-    private boolean unpark(Dispatcher target, IndexView view) {
-        if (unparks.poll() instanceof Unpark request) {
-            try {
-                request.count()
-                        .complete(
-                                request.position() == 0 ? locked(target::replayAll) : unparkOne(request, target, view));
-            } catch (RuntimeException failure) {
-                request.count().completeExceptionally(failure);
-            }
-            return true;
+    /**
+     * See {@link ChangeQueue.Change#prepare}.
+     *
+     * @param position zero to replay all
+     */
+    @Nullable
+    LongSupplier prepareUnpark(long position, boolean discards, IndexView view) {
+        if (!(dispatcher instanceof Dispatcher target)
+                || !hasLoadedWhatFits
+                || !locked(() -> unparked.isPassedBy(view))) return null;
+        if (position == 0) {
+            return () -> {
+                // It must find the messages that were parked a moment ago.
+                unparked.raise();
+                return target.replayAll();
+            };
         }
-        if (!locked(target::wantsToReplay)) return false;
-        ConsumerProgress replay = locked(target::progress);
-        List<MessageOutline> next = parked(view, replay.replayAfter(), replay.replayThrough());
-        return locked(() -> {
-            if (next.isEmpty()) target.replayedThrough(replay.replayThrough());
-            for (MessageOutline message : next) {
-                if (!target.hasRoomToReplay()) break;
-                target.replay(message);
-                target.replayedThrough(message.first());
-            }
-            unparked.raise();
-            return false;
-        });
-    }
-
-    private long unparkOne(Unpark request, Dispatcher target, IndexView view) {
-        List<MessageOutline> found = parked(view, request.position() - 1, request.position());
-        if (found.isEmpty()) return 0;
-        return locked(() -> {
-            if (request.discards()) target.discard(request.position());
-            else if (target.hasRoomToReplay()) target.replay(found.getFirst());
-            else
+        if (rows.parked(view, position - 1, position, 1).isEmpty()) return () -> 0;
+        MessageOutline message = finder.outline(view, new long[] {position}).getFirst();
+        return () -> {
+            if (!(discards ? target.discard(position) : target.replay(message) || target.replayLater(position)))
                 throw new UnavailableException(
-                        "the consumer holds all the messages that it may; let its workers catch up first",
+                        "the consumer holds all the messages that it may; settle its oldest ones first",
                         Duration.ofSeconds(1));
             unparked.raise();
-            return 1L;
+            return 1;
+        };
+    }
+
+    private void goOnWithReplay(Dispatcher target, IndexView view) {
+        ConsumerProgress replay = locked(target::progress);
+        List<ConsumerRows.Parked> parked =
+                rows.parked(view, replay.replayAfter(), replay.replayThrough(), Dispatcher.LONGEST_LINE);
+        long[] positions = parked.stream()
+                .filter(row -> row.duringReplay() == 0 || row.duringReplay() != replay.replayId())
+                .mapToLong(row -> row.message().position().value())
+                .toArray();
+        List<MessageOutline> next = finder.outline(view, positions);
+        Dealer.runHolding(lock, () -> {
+            if (next.isEmpty())
+                target.replayedThrough(
+                        parked.isEmpty()
+                                ? replay.replayThrough()
+                                : parked.getLast().message().position().value());
+            for (MessageOutline message : next) {
+                if (!target.replay(message)) break;
+                target.replayedThrough(message.first());
+            }
+            if (target.progress().replayAfter() != replay.replayAfter()) unparked.raise();
         });
     }
 
-    private List<MessageOutline> parked(IndexView view, long after, long through) {
-        long[] positions = rows.parked(view, after, through, Dispatcher.LONGEST_LINE).stream()
-                .mapToLong(message -> message.position().value())
-                .toArray();
-        return finder.outline(view, positions);
+    private final class StoredState implements StateLoader.Store {
+        private final long dueNanos = System.nanoTime() + MessageFinder.STEP_NANOS;
+        private final Dispatcher target;
+        private final IndexView view;
+
+        StoredState(Dispatcher target, IndexView view) {
+            this.target = target;
+            this.view = view;
+        }
+
+        @Override
+        public List<StateChanges.Entry> page(long start) {
+            return rows.page(view, start);
+        }
+
+        @Override
+        public List<MessageOutline> outline(long[] positions) {
+            return finder.outline(view, positions);
+        }
+
+        @Override
+        public boolean hasCurrentDeferrals() {
+            return locked(() -> evicted.isPassedBy(view));
+        }
+
+        @Override
+        public StateLoader.Deferrals deferrals(String afterKey, long mostBytes) {
+            return rows.deferrals(view, afterKey, mostBytes);
+        }
+
+        @Override
+        public long deferredFrom(String key) {
+            return rows.deferredFrom(view, key);
+        }
+
+        @Override
+        public MessageFinder.Found search(String key, long after, long through) {
+            return finder.search(view, key, after, through, Dispatcher.LONGEST_LINE);
+        }
+
+        @Override
+        public void record() {
+            ActiveConsumer.this.record(target);
+            evicted.raise();
+        }
+
+        @Override
+        public boolean isTimeUp() {
+            return System.nanoTime() - dueNanos > 0;
+        }
     }
 
     private <T> T locked(Supplier<T> work) {

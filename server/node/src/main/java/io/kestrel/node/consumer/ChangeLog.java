@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the consumers' changes from the {@link Dealer} into batches, and on to their commit. It is used with the dealer's lock. */
 final class ChangeLog {
+    /** With so much waiting for a batch, nothing more is found, defined or parked. A batch has at most this and one step's changes. */
+    static final int BACKLOG_BYTES = 128 << 10;
+
     /** The changes that share one batch. */
     private static final class Group {
         final CompletableFuture<Void> committed = new CompletableFuture<>();
@@ -24,6 +27,8 @@ final class ChangeLog {
     private final List<ControlRecord> records = new ArrayList<>();
     private final Deque<Group> inFlight = new ConcurrentLinkedDeque<>();
     private Group next = new Group();
+    private long bytes;
+    private @Nullable Group lastCommitted;
 
     /** Says whether the index has what was changed before it was last raised. */
     final class Barrier {
@@ -43,6 +48,20 @@ final class ChangeLog {
 
     void add(ControlRecord record) {
         records.add(record);
+        if (record instanceof ControlRecord.RowSet(byte[] key, byte[] value)) bytes += key.length + value.length;
+        else if (record instanceof ControlRecord.RowRemoved(byte[] key)) bytes += key.length;
+    }
+
+    /** Of the records that wait for a batch. */
+    long bytes() {
+        return bytes;
+    }
+
+    /** For all that any answer so far rests on. */
+    Barrier afterCommitted() {
+        var barrier = new Barrier();
+        barrier.awaited = lastCommitted;
+        return barrier;
     }
 
     boolean isEmpty() {
@@ -66,6 +85,7 @@ final class ChangeLog {
         if (records.isEmpty()) return;
         records.forEach(draft::add);
         records.clear();
+        bytes = 0;
         inFlight.add(next);
         next = new Group();
     }
@@ -88,7 +108,7 @@ final class ChangeLog {
         while (inFlight.peek() instanceof Group oldest
                 && oldest.head instanceof ChainHead head
                 && !applied.isBefore(head)) {
-            inFlight.remove();
+            lastCommitted = inFlight.remove();
             oldest.onCommit.forEach(Runnable::run);
             oldest.onCommit.clear();
             oldest.committed.complete(null);

@@ -7,19 +7,23 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerStatus;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Workers;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Works out how far each consumer has come, from this node's own index. For the status it does so each second. */
+/** Works out how far each consumer has come, from this node's own index. For the status it does so each second, one at a time. */
 public final class ConsumerMonitor implements AutoCloseable {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LONGEST_COUNT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -28,7 +32,10 @@ public final class ConsumerMonitor implements AutoCloseable {
     private final LongSupplier clockMillis;
     private final Failures failures;
     private final Loop loop;
-    private volatile List<ConsumerStatus> latest = List.of();
+    private volatile List<Map<String, Object>> latest = List.of();
+    /** The figures of the round that is under way, by name. */
+    private final SequencedMap<String, Map<String, Object>> round = new LinkedHashMap<>();
+
     private @Nullable ChainHead seen;
 
     public ConsumerMonitor(LocalState state, LongSupplier clockMillis, Workers workers) {
@@ -41,35 +48,54 @@ public final class ConsumerMonitor implements AutoCloseable {
 
     /** For the status. */
     public List<Map<String, Object>> details() {
-        return latest.stream()
-                .map(status -> Map.<String, Object>of(
-                        "name", status.definition().name(),
-                        "position", status.position().value(),
-                        "lagEvents", status.lagEvents(),
-                        "lagMillis", status.lagMillis(),
-                        "parked", status.parked()))
-                .toList();
+        return latest;
+    }
+
+    private static Map<String, Object> figures(ConsumerStatus status) {
+        return Map.of(
+                "name", status.definition().name(),
+                "position", status.position().value(),
+                "lagEvents", status.lagEvents(),
+                "lagMillis", status.lagMillis(),
+                "parked", status.parked());
     }
 
     private long refresh() {
         try {
             if (!state.readiness().isReady()) return INTERVAL_NANOS;
             IndexView view = state.indexed().view();
-            if (!latest.isEmpty() || !view.end().chain().equals(seen)) latest = statuses(view);
+            if (latest.isEmpty() && view.end().chain().equals(seen)) return INTERVAL_NANOS;
+            if (statusAfter(round.isEmpty() ? "" : round.lastEntry().getKey(), _ -> true, view)
+                            .orElse(null)
+                    instanceof ConsumerStatus next) {
+                round.put(next.definition().name(), figures(next));
+                return Loop.AGAIN;
+            }
+            latest = List.copyOf(round.values());
             seen = view.end().chain();
         } catch (RuntimeException failure) {
             failures.explain(failure);
         }
+        round.clear();
         return INTERVAL_NANOS;
     }
 
-    List<ConsumerStatus> statuses(IndexView view) {
-        List<ConsumerStatus> all = new ArrayList<>();
-        for (StoredConsumer consumer : ConsumerRows.all(view)) {
-            if (new ConsumerRows(consumer.id()).progress(view) instanceof ConsumerProgress progress)
-                all.add(status(consumer.definition(), progress, view));
+    /** Of the next consumer, in the order of names, whose query is wanted. */
+    Optional<ConsumerStatus> statusAfter(String name, Predicate<Query> wanted, IndexView view) {
+        for (String passed = name;
+                ConsumerRows.after(passed, view) instanceof StoredConsumer next;
+                passed = next.definition().name()) {
+            Optional<ConsumerStatus> status =
+                    wanted.test(next.definition().query()) ? status(next, view) : Optional.empty();
+            if (status.isPresent()) return status;
         }
-        return all;
+        return Optional.empty();
+    }
+
+    /** Empty if it is being created or deleted. */
+    Optional<ConsumerStatus> status(StoredConsumer consumer, IndexView view) {
+        return Optional.ofNullable(new ConsumerRows(consumer.id()).progress(view))
+                .map(progress -> status(consumer.definition(), progress, view));
     }
 
     private ConsumerStatus status(ConsumerDefinition consumer, ConsumerProgress progress, IndexView view) {

@@ -7,10 +7,17 @@ package io.kestrel.node.consumer;
  * @param settledThrough no message through here is open or deferred
  * @param unsettledEvents in the open and the deferred messages
  * @param replayAfter the parked messages after here, and through {@code replayThrough}, are to be opened again
+ * @param replayId marks the messages that are parked during that replay, which it leaves alone. Zero marks none.
  */
 record ConsumerProgress(
-        long frontier, long settledThrough, long unsettledEvents, long parked, long replayAfter, long replayThrough) {
+        long frontier,
+        long settledThrough,
+        long unsettledEvents,
+        long parked,
+        long replayAfter,
+        long replayThrough,
+        long replayId) {
     static ConsumerProgress startingAfter(long position) {
-        return new ConsumerProgress(position, position, 0, 0, 0, 0);
+        return new ConsumerProgress(position, position, 0, 0, 0, 0, 0);
     }
 }

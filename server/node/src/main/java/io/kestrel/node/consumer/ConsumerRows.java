@@ -14,8 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,23 +24,43 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * c d name              id:8 kestrel.v1.Consumer
+ * c r call:16           the {@link ChangeAnswer} of a call that had a key
  * c s id:8 h            {@link ConsumerProgress}
  * c s id:8 k tag        the position from which this order key is deferred
  * c s id:8 o start:8    (offset (failures * 2 + held))*, for the open messages of a page
- * c s id:8 p position:8 last:8 attempts:8 error
+ * c s id:8 p position:8 last:8 attempts:8 error [duringReplay:8]
  * c t id:8              1, while a deleted consumer's rows are being removed
  * </pre>
+ *
+ * A leader of entry format 4 reads no {@code c r} row, and neither reads nor writes the id of a replay, which ends its row.
  */
 record ConsumerRows(long id) {
     private static final int ROWS_AT_ONCE = 1000;
+    private static final int DEFERRALS_AT_ONCE = 100;
     private static final byte[] DEFINITIONS = {'c', 'd'};
+    private static final byte[] ANSWERS = {'c', 'r'};
     private static final byte[] STATES = {'c', 's'};
     private static final byte[] DELETED = {'c', 't'};
 
-    static List<StoredConsumer> all(IndexView view) {
-        List<StoredConsumer> all = new ArrayList<>();
-        forEach(view, DEFINITIONS, DEFINITIONS, row -> all.add(consumerIn(row)));
-        return all;
+    /** @param duringReplay see {@link StateChanges#parked} */
+    record Parked(ParkedMessage message, long duringReplay) {}
+
+    /** The next in the order of names. They are read one at a time, since all of them together may not fit the heap. */
+    static @Nullable StoredConsumer after(String name, IndexView view) {
+        List<Row> next = view.rows(successor(definitionKey(name)), endOf(DEFINITIONS), 1);
+        return next.isEmpty() ? null : consumerIn(next.getFirst());
+    }
+
+    static @Nullable ChangeAnswer answerTo(UUID call, IndexView view) {
+        return get(view, answerKey(call)) instanceof Row row ? ChangeAnswer.decode(row.value()) : null;
+    }
+
+    static ControlRecord answer(UUID call, ChangeAnswer answer) {
+        return new ControlRecord.RowSet(answerKey(call), answer.encode());
+    }
+
+    private static byte[] answerKey(UUID call) {
+        return join(ANSWERS, new Encoder().uuid(call).toBytes());
     }
 
     static Optional<StoredConsumer> named(String name, IndexView view) {
@@ -78,47 +98,71 @@ record ConsumerRows(long id) {
     ConsumerProgress progress(IndexView view) {
         if (!(get(view, part('h')) instanceof Row row)) return null;
         var in = new Decoder(row.value());
-        return new ConsumerProgress(in.number(), in.number(), in.number(), in.number(), in.number(), in.number());
+        return new ConsumerProgress(
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.hasMore() ? in.number() : 0);
     }
 
-    /** Of those beyond a position, in order. */
-    List<StateChanges.Entry> open(IndexView view, long after) {
+    /** The open messages of the first page that begins here or later, in order. */
+    List<StateChanges.Entry> page(IndexView view, long from) {
         List<StateChanges.Entry> entries = new ArrayList<>();
         byte[] pages = part('o');
-        forEach(view, pages, join(pages, bytesOf(after - after % StateChanges.PAGE_POSITIONS)), row -> {
+        for (Row row : view.rows(join(pages, bytesOf(from)), endOf(pages), 1)) {
             long start = numberIn(rest(row, pages));
             for (var in = new Varints.Reader(row.value()); in.hasNext(); ) {
                 long position = start + in.next();
                 long state = in.next();
                 entries.add(new StateChanges.Entry(position, (int) (state / 2), state % 2 == 1));
             }
-        });
+        }
         return entries;
     }
 
-    Map<String, Long> deferred(IndexView view) {
-        Map<String, Long> from = new LinkedHashMap<>();
+    /** Those after a key, up to so much heap, but at least one. */
+    StateLoader.Deferrals deferrals(IndexView view, String afterKey, long mostBytes) {
+        var from = new LinkedHashMap<String, Long>();
         byte[] keys = part('k');
-        forEach(
-                view,
-                keys,
-                keys,
-                row -> from.put(new String(rest(row, keys), StandardCharsets.UTF_8), numberIn(row.value())));
-        return from;
+        long bytes = 0;
+        for (byte[] passed = deferralKey(afterKey); ; ) {
+            List<Row> rows = view.rows(successor(passed), endOf(keys), DEFERRALS_AT_ONCE);
+            if (rows.isEmpty()) return new StateLoader.Deferrals(from, true);
+            for (Row row : rows) {
+                String key = new String(rest(row, keys), StandardCharsets.UTF_8);
+                bytes += OrderKeys.heapBytes(key);
+                if (bytes > mostBytes && !from.isEmpty()) return new StateLoader.Deferrals(from, false);
+                from.put(key, numberIn(row.value()));
+                passed = row.key();
+            }
+        }
+    }
+
+    /** Zero if it is not deferred. */
+    long deferredFrom(IndexView view, String key) {
+        return get(view, deferralKey(key)) instanceof Row row ? numberIn(row.value()) : 0;
+    }
+
+    private byte[] deferralKey(String key) {
+        return join(part('k'), key.getBytes(StandardCharsets.UTF_8));
     }
 
     /** The first ones in {@code (after, through]}. Only an empty list shows the end. */
-    List<ParkedMessage> parked(IndexView view, long after, long through, int limit) {
+    List<Parked> parked(IndexView view, long after, long through, int limit) {
         if (after >= through) return List.of();
         byte[] all = part('p');
         return view.rows(join(all, bytesOf(after + 1)), successor(join(all, bytesOf(through))), limit).stream()
                 .map(row -> {
                     var in = new Decoder(row.value());
-                    return new ParkedMessage(
+                    var message = new ParkedMessage(
                             Position.of(numberIn(rest(row, all))),
                             Position.of(in.number()),
                             (int) in.number(),
                             in.text());
+                    return new Parked(message, in.hasMore() ? in.number() : 0);
                 })
                 .toList();
     }
@@ -133,7 +177,8 @@ record ConsumerRows(long id) {
                         .number(now.unsettledEvents())
                         .number(now.parked())
                         .number(now.replayAfter())
-                        .number(now.replayThrough());
+                        .number(now.replayThrough())
+                        .number(now.replayId());
                 write(part('h'), value.toBytes());
             }
 
@@ -147,11 +192,11 @@ record ConsumerRows(long id) {
 
             @Override
             public void deferred(String key, long position) {
-                write(join(part('k'), key.getBytes(StandardCharsets.UTF_8)), position == 0 ? null : bytesOf(position));
+                write(deferralKey(key), position == 0 ? null : bytesOf(position));
             }
 
             @Override
-            public void parked(long position, @Nullable ParkedMessage message) {
+            public void parked(long position, @Nullable ParkedMessage message, long duringReplay) {
                 write(
                         join(part('p'), bytesOf(position)),
                         message == null
@@ -160,6 +205,7 @@ record ConsumerRows(long id) {
                                         .number(message.last().value())
                                         .number(message.attempts())
                                         .text(message.error())
+                                        .number(duringReplay)
                                         .toBytes());
             }
 
@@ -185,14 +231,6 @@ record ConsumerRows(long id) {
     private static @Nullable Row get(IndexView view, byte[] key) {
         List<Row> found = view.rows(key, successor(key), 1);
         return found.isEmpty() ? null : found.getFirst();
-    }
-
-    private static void forEach(IndexView view, byte[] prefix, byte[] first, Consumer<Row> action) {
-        List<Row> rows = view.rows(first, endOf(prefix), ROWS_AT_ONCE);
-        while (!rows.isEmpty()) {
-            rows.forEach(action);
-            rows = view.rows(successor(rows.getLast().key()), endOf(prefix), ROWS_AT_ONCE);
-        }
     }
 
     /** What follows a prefix here is a letter, UTF-8, or a number that is not negative. None begins with this byte. */

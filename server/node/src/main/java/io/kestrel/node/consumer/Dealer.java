@@ -3,7 +3,6 @@ package io.kestrel.node.consumer;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHead;
@@ -22,12 +21,14 @@ import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.ReceiptJudge;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -53,9 +54,6 @@ public final class Dealer {
     /** A call that does not wait still gets what a search of this length finds. */
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** With so many changes waiting for a batch, nothing more is found or parked. That bounds the batch. */
-    private static final int MOST_UNRECORDED_ROWS = 2048;
-
     /** What the dealer needs of its node. */
     public record Host(Consensus consensus, LocalState state, Workers workers) {}
 
@@ -66,8 +64,11 @@ public final class Dealer {
     private final Loop loop;
     private final ChangeLog changes = new ChangeLog();
     private final ChangeLog.Barrier swept = changes.new Barrier();
+    private final ChangeQueue queue = new ChangeQueue(lock, changes);
+    /** Without their queries. */
     private final Map<String, StoredConsumer> defined = new HashMap<>();
-    private final Map<String, ActiveConsumer> active = new LinkedHashMap<>();
+    /** The one that has waited longest for a step comes first. */
+    private final SequencedMap<String, ActiveConsumer> active = new LinkedHashMap<>();
     /** Completes once {@link #defined} is as the log had it at the start. */
     private final CompletableFuture<Void> opened = new CompletableFuture<>();
 
@@ -86,15 +87,25 @@ public final class Dealer {
         loop.start();
     }
 
-    CompletableFuture<Boolean> put(ConsumerDefinition definition) {
-        return change(() -> {
-            StoredConsumer before = defined.get(definition.name());
-            StoredConsumer after = before == null ? create(definition) : before.changedTo(definition);
-            if (after.equals(before)) return false;
-            defined.put(definition.name(), after);
-            changes.add(ConsumerRows.define(after));
-            adjustDispatchers();
-            return true;
+    /** Gives 1 if anything changed. */
+    CompletableFuture<Long> put(byte[] encoded, ChangeQueue.Origin origin) {
+        return enqueue(origin, encoded.length, view -> {
+            ConsumerDefinition definition = StoredConsumer.decode(encoded);
+            StoredConsumer before = ConsumerRows.named(definition.name(), view).orElse(null);
+            return () -> {
+                StoredConsumer after = before == null ? create(definition) : before.changedTo(definition);
+                if (after.equals(before)) return 0;
+                defined.put(definition.name(), after.withoutQuery());
+                if (active.get(definition.name()) instanceof ActiveConsumer consumer) adjust(consumer);
+                changes.add(ConsumerRows.define(after));
+                // Second, so that whoever finds the progress finds the query too.
+                if (before == null)
+                    new ConsumerRows(after.id())
+                            .writer(changes::add)
+                            .progress(ConsumerProgress.startingAfter(
+                                    definition.after().value()));
+                return 1;
+            };
         });
     }
 
@@ -108,21 +119,18 @@ public final class Dealer {
         if (defined.size() >= ConsumerLimits.CONSUMERS)
             throw InvalidRequestException.tooLarge(
                     "name", "a cluster may have " + ConsumerLimits.CONSUMERS + " consumers; delete some first");
-        var consumer = new StoredConsumer(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), definition);
-        new ConsumerRows(consumer.id())
-                .writer(changes::add)
-                .progress(ConsumerProgress.startingAfter(definition.after().value()));
-        return consumer;
+        return new StoredConsumer(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), definition);
     }
 
-    CompletableFuture<Boolean> delete(String name) {
-        return change(() -> {
-            if (!(defined.remove(name) instanceof StoredConsumer consumer)) return false;
+    /** Gives 1 if it existed. */
+    CompletableFuture<Long> delete(String name, ChangeQueue.Origin origin) {
+        return enqueue(origin, 0, _ -> () -> {
+            if (!(defined.remove(name) instanceof StoredConsumer consumer)) return 0;
             ConsumerRows.delete(consumer).forEach(changes::add);
             maySweep = true;
             swept.raise();
             if (active.remove(name) instanceof ActiveConsumer gone) gone.failCalls(StoredConsumer.unknown(name));
-            return true;
+            return 1;
         });
     }
 
@@ -158,9 +166,21 @@ public final class Dealer {
     }
 
     /** @param position zero to replay all */
-    CompletableFuture<Long> unpark(String name, long position, boolean discards) {
-        return call(() -> activate(name).unpark(position, discards))
-                .thenCompose(count -> recorded().thenApply(_ -> count));
+    CompletableFuture<Long> unpark(String name, long position, boolean discards, ChangeQueue.Origin origin) {
+        return enqueue(origin, 0, view -> {
+            if (holding(lock, () -> defined.containsKey(name)))
+                return holding(lock, () -> activate(name)).prepareUnpark(position, discards, view);
+            return () -> {
+                throw StoredConsumer.unknown(name);
+            };
+        });
+    }
+
+    private CompletableFuture<Long> enqueue(ChangeQueue.Origin origin, int heldBytes, ChangeQueue.Change change) {
+        return call(() -> queue.add(origin, heldBytes, change))
+                .thenCompose(answer -> recorded()
+                        .thenApplyAsync(
+                                _ -> answer.countOrThrow(), host.workers().answers()));
     }
 
     /** For the commit loop. No receipt is used or ended by anyone else while {@code judging} runs. */
@@ -206,12 +226,8 @@ public final class Dealer {
     }
 
     private void collectChanges(ActiveConsumer consumer) {
-        if (!(consumer.dispatcher() instanceof Dispatcher dispatcher) || !dispatcher.hasChangesToRecord()) return;
-        List<OpenMessage> settled = dispatcher.takeChanges(consumer.rows.writer(changes::add));
-        changes.onCommit(() -> {
-            dispatcher.committed(settled);
-            consumer.deal();
-        });
+        if (consumer.dispatcher() instanceof Dispatcher dispatcher && dispatcher.hasChangesToRecord())
+            consumer.record(dispatcher);
     }
 
     public void onSealed(ChainHead head) {
@@ -241,6 +257,7 @@ public final class Dealer {
             loop.closeWithin(Duration.ZERO);
             holding(lock, () -> {
                 changes.abandon(Unavailable.leaderChanged());
+                queue.failAll(Unavailable.leaderChanged());
                 active.values().forEach(consumer -> consumer.failCalls(Unavailable.leaderChanged()));
                 return opened.completeExceptionally(Unavailable.leaderChanged());
             });
@@ -261,7 +278,9 @@ public final class Dealer {
                 soonest = Math.min(
                         soonest,
                         consumer.onTime(
-                                System.nanoTime(), isAtTheEnd ? beganNanos : beganNanos - LONGEST_SEARCH_NANOS));
+                                System.nanoTime(),
+                                !isBacklogged(),
+                                isAtTheEnd ? beganNanos : beganNanos - LONGEST_SEARCH_NANOS));
             return soonest;
         });
         return more ? Loop.AGAIN : Math.max(SHORTEST_REST_NANOS, restNanos);
@@ -275,7 +294,13 @@ public final class Dealer {
         } catch (RuntimeException failure) {
             host.workers().failures().explain(failure);
         }
-        for (ActiveConsumer consumer : holding(lock, this::adjustDispatchers)) {
+        if (opened.isDone()) more = queue.step(view);
+        for (ActiveConsumer consumer : holding(lock, () -> List.copyOf(active.values()))) {
+            // Costly consumers must not keep anyone from deleting them.
+            if (host.state().indexed().current() instanceof IndexView newest
+                    && !newest.end().chain().isBefore(start)) more |= queue.step(newest);
+            if (changing(this::isBacklogged)) return true;
+            if (!holding(lock, () -> beginStep(consumer))) continue;
             try {
                 more |= consumer.step(view);
             } catch (RuntimeException failure) {
@@ -290,7 +315,10 @@ public final class Dealer {
     }
 
     private void open(IndexView view) {
-        List<StoredConsumer> stored = ConsumerRows.all(view);
+        List<StoredConsumer> stored = new ArrayList<>();
+        for (String name = "";
+                ConsumerRows.after(name, view) instanceof StoredConsumer next;
+                name = next.definition().name()) stored.add(next.withoutQuery());
         holding(lock, () -> {
             stored.forEach(consumer -> defined.put(consumer.definition().name(), consumer));
             return opened.complete(null);
@@ -314,14 +342,29 @@ public final class Dealer {
                 name, _ -> new ActiveConsumer(consumer, lock, host.state().applied(), changes));
     }
 
-    /** Gives each its definition and its share of the memory, and returns them all. */
-    private List<ActiveConsumer> adjustDispatchers() {
-        active.forEach((name, consumer) -> {
-            if (consumer.dispatcher() instanceof Dispatcher dispatcher)
-                dispatcher.adjust(
-                        Objects.requireNonNull(defined.get(name)).definition(), MEMORY_BYTES / defined.size());
-        });
-        return List.copyOf(active.values());
+    /** Returns false if it has been deleted. */
+    private boolean beginStep(ActiveConsumer consumer) {
+        if (!consumer.equals(active.get(consumer.name))) return false;
+        active.putLast(consumer.name, consumer);
+        adjust(consumer);
+        return true;
+    }
+
+    /**
+     * Gives it its definition and its share of the memory. Others may hold more than their share, from when there were fewer consumers.
+     * So it may also grow by no more than its part of what is left of twice the memory.
+     */
+    private void adjust(ActiveConsumer consumer) {
+        if (!(consumer.dispatcher() instanceof Dispatcher own)) return;
+        long heldBytes = 0;
+        for (ActiveConsumer each : active.values()) {
+            if (each.dispatcher() instanceof Dispatcher dispatcher) heldBytes += dispatcher.heapBytes();
+        }
+        long growthBytes = Math.max(0, 2 * MEMORY_BYTES - heldBytes) / defined.size();
+        own.adjust(
+                Objects.requireNonNull(defined.get(consumer.name)).definition(),
+                Math.min(MEMORY_BYTES / defined.size(), own.heapBytes() + growthBytes),
+                Math.max(0, MEMORY_BYTES - heldBytes));
     }
 
     private <T> CompletableFuture<T> change(Supplier<T> work) {
@@ -360,12 +403,12 @@ public final class Dealer {
     }
 
     private boolean isBacklogged() {
-        int rows = 0;
+        long bytes = changes.bytes();
         for (ActiveConsumer consumer : active.values()) {
             if (consumer.dispatcher() instanceof Dispatcher dispatcher && dispatcher.hasChangesToRecord())
-                rows += dispatcher.unrecordedRows();
+                bytes += dispatcher.unrecordedBytes();
         }
-        return rows >= MOST_UNRECORDED_ROWS;
+        return bytes >= ChangeLog.BACKLOG_BYTES;
     }
 
     private boolean isChanged() {
@@ -384,6 +427,13 @@ public final class Dealer {
         });
         if (hasChanges) wakeCommitLoop.run();
         return result;
+    }
+
+    static void runHolding(Lock lock, Runnable work) {
+        holding(lock, () -> {
+            work.run();
+            return work;
+        });
     }
 
     static <T> T holding(Lock lock, Supplier<T> work) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,39 +33,58 @@ final class DealerCalls {
         this.link = link;
     }
 
-    static CompletableFuture<Encoder> answer(Dealer dealer, Decoder in) {
+    static CompletableFuture<Encoder> answer(Dealer dealer, Decoder in, long deadlineNanos) {
         return switch (in.choice(Kind.values())) {
-            case PUT -> dealer.put(StoredConsumer.decode(in.bytes())).thenApply(changed -> new Encoder().flag(changed));
-            case DELETE -> dealer.delete(in.text()).thenApply(existed -> new Encoder().flag(existed));
+            case PUT ->
+                dealer.put(in.bytes(), origin(in, deadlineNanos)).thenApply(count -> new Encoder().flag(count > 0));
+            case DELETE ->
+                dealer.delete(in.text(), origin(in, deadlineNanos)).thenApply(count -> new Encoder().flag(count > 0));
             case RECEIVE ->
                 dealer.receive(in.text(), (int) in.number(), in.number(), in.number())
                         .thenApply(DealerCalls::encode);
             case SETTLE -> answerSettle(dealer, in).thenApply(stale -> new Encoder().bytes(stale.toByteArray()));
             case UNPARK ->
-                dealer.unpark(in.text(), in.number(), in.flag()).thenApply(count -> new Encoder().number(count));
+                dealer.unpark(in.text(), in.number(), in.flag(), origin(in, deadlineNanos))
+                        .thenApply(count -> new Encoder().number(count));
         };
     }
 
-    boolean put(ConsumerDefinition consumer, Caller caller) {
-        return link.call(new Encoder().choice(Kind.PUT).bytes(StoredConsumer.encode(consumer)), caller)
+    boolean put(ConsumerDefinition consumer, @Nullable String key, Caller caller) {
+        return change(new Encoder().choice(Kind.PUT).bytes(StoredConsumer.encode(consumer)), key, caller)
                 .flag();
     }
 
-    boolean delete(String consumer, Caller caller) {
-        return link.call(new Encoder().choice(Kind.DELETE).text(consumer), caller)
+    boolean delete(String consumer, @Nullable String key, Caller caller) {
+        return change(new Encoder().choice(Kind.DELETE).text(consumer), key, caller)
                 .flag();
     }
 
     /** @param position zero to replay all */
-    long unpark(String consumer, long position, boolean discards, Caller caller) {
-        return link.call(
+    long unpark(String consumer, long position, boolean discards, @Nullable String key, Caller caller) {
+        return change(
                         new Encoder()
                                 .choice(Kind.UNPARK)
                                 .text(consumer)
                                 .number(position)
                                 .flag(discards),
+                        key,
                         caller)
                 .number();
+    }
+
+    /**
+     * A key counts only together with its call, and every release must derive the same id from the two. The id comes last, where a leader
+     * of protocol 4 does not look.
+     */
+    private Decoder change(Encoder call, @Nullable String key, Caller caller) {
+        if (key != null)
+            call.uuid(UUID.nameUUIDFromBytes(
+                    new Encoder().text(key).bytes(call.toBytes()).toBytes()));
+        return link.call(call, caller);
+    }
+
+    private static ChangeQueue.Origin origin(Decoder in, long deadlineNanos) {
+        return new ChangeQueue.Origin(in.hasMore() ? in.uuid() : null, deadlineNanos);
     }
 
     List<Dealt> receive(String consumer, int max, long mostBytes, long waitNanos, Caller caller) {
@@ -83,7 +103,7 @@ final class DealerCalls {
             int eventBytes = (int) numbers.next();
             long[] positions = new long[(int) numbers.next()];
             for (int i = 0; i < positions.length; i++) positions[i] = numbers.next() + (i == 0 ? 0 : positions[0]);
-            dealt.add(new Dealt(positions, serial + numbers.next(), attempt, eventBytes));
+            dealt.add(new Dealt(new EventPositions(positions), serial + numbers.next(), attempt, eventBytes));
         }
         return dealt;
     }

@@ -97,12 +97,13 @@ final class DealerLink {
         if (ownDealer.get() instanceof Dealer dealer) {
             if (!readiness.isReady()) throw readiness.refusal();
             if (!diskHasRoom.getAsBoolean()) throw Unavailable.diskFull();
-            var answer = DealerCalls.answer(dealer, new Decoder(in.bytes()))
+            long deadlineNanos = System.nanoTime() + nanosLeft;
+            var answer = DealerCalls.answer(dealer, new Decoder(in.bytes()), deadlineNanos)
                     .thenApply(out -> new Encoder()
                             .choice(Outcome.ANSWERED)
                             .bytes(out.toBytes())
                             .toBytes());
-            return workers.deadlines().limit(answer, System.nanoTime() + nanosLeft, Unavailable::timedOut);
+            return workers.deadlines().limit(answer, deadlineNanos, Unavailable::timedOut);
         }
         long term = consensus.term();
         Member upstream = consensus.upstream();

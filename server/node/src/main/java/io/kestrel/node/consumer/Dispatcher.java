@@ -7,6 +7,7 @@ import io.kestrel.model.Nack;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
 import io.kestrel.node.consumer.OpenMessage.State;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The next message on an order key goes out only once the settling of the last has {@linkplain #committed committed}. Otherwise a
  * new leader could deliver the earlier one after it.
+ *
+ * <p>A {@link StateLoader} first gives it the stored state, as its {@link MemoryShare} allows. Until it has all, the frontier rests.
  */
 final class Dispatcher {
     /** More messages than this on one key are deferred. */
@@ -33,13 +36,14 @@ final class Dispatcher {
     /** The frontier rests while so many messages wait for a worker. */
     private static final int READ_AHEAD = 4096;
 
-    private static final int MESSAGE_BYTES = 256;
     /** These need no record for safety. It bounds what a new leader searches again, and the size of one batch. */
     private static final long MOST_UNRECORDED_POSITIONS = 1 << 20;
 
-    private static final int MOST_UNRECORDED_ROWS = 128;
+    private static final int MOST_UNRECORDED_BYTES = 128 * StateChanges.ROW_BYTES;
     private static final int MOST_TIMERS_AT_ONCE = 1024;
     private static final String TIMED_OUT = "it was not acknowledged in time";
+
+    private record Parking(@Nullable ParkedMessage message, long duringReplay) {}
 
     private final TreeMap<Long, OpenMessage> open = new TreeMap<>();
     private final ReadyMessages ready = new ReadyMessages();
@@ -47,23 +51,30 @@ final class Dispatcher {
             ? Long.compare(one.position, other.position)
             : Long.signum(one.dueNanos - other.dueNanos));
     private final OrderKeys keys = new OrderKeys();
+    private final MemoryShare share = new MemoryShare(keys);
     private ConsumerDefinition definition;
-    private long mostBytes;
     private long lastSerial;
+    private long departures;
 
     private long frontier;
     private long unsettledEvents;
     private long parked;
     private long replayAfter;
     private long replayThrough;
-    /** Of the open and the settling messages. */
-    private long messageBytes;
+    private long replayId;
 
-    private int goingAlone;
+    // What the log has, and this does not yet.
+    /** The rest of the page that is being restored. */
+    private final ArrayDeque<StateChanges.Entry> unrestored = new ArrayDeque<>(0);
+
+    private final long storedSettledThrough;
+    private boolean hasAllMessages;
+    private boolean hasAllDeferrals;
 
     // What the log does not know yet.
     private final Set<Long> changedPages = new LinkedHashSet<>();
-    private final Map<Long, @Nullable ParkedMessage> changedParked = new LinkedHashMap<>();
+    private final Map<Long, Parking> changedParked = new LinkedHashMap<>();
+    private long changedErrorBytes;
     private List<OpenMessage> settling = new ArrayList<>();
     private long recordedFrontier;
     private boolean mustRecord;
@@ -71,7 +82,6 @@ final class Dispatcher {
     /** @param firstSerial positive, and far from that of any other dispatcher, so that their receipts differ */
     Dispatcher(ConsumerDefinition definition, ConsumerProgress progress, long mostBytes, long firstSerial) {
         this.definition = definition;
-        this.mostBytes = mostBytes;
         this.lastSerial = firstSerial;
         this.frontier = progress.frontier();
         this.recordedFrontier = frontier;
@@ -79,30 +89,78 @@ final class Dispatcher {
         this.parked = progress.parked();
         this.replayAfter = progress.replayAfter();
         this.replayThrough = progress.replayThrough();
+        this.replayId = progress.replayId();
+        this.storedSettledThrough = progress.settledThrough();
+        share.resize(mostBytes, 0);
     }
 
-    /** Takes the stored open messages, in order, before anything else. */
-    void restore(MessageOutline outline, StateChanges.Entry stored) {
-        OpenMessage message = enter(outline);
-        message.failures = stored.failures();
-        // The log does not say how its attempts failed.
-        message.isSuspect = hasFailedOften(message);
-        if (message.state == State.READY) move(message, stored.held() ? State.HELD : State.READY);
-        else check(!stored.held(), "a parked message waits for an earlier one on its key");
-        changedPages.clear();
+    /** Takes the next stored page, once all of the last one is restored. */
+    void expect(List<StateChanges.Entry> page) {
+        unrestored.addAll(page);
+        hasAllMessages = page.isEmpty();
     }
 
-    /** Then takes the stored deferrals. */
-    void restoreDeferred(String key, long position) {
-        keys.deferFrom(key, position);
-        keys.wantRefill(key, keys.lineLength(key) == 0);
-        keys.forgetChanges();
+    long[] unrestored() {
+        return unrestored.stream().mapToLong(StateChanges.Entry::position).toArray();
     }
 
-    /** @param newMostBytes it holds at most twice this, and one message */
-    void adjust(ConsumerDefinition newDefinition, long newMostBytes) {
+    boolean hasRoomToRestore() {
+        return share.restored.isOpen();
+    }
+
+    /** Takes as many as it has room for. They are the first of the {@link #unrestored}. */
+    void restore(List<MessageOutline> outlines) {
+        for (MessageOutline outline : outlines) {
+            if (!(share.restored.admit(outline) instanceof OpenMessage message)) return;
+            StateChanges.Entry stored = unrestored.remove();
+            open.put(message.position, message);
+            message.failures = stored.failures();
+            // The log does not say how its attempts failed.
+            message.isSuspect = hasFailedOften(message);
+            if (message.keysAwaited == 0) move(message, stored.held() ? State.HELD : State.READY);
+            else check(!stored.held(), "a parked message waits for an earlier one on its key");
+        }
+    }
+
+    long roomForStoredDeferrals() {
+        return share.roomForStoredDeferrals();
+    }
+
+    /** @param areAll if not, it has them only until {@link #evictDeferrals} */
+    void restoreDeferrals(Map<String, Long> stored, boolean areAll) {
+        check(hasAllMessages, "a deferred message could pass an open one");
+        stored.forEach(keys::restore);
+        hasAllDeferrals = areAll;
+        mustRecord |= areAll && progress().settledThrough() != storedSettledThrough;
+    }
+
+    boolean hasUnrecordedDeferrals() {
+        return keys.unrecordedBytes() > 0;
+    }
+
+    void evictDeferrals() {
+        check(!hasAllDeferrals, "the frontier could move past a deferred key");
+        keys.evictDeferrals();
+    }
+
+    /** See {@link MemoryShare#resize}. It takes on at most twice {@code mostBytes}, and the slack. */
+    void adjust(ConsumerDefinition newDefinition, long mostBytes, long spareBytes) {
         definition = newDefinition;
-        mostBytes = newMostBytes;
+        share.resize(mostBytes, spareBytes);
+    }
+
+    /** The position of a message that it wants to be {@linkplain #giveKeys given} again, or zero. */
+    long awaitingKeys() {
+        return share.awaitingKeys() instanceof OpenMessage message ? message.position : 0;
+    }
+
+    void giveKeys(MessageOutline whole) {
+        share.giveKeys(whole);
+    }
+
+    /** How many messages have left its memory. */
+    long departures() {
+        return departures;
     }
 
     long frontier() {
@@ -110,26 +168,26 @@ final class Dispatcher {
     }
 
     long heapBytes() {
-        return messageBytes + keys.deferredBytes();
+        return share.heapBytes();
     }
 
     boolean wantsMore() {
-        return ready.backlog() < READ_AHEAD && heapBytes() < mostBytes && goingAlone == 0;
+        return hasAllDeferrals && ready.backlog() < READ_AHEAD && share.found.isOpen() && !share.returning.isAwaited();
     }
 
     /** Takes as many as it has room for. They are all the messages between the frontier and {@code searchedThrough}. */
     void advance(List<MessageOutline> found, long searchedThrough) {
         for (MessageOutline message : found) {
             check(message.first() > frontier, "message %d is not beyond the frontier at %d", message.first(), frontier);
-            if (heapBytes() >= mostBytes || goingAlone > 0 || (message.goesAlone() && heapBytes() > 0)) return;
             if (mustDefer(message)) {
+                if (!share.found.isOpen() || !share.found.admitsDeferralOf(message)) return;
                 for (String key : message.orderKeys()) {
                     if (!keys.isDeferred(key)) keys.deferFrom(key, message.first());
                 }
-            } else {
-                enter(message);
+            } else if (!enter(message, share.found)) {
+                return;
             }
-            unsettledEvents += message.positions().length;
+            unsettledEvents += message.events().count();
             frontier = message.last();
         }
         frontier = Math.max(frontier, searchedThrough);
@@ -144,13 +202,21 @@ final class Dispatcher {
 
     /** Messages that only wait get no more than half of the memory. */
     private boolean isLong(String key) {
-        return keys.lineLength(key) >= (messageBytes < mostBytes / 2 ? LONGEST_LINE : 1);
+        return keys.lineLength(key) >= (share.isHalfFull() ? 1 : LONGEST_LINE);
     }
 
     /** A key whose deferred messages it wants now. */
     @Nullable
     String keyToRefill() {
-        return messageBytes < mostBytes ? keys.nextToRefill() : null;
+        return hasRoomToRefill() ? keys.nextToRefill() : null;
+    }
+
+    boolean wantsRefill(String key) {
+        return keys.wantsRefill(key);
+    }
+
+    boolean hasRoomToRefill() {
+        return share.returning.isOpen() && unrecordedBytes() < ChangeLog.BACKLOG_BYTES;
     }
 
     long deferredFrom(String key) {
@@ -162,17 +228,32 @@ final class Dispatcher {
         keys.wantRefill(key, false);
         for (MessageOutline message : found) {
             keys.deferFrom(key, message.first());
-            // Of a message's keys, the last to be refilled this far brings it in.
-            if (isLong(key) || !message.orderKeys().stream().allMatch(own -> keys.deferredFrom(own) == message.first()))
+            if (isLong(key) || awaitsAnotherKey(message)) return;
+            if (!enter(message, share.returning)) {
+                keys.wantRefill(key, keys.lineLength(key) == 0);
                 return;
-            for (String own : message.orderKeys()) keys.deferFrom(own, message.last() + 1);
-            enter(message);
+            }
+            for (String own : message.orderKeys()) {
+                keys.deferFrom(own, message.last() + 1);
+                // It has come in without its keys, so its leaving will not say that they are free.
+                if (keys.lineLength(own) == 0) keys.wantRefill(own, true);
+            }
         }
         boolean isDone = searchedThrough >= frontier;
         keys.deferFrom(key, isDone ? 0 : searchedThrough + 1);
         keys.wantRefill(key, !isDone);
         // Or the status would show the key's last message as left for ever.
         mustRecord |= isDone && found.isEmpty();
+    }
+
+    /** Of a deferred message's keys, the last to be refilled this far brings it in. The others need not find it again. */
+    private boolean awaitsAnotherKey(MessageOutline message) {
+        List<String> arrived = message.orderKeys().stream()
+                .filter(own -> keys.deferredFrom(own) == message.first())
+                .toList();
+        if (arrived.size() == message.orderKeys().size()) return false;
+        arrived.forEach(own -> keys.wantRefill(own, false));
+        return true;
     }
 
     /** The oldest messages that may go out, or the suspects of one turn. The first may be of any size. */
@@ -189,7 +270,7 @@ final class Dispatcher {
             schedule(message, State.LEASED, dueNanos);
             ready.onDealt(message, nowNanos);
             dealt.add(new Dealt(
-                    message.outline.positions(), message.serial, message.failures + 1, message.outline.eventBytes()));
+                    message.outline.events(), message.serial, message.failures + 1, message.outline.eventBytes()));
         }
         return dealt;
     }
@@ -267,10 +348,10 @@ final class Dispatcher {
         record(message);
         if (message.failures < definition.maxAttempts()) return true;
         parked++;
-        changedParked.put(
-                message.position,
-                new ParkedMessage(
-                        Position.of(message.position), Position.of(message.outline.last()), message.failures, error));
+        var row = new ParkedMessage(
+                Position.of(message.position), Position.of(message.outline.last()), message.failures, error);
+        changedParked.put(message.position, new Parking(row, replayAfter < replayThrough ? replayId : 0));
+        changedErrorBytes += error.length();
         message.serial = OpenMessage.NO_RECEIPT;
         if (definition.strict()) move(message, State.HELD);
         else settle(message);
@@ -281,13 +362,14 @@ final class Dispatcher {
     long replayAll() {
         replayAfter = 0;
         replayThrough = parked == 0 ? 0 : frontier;
+        replayId = ++lastSerial;
         mustRecord = true;
         return parked;
     }
 
-    /** A strict consumer's parked messages are in memory anyway. */
+    /** A strict consumer's parked messages are open anyway. */
     boolean hasRoomToReplay() {
-        return definition.strict() || messageBytes < mostBytes;
+        return definition.strict() || (hasAllMessages && share.returning.isOpen());
     }
 
     boolean wantsToReplay() {
@@ -300,25 +382,45 @@ final class Dispatcher {
         mustRecord = true;
     }
 
-    /** The caller has found that it is parked. */
-    void replay(MessageOutline outline) {
-        unpark(outline.first());
+    /** The caller has found that it is parked. Returns false, and leaves it so, if there is no room for it yet. */
+    boolean replay(MessageOutline outline) {
         if (definition.strict()) {
+            if (isUnrestored(outline.first())) return false;
             OpenMessage message = held(outline.first());
             message.failures = 0;
             message.isSuspect = false;
             move(message, State.READY);
             record(message);
         } else {
-            enter(outline);
-            unsettledEvents += outline.positions().length;
+            if (!hasAllMessages || !enter(outline, share.returning)) return false;
+            unsettledEvents += outline.events().count();
         }
+        unpark(outline.first());
+        return true;
     }
 
-    /** The caller has found that it is parked. */
-    void discard(long position) {
+    /** Has one parked message replayed once there is room. Returns false if another replay is under way. */
+    boolean replayLater(long position) {
+        if (replayAfter < replayThrough) return false;
+        replayAfter = position - 1;
+        replayThrough = position;
+        replayId = ++lastSerial;
+        mustRecord = true;
+        return true;
+    }
+
+    /** Like {@link #replay}. */
+    boolean discard(long position) {
+        if (definition.strict()) {
+            if (isUnrestored(position)) return false;
+            settle(held(position));
+        }
         unpark(position);
-        if (definition.strict()) settle(held(position));
+        return true;
+    }
+
+    private boolean isUnrestored(long position) {
+        return !hasAllMessages && !open.containsKey(position);
     }
 
     private OpenMessage held(long position) {
@@ -329,24 +431,27 @@ final class Dispatcher {
 
     private void unpark(long position) {
         parked--;
-        changedParked.put(position, null);
+        changedParked.put(position, new Parking(null, 0));
         mustRecord = true;
     }
 
     boolean hasChangesToRecord() {
         return mustRecord
                 || frontier - recordedFrontier >= MOST_UNRECORDED_POSITIONS
-                || unrecordedRows() >= MOST_UNRECORDED_ROWS;
+                || unrecordedBytes() >= MOST_UNRECORDED_BYTES;
     }
 
-    int unrecordedRows() {
-        return changedPages.size() + changedParked.size() + keys.changes();
+    long unrecordedBytes() {
+        return (long) StateChanges.ROW_BYTES * (changedPages.size() + changedParked.size())
+                + changedErrorBytes
+                + keys.unrecordedBytes();
     }
 
     ConsumerProgress progress() {
         long firstUnsettled = Math.min(open.isEmpty() ? Long.MAX_VALUE : open.firstKey(), keys.firstDeferred());
+        long settledThrough = Math.min(hasAllDeferrals ? frontier : storedSettledThrough, firstUnsettled - 1);
         return new ConsumerProgress(
-                frontier, Math.min(frontier, firstUnsettled - 1), unsettledEvents, parked, replayAfter, replayThrough);
+                frontier, settledThrough, unsettledEvents, parked, replayAfter, replayThrough, replayId);
     }
 
     /** Returns what {@link #committed} must be given once these changes have. */
@@ -357,11 +462,14 @@ final class Dispatcher {
             for (OpenMessage message :
                     open.subMap(start, start + StateChanges.PAGE_POSITIONS).values())
                 entries.add(new StateChanges.Entry(message.position, message.failures, message.state == State.HELD));
+            if (unrestored.peek() instanceof StateChanges.Entry next && pageOf(next.position()) == start)
+                entries.addAll(unrestored);
             sink.page(start, entries);
         }
         changedPages.clear();
         keys.takeChanges(sink);
-        changedParked.forEach(sink::parked);
+        changedParked.forEach((position, row) -> sink.parked(position, row.message(), row.duringReplay()));
+        changedErrorBytes = 0;
         changedParked.clear();
         recordedFrontier = frontier;
         mustRecord = false;
@@ -372,33 +480,31 @@ final class Dispatcher {
 
     void committed(List<OpenMessage> settled) {
         for (OpenMessage message : settled) {
-            messageBytes -= heapBytes(message.outline);
-            if (message.outline.goesAlone()) goingAlone--;
+            share.release(message);
+            departures++;
             keys.leave(message, next -> move(next, State.READY));
         }
     }
 
-    private OpenMessage enter(MessageOutline outline) {
-        var message = new OpenMessage(outline);
+    /** Returns false if it must wait. */
+    private boolean enter(MessageOutline outline, MemoryShare.Gate gate) {
+        if (!(gate.admit(outline) instanceof OpenMessage message)) return false;
         check(open.put(message.position, message) == null, "a message is open twice");
-        messageBytes += heapBytes(outline);
-        if (outline.goesAlone()) goingAlone++;
-        changedPages.add(pageOf(message));
-        keys.join(message);
+        changedPages.add(pageOf(message.position));
         if (message.keysAwaited == 0) move(message, State.READY);
-        return message;
+        return true;
     }
 
     private void settle(OpenMessage message) {
         move(message, State.SETTLING);
         open.remove(message.position);
-        unsettledEvents -= message.outline.positions().length;
+        unsettledEvents -= message.outline.events().count();
         settling.add(message);
         record(message);
     }
 
     private void record(OpenMessage message) {
-        changedPages.add(pageOf(message));
+        changedPages.add(pageOf(message.position));
         mustRecord = true;
     }
 
@@ -416,13 +522,7 @@ final class Dispatcher {
         if (next == State.READY) ready.add(message);
     }
 
-    private static long pageOf(OpenMessage message) {
-        return message.position - message.position % StateChanges.PAGE_POSITIONS;
-    }
-
-    private static long heapBytes(MessageOutline outline) {
-        long bytes = MESSAGE_BYTES + (long) Long.BYTES * outline.positions().length;
-        for (String key : outline.orderKeys()) bytes += OrderKeys.heapBytes(key);
-        return bytes;
+    static long pageOf(long position) {
+        return position - position % StateChanges.PAGE_POSITIONS;
     }
 }

@@ -7,9 +7,11 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.EventBlock;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Query;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.state.AppliedLog;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,17 +33,23 @@ final class MessageFinder {
 
     private static final long MOST_KEY_BYTES_A_STEP = 1 << 20;
 
+    /** A larger query is decoded for each search, which costs more than that anyway. */
+    private static final int MOST_KEPT_QUERY_BYTES = 4 << 10;
+
+    private static final int NAME_BYTES = 128;
+
     /** No message through {@code searchedThrough} is missing. */
     record Found(List<MessageOutline> messages, long searchedThrough) {}
 
-    private final Query query;
+    private final String name;
     private final long startsAfter;
     private final byte[] orderBy;
     private final AppliedLog applied;
+    private @Nullable Query keptQuery;
     private long span = LEAST_SPAN;
 
     MessageFinder(ConsumerDefinition consumer, AppliedLog applied) {
-        this.query = consumer.query();
+        this.name = consumer.name();
         this.startsAfter = consumer.after().value();
         this.orderBy = consumer.orderBy().getBytes(StandardCharsets.UTF_8);
         this.applied = applied;
@@ -55,8 +63,9 @@ final class MessageFinder {
     Found search(IndexView view, @Nullable String orderKey, long after, long through, int mostEvents) {
         long dueNanos = System.nanoTime() + STEP_NANOS;
         long end = after + Math.min(span, through - after);
+        Query query = query(view);
         Supplier<long[]> find =
-                () -> view.find(orderKey == null ? query : tagged(orderKey), after, end, false, mostEvents);
+                () -> view.find(orderKey == null ? query : tagged(query, orderKey), after, end, false, mostEvents);
         long[] found;
         try {
             found = end - after <= LEAST_SPAN ? find.get() : TimeLimit.until(dueNanos, find);
@@ -66,7 +75,7 @@ final class MessageFinder {
         }
         if (end < through && found.length < mostEvents) span *= 2;
         long knownThrough = found.length < mostEvents ? end : found[mostEvents - 1];
-        List<MessageOutline> messages = outline(view, found, orderKey == null ? knownThrough : 0, dueNanos);
+        List<MessageOutline> messages = outline(view, query, found, orderKey == null ? knownThrough : 0, dueNanos);
         if (messages.isEmpty()) return new Found(messages, knownThrough);
         long last = messages.getLast().last();
         return new Found(messages, last < found[found.length - 1] ? last : Math.max(last, knownThrough));
@@ -74,11 +83,12 @@ final class MessageFinder {
 
     /** The messages that begin at the first few of these positions, which ascend. There is at least one. */
     List<MessageOutline> outline(IndexView view, long[] positions) {
-        return outline(view, positions, 0, System.nanoTime() + STEP_NANOS);
+        return outline(view, query(view), positions, 0, System.nanoTime() + STEP_NANOS);
     }
 
     /** @param completeThrough as far as here, these events are all that match the query in their appends */
-    private List<MessageOutline> outline(IndexView view, long[] events, long completeThrough, long dueNanos) {
+    private List<MessageOutline> outline(
+            IndexView view, Query query, long[] events, long completeThrough, long dueNanos) {
         List<MessageOutline> messages = new ArrayList<>();
         long keyBytes = 0;
         Batch batch = null;
@@ -93,7 +103,7 @@ final class MessageFinder {
             while (next < events.length && events[next] <= end) next++;
             long[] known = Arrays.copyOfRange(events, from, next);
             MessageOutline message =
-                    describe(batch, end <= completeThrough ? known : allMatchesBeside(known, batch, view));
+                    describe(batch, end <= completeThrough ? known : allMatchesBeside(known, batch, view, query));
             messages.add(message);
             for (String key : message.orderKeys()) keyBytes += OrderKeys.heapBytes(key);
         }
@@ -101,7 +111,7 @@ final class MessageFinder {
     }
 
     /** Those of the append that has these. */
-    private long[] allMatchesBeside(long[] known, Batch batch, IndexView view) {
+    private long[] allMatchesBeside(long[] known, Batch batch, IndexView view, Query query) {
         long end = batch.appendEnd(known[0]);
         long after = known[0] - 1;
         while (after > startsAfter && after >= batch.firstPosition() && batch.appendEnd(after) == end) after--;
@@ -117,10 +127,26 @@ final class MessageFinder {
             if (orderBy.length > 0) batch.scan(keys, position - 1, () -> false);
         }
         boolean goesAlone = keys.found.size() > MOST_ORDER_KEYS;
-        return new MessageOutline(positions, goesAlone ? List.of() : List.copyOf(keys.found), goesAlone, bytes);
+        return new MessageOutline(
+                new EventPositions(positions), goesAlone ? List.of() : List.copyOf(keys.found), goesAlone, bytes);
     }
 
-    private Query tagged(String tag) {
+    private Query query(IndexView view) {
+        if (keptQuery != null) return keptQuery;
+        Query query = ConsumerRows.named(name, view)
+                .orElseThrow(
+                        () -> new UnavailableException("the leader's index is catching up", Duration.ofMillis(100)))
+                .definition()
+                .query();
+        long bytes = query.items().stream()
+                .flatMap(item -> Stream.concat(item.types().stream(), item.tags().stream()))
+                .mapToLong(each -> NAME_BYTES + 2L * each.length())
+                .sum();
+        if (bytes <= MOST_KEPT_QUERY_BYTES) keptQuery = query.matchesEverything() ? Query.ALL : query;
+        return query;
+    }
+
+    private static Query tagged(Query query, String tag) {
         if (query.matchesEverything()) return Query.tagged(tag);
         return new Query(query.items().stream()
                 .map(item -> new Query.Item(

@@ -6,9 +6,11 @@ import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.ConsumerStatus;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limits;
 import io.kestrel.model.Nack;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.model.Receipt;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,8 @@ public final class NodeConsumers implements Consumers {
     private static final long ANSWER_BYTES = Math.min(HeapLimits.PAGE_BYTES, 1 << 20);
 
     private static final int PARKED_AT_ONCE = 1000;
+    /** The largest, as objects and in an answer. */
+    private static final int DECODED_QUERY_BYTES = 80 * Limits.QUERY_NAMES;
 
     private final DealerCalls leader;
     private final DealerLink link;
@@ -56,13 +61,13 @@ public final class NodeConsumers implements Consumers {
     }
 
     @Override
-    public boolean put(ConsumerDefinition consumer, Caller caller) {
-        return leader.put(consumer, caller);
+    public boolean put(ConsumerDefinition consumer, @Nullable String key, Caller caller) {
+        return leader.put(consumer, key, caller);
     }
 
     @Override
-    public boolean delete(String consumer, Caller caller) {
-        return leader.delete(consumer, caller);
+    public boolean delete(String consumer, @Nullable String key, Caller caller) {
+        return leader.delete(consumer, key, caller);
     }
 
     @Override
@@ -73,8 +78,34 @@ public final class NodeConsumers implements Consumers {
     }
 
     @Override
-    public List<ConsumerStatus> list(Caller caller) {
-        return await(reads.inPool(Consistency.FRESH, caller, monitor::statuses));
+    public List<ConsumerStatus> list(Predicate<Query> wanted, Caller caller) {
+        chargeForAQuery(caller);
+        var all = new PackedStatuses();
+        // Each is a task of its own, so that costly queries hold no thread of the pool for long.
+        for (String passed = "";
+                statusAfter(passed, wanted, caller).orElse(null) instanceof ConsumerStatus next;
+                passed = next.definition().name()) all.add(next, caller.charge());
+        return all;
+    }
+
+    private Optional<ConsumerStatus> statusAfter(String name, Predicate<Query> wanted, Caller caller) {
+        return await(reads.inPool(
+                name.isEmpty() ? Consistency.FRESH : Consistency.ANY,
+                caller,
+                view -> monitor.statusAfter(name, wanted, view)));
+    }
+
+    @Override
+    public Optional<ConsumerStatus> find(String consumer, Caller caller) {
+        chargeForAQuery(caller);
+        return await(reads.inPool(
+                Consistency.FRESH,
+                caller,
+                view -> ConsumerRows.named(consumer, view).flatMap(found -> monitor.status(found, view))));
+    }
+
+    private static void chargeForAQuery(Caller caller) {
+        if (!caller.charge().tryGrow(DECODED_QUERY_BYTES)) throw Unavailable.overloaded();
     }
 
     @Override
@@ -123,18 +154,20 @@ public final class NodeConsumers implements Consumers {
                         caller,
                         view -> ConsumerRows.named(consumer, view)
                                 .map(found -> new ConsumerRows(found.id())
-                                        .parked(view, after.value(), view.head(), PARKED_AT_ONCE))))
+                                        .parked(view, after.value(), view.head(), PARKED_AT_ONCE).stream()
+                                                .map(ConsumerRows.Parked::message)
+                                                .toList())))
                 .orElseThrow(() -> StoredConsumer.unknown(consumer));
     }
 
     @Override
-    public long replay(String consumer, @Nullable Position position, Caller caller) {
-        return leader.unpark(consumer, position == null ? 0 : ofMessage(position), false, caller);
+    public long replay(String consumer, @Nullable Position position, @Nullable String key, Caller caller) {
+        return leader.unpark(consumer, position == null ? 0 : ofMessage(position), false, key, caller);
     }
 
     @Override
-    public long discard(String consumer, Position position, Caller caller) {
-        return leader.unpark(consumer, ofMessage(position), true, caller);
+    public long discard(String consumer, Position position, @Nullable String key, Caller caller) {
+        return leader.unpark(consumer, ofMessage(position), true, key, caller);
     }
 
     private static long ofMessage(Position position) {

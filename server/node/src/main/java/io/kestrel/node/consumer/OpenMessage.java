@@ -24,7 +24,9 @@ final class OpenMessage {
 
     static final long NO_RECEIPT = 0;
 
-    final MessageOutline outline;
+    /** It lacks its order keys while its {@link MemoryShare} has no room for them. */
+    MessageOutline outline;
+
     final long position;
     State state = State.BLOCKED;
     /** On how many of its order keys another message comes first. */

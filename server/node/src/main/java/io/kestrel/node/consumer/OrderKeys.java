@@ -24,13 +24,14 @@ final class OrderKeys {
     private static final int KEY_BYTES = 200;
 
     private final Map<String, ArrayDeque<OpenMessage>> lines = new HashMap<>();
-    private final Map<String, Long> deferredFrom = new HashMap<>();
+    private Map<String, Long> deferredFrom = new HashMap<>();
     /** How many keys are deferred from each position. */
     private final TreeMap<Long, Integer> deferrals = new TreeMap<>();
     /** Deferred keys with an empty line. One that is missing here waits for another key of its first deferred message. */
-    private final LinkedHashSet<String> toRefill = new LinkedHashSet<>();
+    private LinkedHashSet<String> toRefill = new LinkedHashSet<>();
 
     private final Set<String> changed = new LinkedHashSet<>();
+    private long changedBytes;
     private long deferredBytes;
 
     static long heapBytes(String key) {
@@ -74,6 +75,27 @@ final class OrderKeys {
 
     /** @param position zero to end the deferral */
     void deferFrom(String key, long position) {
+        if (deferredFrom(key) == position) return;
+        set(key, position);
+        if (changed.add(key)) changedBytes += StateChanges.ROW_BYTES + 3L * key.length();
+    }
+
+    /** Takes a deferral as the log has it. */
+    void restore(String key, long position) {
+        set(key, position);
+        wantRefill(key, position != 0 && lineLength(key) == 0);
+    }
+
+    /** Leaves them to the log, which must have them all. */
+    void evictDeferrals() {
+        check(changed.isEmpty(), "a deferral would be forgotten before it is recorded");
+        deferredFrom = new HashMap<>();
+        toRefill = new LinkedHashSet<>();
+        deferrals.clear();
+        deferredBytes = 0;
+    }
+
+    private void set(String key, long position) {
         Long before = position == 0 ? deferredFrom.remove(key) : deferredFrom.put(key, position);
         if (before != null) {
             deferrals.computeIfPresent(before, (_, keys) -> keys == 1 ? null : keys - 1);
@@ -83,7 +105,6 @@ final class OrderKeys {
             deferrals.merge(position, 1, Integer::sum);
             deferredBytes += heapBytes(key);
         }
-        changed.add(key);
     }
 
     /** {@link Long#MAX_VALUE} if no key is deferred. */
@@ -105,16 +126,17 @@ final class OrderKeys {
         return toRefill.isEmpty() ? null : toRefill.getFirst();
     }
 
-    int changes() {
-        return changed.size();
+    boolean wantsRefill(String key) {
+        return toRefill.contains(key);
+    }
+
+    long unrecordedBytes() {
+        return changedBytes;
     }
 
     void takeChanges(StateChanges sink) {
         changed.forEach(key -> sink.deferred(key, deferredFrom(key)));
         changed.clear();
-    }
-
-    void forgetChanges() {
-        changed.clear();
+        changedBytes = 0;
     }
 }

@@ -9,6 +9,9 @@ interface StateChanges {
     /** Open messages are stored by the page, since a worker acknowledges neighbours together. */
     int PAGE_POSITIONS = 256;
 
+    /** About what a row takes in a batch, without any text. */
+    int ROW_BYTES = 64;
+
     /** @param held whether a strict consumer has parked it */
     record Entry(long position, int failures, boolean held) {}
 
@@ -20,6 +23,9 @@ interface StateChanges {
     /** @param position zero if the key is no longer deferred */
     void deferred(String key, long position);
 
-    /** @param message null if it is no longer parked */
-    void parked(long position, @Nullable ParkedMessage message);
+    /**
+     * @param message null if it is no longer parked
+     * @param duringReplay the {@linkplain ConsumerProgress#replayId replay} that had begun when it was parked, or zero
+     */
+    void parked(long position, @Nullable ParkedMessage message, long duringReplay);
 }

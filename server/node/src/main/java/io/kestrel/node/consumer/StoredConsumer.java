@@ -4,8 +4,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Query;
 import io.kestrel.protocol.ConsumerWire;
 import io.kestrel.protocol.ConsumersWire;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** @param id names its state, so that a later consumer of the same name has none of that */
 record StoredConsumer(long id, ConsumerDefinition definition) {
@@ -25,13 +28,36 @@ record StoredConsumer(long id, ConsumerDefinition definition) {
         }
     }
 
+    /** What the leader keeps in memory. A decoded query may take a megabyte, so it is read from the index when it is needed. */
+    StoredConsumer withoutQuery() {
+        return new StoredConsumer(
+                id,
+                new ConsumerDefinition(
+                        definition.name(),
+                        Query.ALL,
+                        definition.after(),
+                        definition.orderBy(),
+                        definition.maxAttempts(),
+                        definition.ackWithin(),
+                        definition.strict()));
+    }
+
     /** @throws InvalidRequestException if the change would alter which messages there are, or their order */
     StoredConsumer changedTo(ConsumerDefinition next) {
-        requireSame("query", definition.query(), next.query());
+        requireSame("query", inAnyOrder(definition.query()), inAnyOrder(next.query()));
         requireSame("after", definition.after(), next.after());
         requireSame("orderBy", definition.orderBy(), next.orderBy());
         requireSame("strict", definition.strict(), next.strict());
-        return new StoredConsumer(id, next);
+        return new StoredConsumer(id, definition.maxAttempts(next.maxAttempts()).ackWithin(next.ackWithin()));
+    }
+
+    private static Set<Query.Item> inAnyOrder(Query query) {
+        if (query.matchesEverything()) return Set.of();
+        return query.items().stream()
+                .map(item -> new Query.Item(
+                        item.types().stream().sorted().toList(),
+                        item.tags().stream().sorted().toList()))
+                .collect(Collectors.toSet());
     }
 
     private void requireSame(String field, Object own, Object other) {

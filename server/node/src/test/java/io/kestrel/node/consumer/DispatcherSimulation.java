@@ -10,12 +10,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +37,17 @@ final class DispatcherSimulation {
     private final Map<String, TreeSet<Long>> unacknowledgedByKey = new HashMap<>();
     private final Set<Long> everParked = new HashSet<>();
     private final TreeMap<Long, List<StateChanges.Entry>> pages = new TreeMap<>();
-    private final Map<String, Long> deferred = new TreeMap<>();
+    private final TreeMap<String, Long> deferred = new TreeMap<>();
     private final ArrayDeque<Commit> inFlight = new ArrayDeque<>();
     private final Map<Long, Lease> newestLease = new HashMap<>();
     private final ConsumerDefinition definition;
-    private final long mostBytes;
+    private long mostBytes;
+    private StateLoader loader;
+    private boolean isLoading;
+    private @Nullable Commit evicted;
+    /** How far beyond twice its share the dispatcher may go. */
+    long slackBytes = 2000;
+
     private ConsumerProgress progress = ConsumerProgress.startingAfter(0);
     private List<Long> acknowledged = new ArrayList<>();
     private long head;
@@ -56,7 +64,7 @@ final class DispatcherSimulation {
     long append(int events, boolean goesAlone, String... keys) {
         long[] positions = LongStream.rangeClosed(head + 1, head + events).toArray();
         head += events + 1;
-        log.put(positions[0], new MessageOutline(positions, List.of(keys), goesAlone, 100));
+        log.put(positions[0], new MessageOutline(new EventPositions(positions), List.of(keys), goesAlone, 100));
         unacknowledged.add(positions[0]);
         for (String key : keys)
             unacknowledgedByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(positions[0]);
@@ -69,22 +77,97 @@ final class DispatcherSimulation {
         newestLease.clear();
         acknowledged = new ArrayList<>();
         dispatcher = new Dispatcher(definition, progress, mostBytes, ++leaders << 32);
-        pages.values()
-                .forEach(page -> page.forEach(
-                        entry -> dispatcher.restore(Objects.requireNonNull(log.get(entry.position())), entry)));
-        deferred.forEach(dispatcher::restoreDeferred);
+        loader = new StateLoader(dispatcher, new ReentrantLock());
+        evicted = null;
+        isLoading = loader.step(new Stored(1000));
     }
 
-    void feed(int most) {
-        if (dispatcher.keyToRefill() instanceof String key) {
-            long frontier = dispatcher.frontier();
-            var found = log.tailMap(dispatcher.deferredFrom(key)).values().stream()
-                    .takeWhile(message -> message.first() <= frontier)
+    void changeToALeaderWith(long bytes) {
+        mostBytes = bytes;
+        changeLeader();
+    }
+
+    void growShareTo(long bytes) {
+        mostBytes = Math.max(mostBytes, bytes);
+        dispatcher.adjust(definition, mostBytes, 0);
+    }
+
+    private final class Stored implements StateLoader.Store {
+        private final int most;
+
+        Stored(int most) {
+            this.most = most;
+        }
+
+        @Override
+        public List<StateChanges.Entry> page(long start) {
+            return pages.tailMap(start).values().stream()
+                    .filter(page -> !page.isEmpty())
+                    .findFirst()
+                    .orElse(List.of());
+        }
+
+        @Override
+        public List<MessageOutline> outline(long[] positions) {
+            return LongStream.of(positions)
+                    .limit(most)
+                    .mapToObj(position -> Objects.requireNonNull(log.get(position)))
+                    .toList();
+        }
+
+        @Override
+        public boolean hasCurrentDeferrals() {
+            return !inFlight.contains(evicted);
+        }
+
+        @Override
+        public StateLoader.Deferrals deferrals(String afterKey, long roomBytes) {
+            var some = new LinkedHashMap<String, Long>();
+            // Without the slack, so that a few short keys are enough not to fit.
+            long left = roomBytes - MemoryShare.SLACK_BYTES;
+            for (var next : deferred.tailMap(afterKey, false).entrySet()) {
+                left -= OrderKeys.heapBytes(next.getKey());
+                if (left < 0 && !some.isEmpty()) return new StateLoader.Deferrals(some, false);
+                some.put(next.getKey(), next.getValue());
+            }
+            return new StateLoader.Deferrals(some, true);
+        }
+
+        @Override
+        public long deferredFrom(String key) {
+            return deferred.getOrDefault(key, 0L);
+        }
+
+        @Override
+        public MessageFinder.Found search(String key, long after, long through) {
+            var found = log.tailMap(after + 1).values().stream()
+                    .takeWhile(message -> message.first() <= through)
                     .filter(message -> message.orderKeys().contains(key))
                     .limit(most)
                     .toList();
-            dispatcher.refill(
-                    key, found, found.size() < most ? frontier : found.getLast().last());
+            return new MessageFinder.Found(
+                    found, found.size() < most ? through : found.getLast().last());
+        }
+
+        @Override
+        public void record() {
+            propose();
+            evicted = inFlight.getLast();
+        }
+
+        @Override
+        public boolean isTimeUp() {
+            return most < 3;
+        }
+    }
+
+    void feed(int most) {
+        var stored = new Stored(most);
+        if (log.get(dispatcher.awaitingKeys()) instanceof MessageOutline whole) dispatcher.giveKeys(whole);
+        isLoading = loader.step(stored);
+        if (dispatcher.keyToRefill() instanceof String key) {
+            var found = stored.search(key, dispatcher.deferredFrom(key) - 1, dispatcher.frontier());
+            dispatcher.refill(key, found.messages(), found.searchedThrough());
         }
         if (dispatcher.wantsMore()) {
             List<MessageOutline> found = new ArrayList<>();
@@ -94,7 +177,7 @@ final class DispatcherSimulation {
             dispatcher.advance(
                     found, found.size() < most ? head : found.getLast().last());
         }
-        assertThat(dispatcher.heapBytes()).isLessThan(2 * mostBytes + 2000);
+        assertThat(dispatcher.heapBytes()).isLessThan(2 * mostBytes + slackBytes);
     }
 
     List<Dealt> deal(int most) {
@@ -164,7 +247,7 @@ final class DispatcherSimulation {
             }
 
             @Override
-            public void parked(long position, @Nullable ParkedMessage message) {
+            public void parked(long position, @Nullable ParkedMessage message, long duringReplay) {
                 changes.add(() -> parked.compute(position, (_, _) -> message));
                 changes.add(() -> everParked.add(position));
             }
@@ -199,8 +282,7 @@ final class DispatcherSimulation {
         if (parked.isEmpty() || !dispatcher.hasRoomToReplay()) return;
         if (replay) {
             dispatcher.replay(Objects.requireNonNull(log.get(parked.firstKey())));
-        } else {
-            dispatcher.discard(parked.firstKey());
+        } else if (dispatcher.discard(parked.firstKey())) {
             acknowledged.add(parked.firstKey());
         }
     }
@@ -211,8 +293,9 @@ final class DispatcherSimulation {
                 .toList();
         assertThat(progress.unsettledEvents())
                 .isEqualTo(left.stream()
-                        .mapToLong(position ->
-                                Objects.requireNonNull(log.get(position)).positions().length)
+                        .mapToLong(position -> Objects.requireNonNull(log.get(position))
+                                .events()
+                                .count())
                         .sum());
         assertThat(left).allMatch(position -> position > progress.settledThrough());
     }
@@ -227,7 +310,10 @@ final class DispatcherSimulation {
                     .filter(one -> wanted.test(one.positions()[0]))
                     .forEach(one -> assertThat(acknowledge(one.lease())).isTrue());
             commitAll();
-            boolean moved = !dealt.isEmpty() || frontier != dispatcher.frontier() || dispatcher.keyToRefill() != null;
+            boolean moved = isLoading
+                    || !dealt.isEmpty()
+                    || frontier != dispatcher.frontier()
+                    || dispatcher.keyToRefill() != null;
             idleRounds = moved ? 0 : idleRounds + 1;
         }
     }

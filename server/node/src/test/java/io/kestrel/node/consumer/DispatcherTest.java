@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,25 +21,38 @@ class DispatcherTest {
 
     @Test
     void everyPromiseHoldsUnderRandomWorkersAndLeaders() {
+        simulateEachSeed(false);
+    }
+
+    @Test
+    void everyPromiseHoldsWithLongKeysAndLeadersOfAnySize() {
+        simulateEachSeed(true);
+    }
+
+    private static void simulateEachSeed(boolean variesSizes) {
         for (long seed = 0; seed < 400; seed++) {
             try {
-                simulate(new SplittableRandom(seed));
+                simulate(new SplittableRandom(seed), variesSizes);
             } catch (AssertionError | RuntimeException failure) {
                 throw new AssertionError("seed " + seed, failure);
             }
         }
     }
 
-    private static void simulate(SplittableRandom random) {
+    private static void simulate(SplittableRandom random, boolean variesSizes) {
         var world = new DispatcherSimulation(
                 BY_FAN.strict(random.nextBoolean()).maxAttempts(random.nextInt(1, 5)), 1L << random.nextInt(10, 18));
+        if (variesSizes) world.slackBytes = 2 * MemoryShare.SLACK_BYTES;
         int fans = 1 << random.nextInt(6);
         List<Lease> receipts = new ArrayList<>(List.of(new Lease(1, 0)));
         for (int step = 0; step < 1500; step++) {
             Lease receipt =
                     receipts.get(Math.max(0, receipts.size() - 1 - random.nextInt(random.nextBoolean() ? 4 : 40)));
             int choice = random.nextInt(100);
-            if (choice < 20) appendAtRandom(world, fans, random);
+            if (variesSizes && choice < 3) appendWithLongKeys(world, fans, random);
+            else if (variesSizes && choice == 98) world.growShareTo(1L << random.nextInt(10, 18));
+            else if (variesSizes && choice == 99) world.changeToALeaderWith(1L << random.nextInt(8, 19));
+            else if (choice < 20) appendAtRandom(world, fans, random);
             else if (choice < 35) world.feed(random.nextInt(1, 10));
             else if (choice < 48) world.deal(random.nextInt(1, 5)).forEach(one -> receipts.add(one.lease()));
             else if (choice < 72) world.acknowledge(receipt);
@@ -61,6 +76,35 @@ class DispatcherTest {
         assertThat(world.dispatcher.heapBytes()).isZero();
         assertThat(world.progress().settledThrough()).isGreaterThanOrEqualTo(world.log.lastKey());
         world.requireHonestProgress();
+    }
+
+    private static void appendWithLongKeys(DispatcherSimulation world, int fans, SplittableRandom random) {
+        Stream<String> longKeys =
+                random.ints(random.nextInt(30), 0, 60).distinct().mapToObj(key -> "fan:" + key + "x".repeat(1000));
+        world.append(
+                1,
+                false,
+                Stream.concat(Stream.of("fan:" + random.nextInt(fans)), longKeys)
+                        .toArray(String[]::new));
+    }
+
+    @Test
+    void aMessageWhoseKeysDoNotFitWaitsOnlyForItsOwnKeysAndGetsThemOnceThereIsRoom() {
+        var world = new DispatcherSimulation(BY_FAN, 16 << 10);
+        long stuck = world.append(1, false, "fan:stuck");
+        long before = world.append(1, false, "fan:0");
+        long wide = world.append(
+                1, false, IntStream.range(0, 1000).mapToObj(fan -> "fan:" + fan).toArray(String[]::new));
+        long behind = world.append(1, false, "fan:999");
+        long free = world.append(1, false, "fan:free");
+        List<Long> dealt = new ArrayList<>();
+
+        world.workOff(position -> dealt.add(position) && position == before);
+        assertThat(dealt).containsExactly(stuck, before, wide);
+
+        world.growShareTo(1 << 20);
+        world.workOff(position -> position == free);
+        assertThat(world.unacknowledged).containsExactly(stuck, wide, behind);
     }
 
     private static void appendAtRandom(DispatcherSimulation world, int fans, SplittableRandom random) {

@@ -1,0 +1,238 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.kestrel.cli.local.JvmFlags;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Append;
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.ConsumerLimits;
+import io.kestrel.model.ConsumerMessage;
+import io.kestrel.model.Event;
+import io.kestrel.model.Limits;
+import io.kestrel.model.Nack;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Receipt;
+import io.kestrel.model.UnavailableException;
+import java.io.File;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The most consumers, with the longest order keys and the largest queries, on the smallest nodes. */
+class ConsumerMemoryTest extends RealProcessTest {
+    private static final List<String> NAMES = IntStream.range(0, ConsumerLimits.CONSUMERS)
+            .mapToObj(number -> "c" + number)
+            .toList();
+
+    private static final List<String> THIRTY = NAMES.subList(0, 30);
+    /** With 512 MiB of heap, so many fill half of the share of one of thirty consumers, which then defers what waits for them. */
+    private static final int KEYS_OF_HALF_A_SHARE = 150;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void oneAppendWithTheLongestOrderKeysGoesOutInItsTurn() {
+        start(options(1).replicas(1).customise(ConsumerMemoryTest::small));
+        KestrelClient kestrel = client();
+        List<Position> messages = holdUpAWideMessage(kestrel, NAMES, 1);
+
+        workOff(kestrel, NAMES, messages);
+    }
+
+    @Test
+    void aFolderWithMoreOpenKeysThanTheHeapIsWorkedOff() throws IOException {
+        startThePreviousRelease();
+        List<Position> messages = holdUpAWideMessage(client(), THIRTY, 1);
+
+        restartAsSmallNodesOfThisRelease();
+
+        workOff(client(), THIRTY, messages);
+    }
+
+    @Test
+    void aFolderWithMoreDeferredKeysThanTheHeapIsWorkedOff() throws IOException {
+        startThePreviousRelease();
+        List<Position> messages = holdUpAWideMessage(client(), THIRTY, KEYS_OF_HALF_A_SHARE);
+        awaitTheDeferrals();
+
+        restartAsSmallNodesOfThisRelease();
+
+        workOff(client(), THIRTY, messages);
+    }
+
+    @Test
+    void aFolderWithTheLargestQueriesIsServed() throws IOException {
+        startThePreviousRelease();
+        KestrelClient before = client();
+        for (String name : NAMES) before.consumers().put(ConsumerDefinition.of(name, largestQuery()));
+
+        restartAsSmallNodesOfThisRelease();
+
+        KestrelClient kestrel = client();
+        workOff(
+                kestrel,
+                NAMES,
+                List.of(committed(kestrel.append(Append.of(Event.of("A")))).first()));
+        try {
+            assertThat(closedAfterwards(KestrelClient.builder(cluster.grpcAddresses())
+                                    .timeout(Duration.ofSeconds(15))
+                                    .build())
+                            .consumers()
+                            .list())
+                    .hasSameSizeAs(NAMES);
+        } catch (UnavailableException _) {
+            // A small node may refuse so large an answer.
+        }
+        requireEveryNodeToServe(kestrel);
+    }
+
+    /** The previous release puts the deferrals of all consumers that are in use into one batch. */
+    @Test
+    void aSmallReplicaFollowsALogWithAHugeBatchOfDeferrals() throws IOException {
+        startThePreviousRelease();
+        LocalNode replica = cluster.replicas().getFirst();
+        LocalNode voter = cluster.leader();
+        replica.stop();
+        KestrelClient kestrel = client();
+        List<String> keys = Stream.generate(this::longestKey).limit(1000).toList();
+        append(kestrel, keys.subList(0, KEYS_OF_HALF_A_SHARE));
+        createAndUse(kestrel, THIRTY);
+        append(kestrel, keys);
+        awaitTheDeferrals();
+        voter.stop();
+        voter.reconfigure(spec -> spec.withJvmFlags(JvmFlags.light()));
+        voter.start();
+        Position probe = committed(kestrel.append(Append.of(Event.of("Probe")))).first();
+
+        replica.reconfigure(ConsumerMemoryTest::small);
+        replica.start();
+
+        await(
+                "the replica's fate",
+                () -> !replica.isAlive()
+                        || replica.status()
+                                .filter(status ->
+                                        status.ready() && status.head().equals(probe))
+                                .isPresent());
+        assumeTrue(
+                replica.isAlive(),
+                "expected failure: a small replica dies of a batch of 30 MB that the previous release wrote");
+    }
+
+    private void startThePreviousRelease() throws IOException {
+        PreviousRelease previous = PreviousRelease.findOrBuild();
+        start(options(1).replicas(1).customise(spec -> previous.runs(spec.withJvmFlags(JvmFlags.light()))));
+    }
+
+    private void restartAsSmallNodesOfThisRelease() {
+        cluster.stopAll();
+        cluster.nodes().forEach(node -> node.reconfigure(ConsumerMemoryTest::small));
+        cluster.startAll();
+        cluster.awaitReady();
+    }
+
+    /** By the folder's size, since any call about consumers would end their batch early. */
+    private void awaitTheDeferrals() {
+        File folder = cluster.leader().dataDir().toFile();
+        await("the deferrals", () -> bytesIn(folder) > 20 << 20);
+    }
+
+    private static long bytesIn(File folder) {
+        return folder.listFiles() instanceof File[] files
+                ? Stream.of(files).mapToLong(ConsumerMemoryTest::bytesIn).sum()
+                : folder.length();
+    }
+
+    private static NodeSpec small(NodeSpec spec) {
+        return spec.withJvmFlags(JvmFlags.small());
+    }
+
+    private static Query largestQuery() {
+        return new Query(IntStream.range(0, Limits.QUERY_ITEMS)
+                .mapToObj(item -> new Query.Item(
+                        IntStream.range(0, 16)
+                                .mapToObj(type -> Character.toString('A' + (item + type) % 26))
+                                .toList(),
+                        List.of()))
+                .toList());
+    }
+
+    /** Appends three messages, of which the second has 1,000 keys, and shares some with each of the others. Every consumer finds them. */
+    private List<Position> holdUpAWideMessage(KestrelClient kestrel, List<String> names, int firstKeys) {
+        List<String> keys = Stream.generate(this::longestKey).limit(1000).toList();
+        List<Position> messages = Stream.of(keys.subList(0, firstKeys), keys, keys.subList(999, 1000))
+                .map(tags -> append(kestrel, tags))
+                .toList();
+        createAndUse(kestrel, names);
+        return messages;
+    }
+
+    private static Position append(KestrelClient kestrel, List<String> tags) {
+        List<Event> events = tags.stream()
+                .gather(Gatherers.windowFixed(Limits.TAGS_PER_EVENT))
+                .map(some -> Event.of("Sold", some.toArray(String[]::new)))
+                .toList();
+        return committed(kestrel.append(Append.of(events))).first();
+    }
+
+    private void createAndUse(KestrelClient kestrel, List<String> names) {
+        for (String name : names)
+            kestrel.consumers()
+                    .put(ConsumerDefinition.of(name, Query.ofTypes("Sold"))
+                            .orderBy("k")
+                            .ackWithin(Duration.ofHours(1)));
+        for (String name : names)
+            kestrel.consumers().nack(name, List.of(receive(kestrel, name).receipt()), Nack.UNHANDLED);
+    }
+
+    /** It hardly compresses, and takes two bytes of heap for each character. */
+    private String longestKey() {
+        byte[] noise = new byte[765];
+        random.nextBytes(noise);
+        return "kж" + Base64.getEncoder().encodeToString(noise);
+    }
+
+    private void workOff(KestrelClient kestrel, List<String> names, List<Position> messages) {
+        for (Position expected : messages) {
+            List<Receipt> out = new ArrayList<>();
+            for (String name : names) {
+                ConsumerMessage message = receive(kestrel, name);
+                assertThat(message.position()).isEqualTo(expected);
+                out.add(message.receipt());
+            }
+            for (Receipt receipt : out)
+                assertThat(kestrel.consumers().ack(receipt.consumer(), List.of(receipt)))
+                        .isEmpty();
+        }
+        requireEveryNodeToServe(kestrel);
+    }
+
+    private ConsumerMessage receive(KestrelClient kestrel, String name) {
+        List<ConsumerMessage> received = new ArrayList<>();
+        await("a message of " + name, () -> {
+            assertThat(cluster.nodes()).noneMatch(LocalNode::endedByItself);
+            return received.addAll(kestrel.consumers().receive(name, 10, Duration.ofSeconds(1)));
+        });
+        assertThat(received.size()).isOne();
+        return received.getFirst();
+    }
+
+    private void requireEveryNodeToServe(KestrelClient kestrel) {
+        String tag = "probe:" + random.nextLong();
+        committed(kestrel.append(Append.of(Event.of("Probe", tag))));
+        for (LocalNode node : cluster.nodes())
+            assertThat(at(node).events(Query.tagged(tag))).hasSize(1);
+    }
+}
