@@ -10,8 +10,11 @@ async def main() -> None:
     async with AsyncClient(os.environ["KESTREL_CONNECT"]) as kestrel:
 
         async def issue(message: Message) -> None:
-            (order,) = (tag for tag in message.events[0].event.tags if tag.startswith("order:"))
-            await kestrel.append(Event("TicketIssued", [order]), ack=message.receipt)
+            tickets = []
+            for sale in message.events:
+                (order,) = (tag for tag in sale.event.tags if tag.startswith("order:"))
+                tickets.append(Event("TicketIssued", [order]))
+            await kestrel.append(tickets, ack=message.receipt)
 
         await kestrel.consumers.work("tickets", issue)
 

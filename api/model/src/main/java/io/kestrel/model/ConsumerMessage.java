@@ -12,7 +12,7 @@ public record ConsumerMessage(Receipt receipt, int attempt, List<StoredEvent> ev
         events = PackedEvents.orCopyOf(events);
     }
 
-    /** Of its first event. It is the same in each delivery, so it suits as an idempotency key elsewhere. */
+    /** Of its first event. After a restore another event may have it, so it is no idempotency key. */
     public Position position() {
         return events.get(0).position();
     }

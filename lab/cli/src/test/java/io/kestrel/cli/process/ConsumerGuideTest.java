@@ -17,6 +17,8 @@ import io.kestrel.model.Selection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,13 +41,29 @@ class ConsumerGuideTest extends RealProcessTest {
         guide.requireJavaIsCopiedIn(getClass());
         issueTickets(() -> {
             ConsumerWorker worker = kestrel.consumers().work("tickets", message -> {
-                Event ticket = Event.of(
-                        "TicketIssued", "order:" + message.events().get(0).tagValue("order:"));
-                AppendResult answer = kestrel.append(Append.of(ticket).acknowledging(message.receipt()));
+                List<Event> tickets = message.events().stream()
+                        .map(sale -> Event.of("TicketIssued", "order:" + sale.tagValue("order:")))
+                        .toList();
+                AppendResult answer = kestrel.append(Append.of(tickets).acknowledging(message.receipt()));
                 if (!(answer instanceof AppendResult.Committed)) throw new IllegalStateException(answer.toString());
             });
             closedAfterwards(worker);
         });
+    }
+
+    @Test
+    void theRecipeForParkedMessagesKeepsTheConsumer() {
+        String recipe = Guide.read(Path.of("../../docs/consumers.md"))
+                .split("## Parked messages", -1)[1]
+                .split("\n## ", -1)[0];
+        assertThat(recipe).contains("consumer replay").doesNotContain("consumer delete");
+    }
+
+    @Test
+    void positionsAreNotAdvisedAsKeys() {
+        assertThat(Guide.read(Path.of("../../docs/consumers.md")).replace('\n', ' '))
+                .contains("an idempotency key from each event itself: its `id`")
+                .doesNotContain("`position` as its idempotency key");
     }
 
     @Test
@@ -88,13 +106,16 @@ class ConsumerGuideTest extends RealProcessTest {
         Toolchain.run(ClientBuilds.typeScriptFolder(), "node", "build/test/check-traces.js", address());
     }
 
-    /** The first sale has no order, so its handler fails. */
+    /** The first sale has no order, so its handler fails. The next three are one append. */
     private void issueTickets(Runnable startWorker) {
         run("create", "--max-attempts", "1", "--ack-within", "3600");
         Position poison = committed(kestrel.append(Append.of(Event.of("SeatSold", "fan:0"))))
                 .first();
-        for (int i = 0; i < SALES; i++)
-            committed(kestrel.append(Append.of(Event.of("SeatSold", "fan:" + i % 5, "order:" + i))));
+        List<Event> sales = IntStream.range(0, SALES)
+                .mapToObj(i -> Event.of("SeatSold", "fan:" + i % 5, "order:" + i))
+                .toList();
+        committed(kestrel.append(Append.of(sales.subList(0, 3))));
+        for (Event sale : sales.subList(3, SALES)) committed(kestrel.append(Append.of(sale)));
 
         startWorker.run();
 

@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
                   kestrel consumer create mail --type SeatSold --order-by fan:
                   kestrel consumer show mail
                   kestrel consumer replay mail
-                  kestrel consumer delete mail""")
+                  kestrel consumer discard mail 1042""")
 public final class ConsumerCommand {
     private static final String[] HEADINGS = {"NAME", "POSITION", "EVENTS LEFT", "OLDEST", "PARKED"};
 
