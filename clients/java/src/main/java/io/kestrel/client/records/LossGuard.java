@@ -250,9 +250,9 @@ final class LossGuard extends BeanSerializerModifier {
         }
 
         private static boolean isSame(Object value, Object back) {
-            return value instanceof TimeZone zone && back instanceof TimeZone other
-                    ? zone.getID().equals(other.getID()) && other.hasSameRules(zone)
-                    : value.equals(back);
+            if (value instanceof TimeZone zone && back instanceof TimeZone other)
+                return zone.getID().equals(other.getID()) && other.hasSameRules(zone);
+            return value.equals(back);
         }
     }
 
