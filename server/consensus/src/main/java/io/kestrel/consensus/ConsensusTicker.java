@@ -4,6 +4,7 @@ import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.StallTimer;
 import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Departure;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.raft.ArchiveGate;
@@ -15,7 +16,9 @@ import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.seal.Sealer;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.io.Disk;
 import io.kestrel.log.read.DamagedLogException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -164,7 +168,27 @@ final class ConsensusTicker implements RaftHost {
         }
     }
 
-    private void startRaft() {
+    Departure departure() {
+        return raft instanceof Raft running
+                ? running.departure()
+                : folder.bootVote().departure();
+    }
+
+    /** As {@link Raft#setDeparture}, also for a node whose log cannot be read yet. Raft does not start meanwhile. */
+    synchronized boolean changeDeparture(UnaryOperator<Departure> change, LogPoint limit) {
+        if (context.self().isStopped()) return false;
+        Departure next = change.apply(departure());
+        if (raft instanceof Raft running) return running.setDeparture(next, limit);
+        try {
+            folder.recall(folder.bootVote().with(next));
+            return true;
+        } catch (UncheckedIOException e) {
+            if (!Disk.isFull(Objects.requireNonNull(e.getCause()))) onFatal(e);
+            return false;
+        }
+    }
+
+    private synchronized void startRaft() {
         if (raft != null || context.self().isStopped()) return;
         adoption.publish();
         try {

@@ -89,6 +89,7 @@ final class CoreDriver {
             Heartbeat heartbeat = Heartbeat.parse(request);
             if (!heartbeat.addressee().equals(context.id()))
                 throw new MalformedException("this is " + context.id() + ", not " + heartbeat.addressee());
+            raft.requireToTakePart();
             return CompletableFuture.completedFuture(
                     steps.ask(() -> started.onHeartbeat(heartbeat)).toBytes());
         });

@@ -2,13 +2,17 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Departure;
 import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.folder.StoredPledge;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.history.HistoryMonitor;
 import io.kestrel.consensus.history.HistoryStatus;
 import io.kestrel.consensus.history.Seen;
 import io.kestrel.consensus.history.VouchStatus;
 import io.kestrel.consensus.raft.Raft;
+import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
@@ -18,6 +22,8 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.Disk;
 import io.kestrel.model.Vouch.Word;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -26,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A voter, as the code that begins and follows histories sees it. */
 final class HistorySubject implements HistoryMonitor.Subject {
+    private static final LogPoint ANY_END = new LogPoint(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    private static final Duration TIME_TO_COMMIT = Duration.ofMillis(700);
+
     private final Voter voter;
     private final VoterContext context;
     private final DataFolder folder;
@@ -138,6 +148,39 @@ final class HistorySubject implements HistoryMonitor.Subject {
     }
 
     @Override
+    public Departure departure() {
+        return ticker.departure();
+    }
+
+    @Override
+    public boolean store(StoredPledge pledge) {
+        return ticker.changeDeparture(stored -> stored.with(List.of(pledge)), pledge.through());
+    }
+
+    @Override
+    public void release(UUID history) {
+        ticker.changeDeparture(stored -> stored.withoutPledgeTo(history), ANY_END);
+    }
+
+    @Override
+    public Incarnation incarnation() {
+        return context.self().incarnation();
+    }
+
+    @Override
+    public @Nullable LogPoint commitAnother() {
+        long term = ticker.leadingTerm();
+        if (term == 0 || !(ticker.raft() instanceof Raft raft)) return null;
+        long next = raft.lastIndex() + 1;
+        // A leader that is stuck must not pile them up.
+        if (ticker.stuckEntry() == null) {
+            var _ = raft.propose(term, Barrier.PLAIN);
+        }
+        boolean commits = context.await(TIME_TO_COMMIT, () -> raft.commitIndex() >= next);
+        return commits && ticker.leadingTerm() == term ? new LogPoint(next, term) : null;
+    }
+
+    @Override
     public boolean mayBeTheBase() {
         return keepsItsLog.getAsBoolean();
     }
@@ -146,6 +189,7 @@ final class HistorySubject implements HistoryMonitor.Subject {
     public void adopt(Lineage lineage) {
         try {
             folder.saveLineage(lineage);
+            context.sealer().onLineage(lineage);
         } catch (UncheckedIOException failure) {
             // It is asked for again.
             if (!Disk.isFull(Objects.requireNonNull(failure.getCause()))) throw failure;

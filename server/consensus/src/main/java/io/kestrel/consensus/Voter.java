@@ -92,6 +92,7 @@ final class Voter implements Consensus {
                 new LocalVoterState(log, options.diskStallLimit(), new Rejoin<>(id, incarnation, quorum)),
                 new PauseAwareClock(),
                 newPool(id));
+        if (folder.history() == null) context.sealer().onEmptyFolder();
         network.refuseAnswersWhere(context.addresses()::isAnothers);
         ticker = new ConsensusTicker(context, folder, log, onFatal);
         notReadyReason = new NotReadyReason(this, context, ticker);
@@ -388,8 +389,7 @@ final class Voter implements Consensus {
 
     @Override
     public @Nullable String waitingFor() {
-        String reason =
-                !hasLeader() && historyMonitor.waitingFor() instanceof String own ? own : notReadyReason.describe();
+        String reason = historyMonitor.waitingFor(hasLeader()) instanceof String own ? own : notReadyReason.describe();
         if (!(historyMonitor.vouching().waitingFor(hasLeader()) instanceof String vouch)) return reason;
         return reason == null ? vouch : vouch + " Until then: " + reason;
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.peer.Versions;
-import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Vouch;
 import java.io.IOException;
@@ -225,8 +224,8 @@ class VouchTest {
             cluster.nodes.forEach(TestNode::kill);
             TestNode asked = cluster.nodes.getFirst().start();
             TestNode earlier = cluster.nodes.getLast();
-            earlier.versions = new Versions("previous", 3, 3, Versions.CURRENT.newestFormat());
-            earlier.start().network().stopServing(ConsensusServices.VOUCH);
+            earlier.versions = new Versions("previous", 4, 4, Versions.CURRENT.newestFormat());
+            earlier.start();
             cluster.await(
                     "them to meet",
                     () -> String.valueOf(asked.consensus().details().get("votersHeard"))

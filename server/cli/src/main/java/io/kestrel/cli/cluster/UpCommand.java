@@ -216,7 +216,7 @@ public final class UpCommand implements Callable<Integer> {
                     output,
                     () -> waitingFor(cluster));
         } catch (RuntimeException e) {
-            cluster.close();
+            cluster.killAll();
             throw e;
         }
     }

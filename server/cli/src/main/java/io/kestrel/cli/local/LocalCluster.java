@@ -33,6 +33,7 @@ public final class LocalCluster implements AutoCloseable {
     private final @Nullable Secrets secrets;
     private final String name;
     private final String foundingVoters;
+    private final boolean resumed;
     private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
     private final List<Integer> claimedPorts = new CopyOnWriteArrayList<>();
     private volatile boolean founded;
@@ -40,6 +41,7 @@ public final class LocalCluster implements AutoCloseable {
     private LocalCluster(ClusterOptions options) {
         this.options = options;
         Optional<ClusterFile> earlier = ClusterFile.readFrom(options.dir());
+        resumed = earlier.isPresent();
         secrets = options.secure()
                 ? Secrets.openOrCreate(options.dir().resolve(ClusterFile.SECRETS))
                 : earlier.flatMap(file -> file.secretsIn(options.dir())).orElse(null);
@@ -270,11 +272,15 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().map(node -> node.id() + ": " + node.describe()).collect(Collectors.joining("\n"));
     }
 
-    /** Kills every node, detached or not. The folder stays; see {@link Folders#delete}. */
+    /**
+     * Kills every node, detached or not. The folder stays; see {@link Folders#delete}. A seal may be the only proof that a folder is old,
+     * so the seals go only with a throwaway cluster: one that was founded, run and closed here.
+     */
     @Override
     public void close() {
         boolean hasRun = nodes.stream().anyMatch(LocalNode::wasEverStarted);
-        killAllAndLoseSeals();
+        killAll();
+        if (hasRun && !resumed) nodes.forEach(LocalNode::loseSeal);
         // A folder that was only filled, as by a restore, is about to be started on those ports.
         if (hasRun) claimedPorts.forEach(FreePorts::release);
         claimedPorts.clear();

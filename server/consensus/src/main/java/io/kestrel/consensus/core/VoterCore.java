@@ -147,7 +147,10 @@ public final class VoterCore {
                 raft.voters(),
                 Objects.requireNonNullElse(timer.leader(), ""),
                 // A vote would queue behind that write, and an election that counted on it would fail.
-                wantsLeader() && !fitness.isWritingSlowly() && !env.node().awaitsItsArchive(),
+                wantsLeader()
+                        && !fitness.isWritingSlowly()
+                        && !env.node().awaitsItsArchive()
+                        && !env.rejoin().abstains(),
                 fitness.health(),
                 !env.rejoin().candidacy().mayVote(env.rejoin().standing()));
     }

@@ -55,7 +55,7 @@ public final class DataFolder {
     private volatile @Nullable Identity identity;
     private volatile @Nullable Lineage lineage;
     private volatile Checkpoint bootCheckpoint = Checkpoint.START;
-    private volatile Vote recalledVote = Vote.NONE;
+    private volatile @Nullable Vote recalledVote;
     private volatile boolean logIsUnproved;
     private volatile boolean logIsAdopted;
     private int nextCheckpointFile;
@@ -376,29 +376,32 @@ public final class DataFolder {
 
     /** After a vouch its floor is at least the log that was kept, which no leader may lack. */
     public Vote bootVote() {
-        Vote vote = Stream.concat(
-                        voteFiles.stream().flatMap(stored -> Stream.ofNullable(voteIn(stored))),
-                        Stream.of(recalledVote))
+        Vote vote = recalledVote instanceof Vote recalled ? recalled : voteAsFound();
+        return lineage() instanceof Lineage origin ? vote.withFloor(origin.base()) : vote;
+    }
+
+    /** Of equals, the first file's, which is written first. */
+    private Vote voteAsFound() {
+        return voteFiles.stream()
+                .flatMap(stored -> Stream.ofNullable(voteIn(stored)))
                 .max(Comparator.comparingLong(Vote::term)
                         .thenComparing(Vote::floor)
                         .thenComparing(Vote::forgotten)
                         .thenComparingLong(each -> each.witness().index()))
-                .orElseThrow();
-        return lineage() instanceof Lineage origin ? vote.withFloor(origin.base()) : vote;
+                .orElse(Vote.NONE);
     }
 
-    /** Puts back on an old disk what a seal remembers of its promises. Raft has not started. */
+    /** Replaces the {@link #bootVote}, as with what a seal remembers of an old disk's promises. Raft has not started. */
     public void recall(Vote promised) {
         saveVote(promised);
         recalledVote = promised;
     }
 
-    /** A floor from before a vouch may name an entry that was given up, and that no candidate will ever hold. */
     private @Nullable Vote voteIn(StoredFile<Vote> stored) {
         Vote vote = stored.content();
         boolean earlier =
                 stored.owner() instanceof Identity owner && !owner.history().equals(history());
-        return vote != null && earlier ? new Vote(vote.term(), vote.candidate()) : vote;
+        return vote != null && earlier ? vote.carriedInto(history()) : vote;
     }
 
     public Checkpoint bootCheckpoint() {

@@ -119,6 +119,14 @@ public record Lineage(UUID history, List<Fork> forks, Set<Long> willingBoots) {
         return ancestors;
     }
 
+    /** The ancestors that must never serve again. The others may still run, beside a rehearsal. */
+    public List<UUID> replaced() {
+        return ancestors().stream()
+                .filter(Ancestor::sameCluster)
+                .map(Ancestor::history)
+                .toList();
+    }
+
     private List<Fork> wholeForks() {
         List<Fork> whole = new ArrayList<>();
         for (Fork own : forks) whole.add(whole.isEmpty() ? own : own.then(whole.getLast()));

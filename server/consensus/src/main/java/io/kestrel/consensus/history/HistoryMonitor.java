@@ -1,5 +1,6 @@
 package io.kestrel.consensus.history;
 
+import io.kestrel.consensus.folder.Departure;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -105,18 +106,34 @@ public final class HistoryMonitor {
         return vouching;
     }
 
-    /** What a node that has no leader is waiting for, if that is to do with a change of history. */
-    public @Nullable String waitingFor() {
+    /** What this node is waiting for, if that is to do with a change of history. */
+    public @Nullable String waitingFor(boolean hasLeader) {
+        if (hasLeader) return whyItAbstains();
         if (awaitsComparison) {
             return "a new history began without it, and no voter that it reaches can say whether the new history has all its events. "
                     + "Start the voter whose log that was begun from. If its disk is gone too, copy this node's folder, and run "
                     + "`kestrel member vouch --accept-loss` here.";
         }
         if (shutOut instanceof String why) return why;
+        if (whyItAbstains() instanceof String why) return why;
         return lacksBase
                 ? "it cannot reach the voter whose log this history was begun from. Start that one. If its disk is gone too, "
                         + "accept that loss as docs/histories.md describes."
                 : null;
+    }
+
+    private @Nullable String whyItAbstains() {
+        Departure departure = subject.departure();
+        if (departure.entered() instanceof UUID later) {
+            return ("it runs on an old disk: its seal shows that it had gone on to history %s. It follows as soon as it reaches a voter "
+                            + "of that history. Start one, or mount this node's current disk. No safe command ends this wait. To go on with what is "
+                            + "left, and accept any loss, see docs/histories.md and `kestrel member vouch --all --accept-loss`.")
+                    .formatted(later);
+        }
+        if (departure.pledges().isEmpty()) return null;
+        return ("it has agreed to a new history from the log of %1$s, and takes no part in this one. If this lasts, start %1$s. If that "
+                        + "node is gone or has rebooted, give the vouch again: `kestrel member vouch --all --connect %2$s`.")
+                .formatted(departure.pledges().getLast().base(), network.self().grpcAddress());
     }
 
     public void stop() {
@@ -169,6 +186,7 @@ public final class HistoryMonitor {
     /** @throws StartupException if this node must stop */
     private Optional<HistoryChange> round() {
         if (begun instanceof HistoryChange own) return Optional.of(own);
+        vouching.releaseVoidPledges();
         List<HistoryStatus> called = new ArrayList<>();
         callers.drainTo(called);
         // An ordinary election is over within a round, and is left alone.
@@ -201,8 +219,9 @@ public final class HistoryMonitor {
                 Stream.concat(answers.stream(), called.stream()).anyMatch(peer -> peer.descendsFrom(own.history()));
         if (seen == null && hasGoneOn && System.nanoTime() - startedNanos < AWAITS_THE_SEAL.toNanos())
             return Optional.empty();
-        HistoryView whole = compared(
-                new HistoryView(own, subject.log().head(), voters, answers, called).withWord(vouching.hasWord()));
+        HistoryView whole = compared(new HistoryView(own, subject.log().head(), voters, answers, called)
+                .withWord(vouching.hasWord())
+                .havingEntered(subject.departure().entered()));
         boolean cuts = whole.isBarredByAVouch();
         HistoryView view = cuts && seen != null ? compared(whole.keepingOnly(seen)) : whole;
         long cutAfter = cuts && seen != null ? view.own().lastEntry().index() : HistoryChange.NO_CUT;

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param callers from the nodes that asked this one. Anyone may call, so they can never stop it.
  * @param keptBy for each later history that has said so, whether it took over all of this voter's batches
  * @param hasWord whether an operator has vouched for this process
+ * @param entered the later history that its floor is from, if its disk has gone back to before that
  */
 record HistoryView(
         HistoryStatus own,
@@ -33,14 +34,15 @@ record HistoryView(
         List<HistoryStatus> answers,
         List<HistoryStatus> callers,
         Map<UUID, Boolean> keptBy,
-        boolean hasWord) {
+        boolean hasWord,
+        @Nullable UUID entered) {
     HistoryView(
             HistoryStatus own,
             ChainHead head,
             Voters voters,
             List<HistoryStatus> answers,
             List<HistoryStatus> callers) {
-        this(own, head, voters, answers, callers, Map.of(), false);
+        this(own, head, voters, answers, callers, Map.of(), false, null);
     }
 
     /** The nodes of later histories that must say whether those have this voter's batches, before it can enter one. */
@@ -103,15 +105,20 @@ record HistoryView(
                 peer -> !(peer.forkFrom(own.history()) instanceof Fork fork) || fork.cause() == Cause.VOUCH;
         List<HistoryStatus> counted = answers.stream().filter(counts).toList();
         boolean hasGoneOn = counted.stream().anyMatch(peer -> peer.descendsFrom(own.history()) && peer.hasCommitted());
-        return new HistoryView(shorter, hasGoneOn ? seen.committed() : seen.head(), voters, counted, List.of());
+        return new HistoryView(shorter, hasGoneOn ? seen.committed() : seen.head(), voters, counted, List.of())
+                .havingEntered(entered);
     }
 
     HistoryView knowing(Map<UUID, Boolean> kept) {
-        return new HistoryView(own, head, voters, answers, callers, kept, hasWord);
+        return new HistoryView(own, head, voters, answers, callers, kept, hasWord, entered);
     }
 
     HistoryView withWord(boolean given) {
-        return new HistoryView(own, head, voters, answers, callers, keptBy, given);
+        return new HistoryView(own, head, voters, answers, callers, keptBy, given, entered);
+    }
+
+    HistoryView havingEntered(@Nullable UUID history) {
+        return new HistoryView(own, head, voters, answers, callers, keptBy, hasWord, history);
     }
 
     /** A later history that this voter cannot enter, and that has yet to show that it can do without it. */
@@ -165,9 +172,13 @@ record HistoryView(
         Fork fork = forkTo(next);
         boolean isCalledUpon = hasWord && nodesOf(next).noneMatch(HistoryStatus::hasCommitted);
         boolean lacksBatches = !isCalledUpon && (fork.endsBefore(head) || !keptBy.getOrDefault(next.history(), true));
-        boolean provesALoss =
-                fork.cause() == Cause.VOUCH && !fork.covers(own.incarnation().floor());
-        return !fork.covers(own.lastEntry()) || ((lacksBatches || provesALoss) && !agreedTo(next));
+        return !fork.covers(own.lastEntry()) || ((lacksBatches || provesALossIn(next)) && !agreedTo(next));
+    }
+
+    private boolean provesALossIn(Lineage next) {
+        if (next.history().equals(entered)) return false;
+        Fork fork = entered != null && next.forkFrom(entered) instanceof Fork later ? later : forkTo(next);
+        return fork.cause() == Cause.VOUCH && !fork.covers(own.incarnation().floor());
     }
 
     private boolean isInDoubt(Lineage next) {

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.history;
 
+import io.kestrel.consensus.folder.StoredPledge;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.raft.ConsensusServices;
@@ -26,7 +27,7 @@ final class VouchPeers {
     /** The base asks every voter several times meanwhile. */
     private static final Duration BEGIN_LIMIT = Duration.ofSeconds(15);
 
-    private static final int FIRST_PROTOCOL = 4;
+    private static final int FIRST_PROTOCOL = 5;
 
     private enum Step {
         STATUS,
@@ -34,7 +35,8 @@ final class VouchPeers {
         BEGIN,
         PLEDGE,
         RELEASE,
-        BEST_LOG
+        BEST_LOG,
+        IS_VOID
     }
 
     /** One node's side of them. */
@@ -45,7 +47,9 @@ final class VouchPeers {
 
         VouchAttempt onBegin(Proposal proposal);
 
-        boolean onPledge(Proposal proposal, long boot);
+        boolean onPledge(Proposal proposal, long boot, StoredPledge pledge);
+
+        boolean provesVoid(StoredPledge pledge);
 
         void onRelease(UUID history);
 
@@ -86,15 +90,13 @@ final class VouchPeers {
 
     /** Of those that answer, this node included. */
     List<VouchStatus> statuses() {
-        List<CompletableFuture<Optional<VouchStatus>>> calls = Stream.concat(
-                        Stream.of(network.self().id()), addresses().keySet().stream())
-                .distinct()
+        List<CompletableFuture<Optional<VouchStatus>>> calls = everyone()
                 .map(id -> call(id, to(id, Step.STATUS), ASK_LIMIT).thenApply(answer -> answer.map(VouchStatus::parse)))
                 .toList();
         return calls.stream().flatMap(call -> call.join().stream()).toList();
     }
 
-    /** The nodes that last showed a release which knows none of these calls. */
+    /** The nodes that last showed a release whose pledges do not bind. */
     List<String> ofAnEarlierRelease() {
         return addresses().entrySet().stream()
                 .filter(node -> network.versionsAt(node.getValue()) instanceof Versions theirs
@@ -128,11 +130,23 @@ final class VouchPeers {
         return List.copyOf(calls.keySet());
     }
 
-    boolean askPledge(VouchStatus voter, Proposal proposal) {
-        return call(voter.id(), proposal.writeTo(to(voter.id(), Step.PLEDGE)).number(voter.boot()), ASK_LIMIT)
-                .join()
-                .filter(answer -> new Decoder(answer).flag())
-                .isPresent();
+    boolean askPledge(VouchStatus voter, Proposal proposal, StoredPledge pledge) {
+        Encoder request = proposal.writeTo(to(voter.id(), Step.PLEDGE)).number(voter.boot());
+        return isYes(call(voter.id(), pledge.writeTo(request), ASK_LIMIT));
+    }
+
+    boolean anyProvesVoid(StoredPledge pledge) {
+        return everyone().map(id -> call(id, pledge.writeTo(to(id, Step.IS_VOID)), ASK_LIMIT)).toList().stream()
+                .anyMatch(VouchPeers::isYes);
+    }
+
+    private static boolean isYes(CompletableFuture<Optional<byte[]>> call) {
+        return call.join().filter(answer -> new Decoder(answer).flag()).isPresent();
+    }
+
+    private Stream<String> everyone() {
+        return Stream.concat(Stream.of(network.self().id()), addresses().keySet().stream())
+                .distinct();
     }
 
     void release(String voter, UUID history) {
@@ -172,7 +186,8 @@ final class VouchPeers {
             }
             case WORD -> self.onWord(in.choice(Word.values()));
             case BEGIN -> self.onBegin(Proposal.readFrom(in)).writeTo(out);
-            case PLEDGE -> out.flag(self.onPledge(Proposal.readFrom(in), in.number()));
+            case PLEDGE -> out.flag(self.onPledge(Proposal.readFrom(in), in.number(), StoredPledge.readFrom(in)));
+            case IS_VOID -> out.flag(self.provesVoid(StoredPledge.readFrom(in)));
             case BEST_LOG -> self.bestLog().writeTo(out);
             case RELEASE -> self.onRelease(in.uuid());
         }

@@ -3,10 +3,11 @@ package io.kestrel.consensus.history;
 import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.folder.StoredPledge;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
-import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Ancestor.Cause;
 import io.kestrel.model.Vouch.Word;
@@ -52,10 +53,18 @@ record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
 
         /** @param willing in the order of their ids */
         record Begin(VouchStatus base, List<VouchStatus> willing, Cause cause, boolean parentDead) implements Verdict {
-            /** A command may turn to another base, after one that has begun its history and died. Their ids must differ. */
-            UUID idFor(UUID command) {
-                return UUID.nameUUIDFromBytes(
-                        new Encoder().uuid(command).number(base.boot()).toBytes());
+            /** A leader's log grows until it has pledged, so all of its term is taken over. */
+            StoredPledge pledgeTo(UUID history) {
+                LogPoint end = base.lastEntry();
+                return new StoredPledge(
+                        history, base.id(), base.boot(), base.leads() ? new LogPoint(Long.MAX_VALUE, end.term()) : end);
+            }
+
+            /** The base, so that its disk knows of every pledge. Then in the order of the ids, so that of two bases one gets them all. */
+            List<VouchStatus> pledgers() {
+                return Stream.concat(Stream.of(base), willing.stream())
+                        .distinct()
+                        .toList();
             }
 
             HistoryChange changeOfTheBase(UUID id) {
@@ -89,8 +98,7 @@ record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
             }
 
             private long heldByAMajorityOf(List<String> group) {
-                return Stream.concat(Stream.of(base), willing.stream())
-                        .distinct()
+                return pledgers().stream()
                         .filter(voter -> group.contains(voter.id()))
                         .map(this::sharedWith)
                         .sorted(Comparator.reverseOrder())
@@ -101,7 +109,7 @@ record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
 
             /** The base's own file may have been damaged. */
             private @Nullable Lineage lineageAmong() {
-                return Stream.concat(Stream.of(base), willing.stream())
+                return pledgers().stream()
                         .flatMap(voter -> Stream.ofNullable(voter.status().lineage()))
                         .findFirst()
                         .orElse(null);
@@ -146,6 +154,8 @@ record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
                 .toList();
         boolean acceptsLoss = words.stream().anyMatch(Word::acceptsLoss);
         if (acceptsLoss && hasLeader()) return new Verdict.NotYet("the cluster has a leader.");
+        // That leader may well be committing, with voters that this survey does not reach.
+        if (hasLeader() && !base.leads()) return new Verdict.NotYet(whoFollowsALeader());
         if (!isMajority(willing, voters.current())
                 || (voters.isChanging() && !isMajority(willing, voters.outgoing()))) {
             boolean starting = running.stream()
@@ -197,6 +207,16 @@ record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
         if (worthOf(voter).trusted()) return true;
         return voter.word() instanceof Word word
                 && (word.acceptsLoss() || (voter.hasReadItsSeal() && lossOf(voter) == null));
+    }
+
+    private String whoFollowsALeader() {
+        return running.stream()
+                .filter(voter -> voter.status().hasLeader())
+                .map(VouchStatus::id)
+                .collect(Collectors.joining(
+                        ", ",
+                        "the cluster has a leader, according to ",
+                        ". Mend the links to it. If it cannot commit, vouch through the leader."));
     }
 
     private String whoIsMissing(Voters voters, List<VouchStatus> willing) {

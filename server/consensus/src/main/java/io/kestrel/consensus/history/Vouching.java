@@ -1,6 +1,7 @@
 package io.kestrel.consensus.history;
 
 import io.kestrel.consensus.folder.HistoryChange;
+import io.kestrel.consensus.folder.StoredPledge;
 import io.kestrel.consensus.history.VouchPeers.Proposal;
 import io.kestrel.consensus.history.VouchSurvey.Verdict;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -30,8 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>The node that is asked surveys the voters, and refuses unless the word could be true. It then passes the word on.
- *   <li>It draws the new id, and hands that to the voter with the best log, the base.
- *   <li>The base surveys the voters itself, takes a {@link Pledge} from a majority, and restarts into the history.
+ *   <li>It hands the command to the voter with the best log, the base.
+ *   <li>The base surveys the voters itself, takes a {@linkplain PledgeKeeper pledge} from a majority, and restarts into the history.
  *   <li>The others find it there, and follow ({@link HistoryMonitor}).
  * </ol>
  */
@@ -51,7 +52,7 @@ public final class Vouching implements VouchPeers.Participant {
     private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(200);
 
     /** The voter that is vouched for. */
-    public interface Subject {
+    public interface Subject extends PledgeKeeper.Giver {
         /** Null while it has no history, or cannot write. It may wait for the disk. */
         @Nullable
         VouchStatus vouchStatus(@Nullable Word word);
@@ -69,7 +70,7 @@ public final class Vouching implements VouchPeers.Participant {
     private final String id;
     private final Executor pool;
     private final VouchPeers peers;
-    private final Pledge pledge = new Pledge();
+    private final PledgeKeeper pledges;
     private final long startedNanos = System.nanoTime();
     private final Object beginning = new Object();
 
@@ -91,6 +92,7 @@ public final class Vouching implements VouchPeers.Participant {
         this.quorum = quorum;
         this.pool = pool;
         id = network.self().id();
+        pledges = new PledgeKeeper(id, subject);
         peers = new VouchPeers(network, fence, this, pool);
     }
 
@@ -124,7 +126,7 @@ public final class Vouching implements VouchPeers.Participant {
             command.set(new Progress(proposal, VouchAttempt.NEEDLESS));
             return;
         }
-        requireThisRelease(own, survey);
+        requireThisRelease(own);
         peers.tell(
                 survey.running().stream().map(VouchStatus::id).filter(isMeant).toList(), vouch.word());
         command.set(new Progress(proposal, VouchAttempt.underWay("the voters are being asked.")));
@@ -164,11 +166,10 @@ public final class Vouching implements VouchPeers.Participant {
         return String.join(" ", sentences);
     }
 
-    private void requireThisRelease(VouchStatus own, VouchSurvey survey) {
+    private void requireThisRelease(VouchStatus own) {
         List<String> earlier =
                 fence.ask(own.status(), peers.ofAnEarlierRelease(), VouchPeers.ASK_LIMIT, _ -> false).stream()
-                        .filter(peer -> peer.history().equals(own.status().history())
-                                && survey.named(peer.id()).isEmpty())
+                        .filter(peer -> peer.history().equals(own.status().history()))
                         .map(HistoryStatus::id)
                         .filter(peers.ofAnEarlierRelease()::contains)
                         .toList();
@@ -238,18 +239,20 @@ public final class Vouching implements VouchPeers.Participant {
         return survey.hasQuorum() && now - quorumSinceNanos < TIME_TO_ELECT.toNanos();
     }
 
-    /** Pledges are taken in the order of the ids, so that of two commands one gets them all. */
+    /** Each attempt draws an id of its own, so one that is given up is given up for good. */
     private VouchAttempt begin(Verdict.Begin plan, Proposal proposal) {
         synchronized (beginning) {
             if (begun) return VouchAttempt.BEGUN;
-            var own = new Proposal(plan.idFor(proposal.history()), proposal.commandedAtNanos());
+            StoredPledge own = plan.pledgeTo(UUID.randomUUID());
+            pledges.setBeginning(own.history());
             List<VouchStatus> asked = new ArrayList<>();
-            for (VouchStatus voter : plan.willing()) {
+            for (VouchStatus voter : plan.pledgers()) {
                 asked.add(voter);
-                if (peers.askPledge(voter, own)) continue;
+                if (!peers.ofAnEarlierRelease().contains(voter.id()) && peers.askPledge(voter, proposal, own)) continue;
+                pledges.setBeginning(null);
                 asked.forEach(each -> peers.release(each.id(), own.history()));
                 return VouchAttempt.underWay(
-                        "%s has agreed to another command's history, or is silent. If this lasts for %d seconds, vouch again."
+                        "%s has agreed to another command's history, has taken more entries, or is silent. If this lasts for %d seconds, vouch again."
                                 .formatted(voter.id(), Pledge.HOLDS.toSeconds()));
             }
             begun = true;
@@ -276,9 +279,9 @@ public final class Vouching implements VouchPeers.Participant {
     }
 
     @Override
-    public boolean onPledge(Proposal proposal, long boot) {
-        if (status().boot() != boot
-                || !pledge.giveTo(proposal.history(), proposal.commandedAtNanos(), System.nanoTime())) return false;
+    public boolean onPledge(Proposal proposal, long boot, StoredPledge pledge) {
+        if (status().boot() != boot || !pledges.give(pledge, proposal.commandedAtNanos(), System.nanoTime()))
+            return false;
         // A voter that counts by itself has had no word.
         subject.onWilling();
         return true;
@@ -291,7 +294,17 @@ public final class Vouching implements VouchPeers.Participant {
 
     @Override
     public void onRelease(UUID history) {
-        pledge.release(history);
+        pledges.release(history);
+    }
+
+    @Override
+    public boolean provesVoid(StoredPledge pledge) {
+        return pledges.provesVoid(pledge);
+    }
+
+    /** Blocks. A base's word that it has given up may be lost, or overtake its request. */
+    void releaseVoidPledges() {
+        pledges.stored().stream().filter(peers::anyProvesVoid).forEach(pledge -> pledges.release(pledge.history()));
     }
 
     /** There is no loss to accept while the cluster has a leader, and the word must not wait for a later outage. */
@@ -311,7 +324,7 @@ public final class Vouching implements VouchPeers.Participant {
 
     @Nullable
     UUID pledgedTo() {
-        return pledge.history();
+        return pledges.latest();
     }
 
     /** For the status. Empty if this node has been given no command. */

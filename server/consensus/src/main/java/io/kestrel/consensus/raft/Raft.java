@@ -17,7 +17,9 @@ import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import io.kestrel.consensus.core.OutsizeBatches;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Departure;
 import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -63,6 +65,7 @@ public final class Raft {
     private final VoteAdapter votes;
     private final RaftStateMachine applier;
     private final RaftSender sender;
+    private final RaftReceiver receiver;
     private final FloorExchange floors;
     private final ConfigurationEntry firstConfiguration;
     private final long sealedCommitIndex;
@@ -118,6 +121,7 @@ public final class Raft {
         addresses.learnVoters(checkpoint.voters().all(), checkpoint.index());
         addresses.learnVoters(checkpoint.retired(), checkpoint.index());
         storage.readAfter(checkpoint);
+        if (folder.lineage() instanceof Lineage lineage) raftHost.sealer().onLineage(lineage);
         LogPoint sealedAt = raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall);
         LogPoint sealedCommit = raftHost.sealer().lastCommit();
         long held = Math.min(sealedCommit.index(), log.lastIndex());
@@ -136,6 +140,7 @@ public final class Raft {
                 this::beginCampaign,
                 this::onFatal);
         rejoin.onStart(votes.getTerm());
+        rejoin.setAbstains(!departure().equals(Departure.NONE));
         applier = new RaftStateMachine(
                 listener, checkpoint.index(), durability, rejoin, addresses, raftHost, this::onFatal);
         sender = new RaftSender(this, network, addresses, pool);
@@ -146,7 +151,8 @@ public final class Raft {
         check(DamagePolicy.failingOnDamage(() -> node.init(options)), "Raft did not start");
         node.avoidCopies(replicatorReads);
         voters();
-        new RaftReceiver(this, node, raftHost).serveOn(network);
+        receiver = new RaftReceiver(this, node, raftHost);
+        receiver.serveOn(network);
         floors = new FloorExchange(this, sender, network, addresses, pool);
         floors.serve();
         pool.execute(() -> LeaderClassPreloader.run(node));
@@ -335,6 +341,35 @@ public final class Raft {
         node.lockedIf(() -> leads(term), () -> node.becomeFollower(term, reason));
     }
 
+    public Departure departure() {
+        return votes.departure();
+    }
+
+    /**
+     * Blocks, for one thread at a time. Once a pledge is stored, this node helps to commit nothing beyond what its log has.
+     *
+     * @return false, and nothing is stored, if the log ends after {@code limit}, is still being written, or the disk is full
+     */
+    public boolean setDeparture(Departure next, LogPoint limit) {
+        try {
+            if (!next.equals(Departure.NONE)) {
+                rejoin.setAbstains(true);
+                receiver.awaitEntriesLetIn();
+                node.lockedIf(
+                        () -> isCandidate() || leadingTerm() != 0,
+                        () -> node.becomeFollower(term(), "a new history is to begin"));
+            }
+            return !stopping && !isWriting() && !lastEntry().isAfter(limit) && votes.storeDeparture(next);
+        } finally {
+            rejoin.setAbstains(!departure().equals(Departure.NONE));
+        }
+    }
+
+    /** @throws UnavailableException if this node {@linkplain Rejoin#abstains abstains} */
+    public void requireToTakePart() {
+        if (rejoin.abstains()) throw unavailable("this voter is leaving its history");
+    }
+
     /** Blocks until the handover has begun. Proposals are dropped while it lasts. */
     public CompletableFuture<Void> handOverTo(String successor) {
         Status status = node.transferLeadershipTo(EntryCodec.peer(successor));
@@ -430,7 +465,7 @@ public final class Raft {
      */
     boolean takeFloor(LogPoint floor, boolean committed) {
         // Under the lock, so that every vote either comes first and raises the term, or sees the floor.
-        return node.lockedIf(() -> !stopping && (committed || term() == floor.term()), () -> {
+        return node.lockedIf(() -> !stopping && !rejoin.abstains() && (committed || term() == floor.term()), () -> {
                     if (term() < floor.term()) node.becomeFollower(floor.term(), "a later term has entries");
                     rejoin.raiseFloor(floor);
                 })

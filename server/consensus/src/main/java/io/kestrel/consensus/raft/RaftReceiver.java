@@ -75,6 +75,12 @@ final class RaftReceiver {
         serve(network, ConsensusServices.TIMEOUT_NOW, TimeoutNowRequest.parser(), elections, this::onTimeoutNow);
     }
 
+    /** Blocks until Raft has every entry that was let in before this call. */
+    void awaitEntriesLetIn() {
+        appending.lock();
+        appending.unlock();
+    }
+
     static void stopServing(PeerNetwork network) {
         List.of(
                         ConsensusServices.ENTRIES,
@@ -152,6 +158,7 @@ final class RaftReceiver {
         AppendEntriesRequest request = incoming.message();
         requireAddressee(request.getPeerId());
         requireWellFormed(request, incoming.data().remaining());
+        raft.requireToTakePart();
         String sender = EntryCodec.id(request.getServerId());
         if (leaders.rivalOf(sender, request.getTerm()) instanceof String rival)
             LOG.error("{} and {} have both led term {}, so their logs may differ.", rival, sender, request.getTerm());
@@ -211,6 +218,7 @@ final class RaftReceiver {
     private void onVote(RequestVoteRequest request, Answer answer) {
         requireAddressee(request.getPeerId());
         if (!raftHost.canVote()) throw Raft.unavailable("this voter's disk is stalled");
+        raft.requireToTakePart();
         if (raft.awaitsItsArchive()) throw Raft.unavailable("this voter waits for its archive");
         if (request.getTerm() > raft.term()) raftHost.onElection();
         RequestVoteResponse response = (RequestVoteResponse) node.handleRequestVoteRequest(request);
@@ -223,6 +231,7 @@ final class RaftReceiver {
     private void onTimeoutNow(TimeoutNowRequest request, Answer answer) {
         requireAddressee(request.getPeerId());
         if (!raftHost.canVote()) throw Raft.unavailable("this voter's disk is stalled");
+        raft.requireToTakePart();
         Message refusal = node.handleTimeoutNowRequest(request, answer);
         if (refusal != null) answer.sendResponse(refusal);
     }

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Departure;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.seal.Sealer;
@@ -26,7 +27,7 @@ final class VoteAdapter implements RaftMetaStorage {
     private final Consumer<Throwable> onFatal;
     private volatile long term;
     private volatile PeerId votedFor;
-    private Vote stored;
+    private volatile Vote stored;
 
     /** @param mayStand is asked before this node votes for itself, and so before any request for a vote leaves */
     VoteAdapter(
@@ -80,6 +81,15 @@ final class VoteAdapter implements RaftMetaStorage {
     /** Blocks, and says whether the disk now has it. */
     boolean storeFloor(LogPoint floor) {
         return store(last -> last.withFloor(floor));
+    }
+
+    /** Blocks, and says whether the disk now has it. */
+    boolean storeDeparture(Departure departure) {
+        return store(last -> last.with(departure));
+    }
+
+    Departure departure() {
+        return stored.departure();
     }
 
     private synchronized boolean store(UnaryOperator<Vote> change) {

@@ -47,6 +47,7 @@ public final class Rejoin<R> {
 
     private volatile boolean withdrawn;
     private boolean withoutStoredFloor;
+    private volatile boolean abstains;
 
     /** @param incarnation with a boot id that no process has had before (rule 1) */
     public Rejoin(String id, Incarnation incarnation, Quorum quorum) {
@@ -114,6 +115,15 @@ public final class Rejoin<R> {
 
     public boolean hasForfeited() {
         return forfeited;
+    }
+
+    /** While it does, for the sake of a later history, this node neither votes, stands, nor promises anything to a leader. */
+    public void setAbstains(boolean next) {
+        abstains = next;
+    }
+
+    public boolean abstains() {
+        return abstains;
     }
 
     /** Whether its standing can still rise. */
@@ -206,13 +216,16 @@ public final class Rejoin<R> {
 
     /** Rules 4, 8 and 11: whether a vote that Raft has granted, to a candidate whose log ends there, may leave this node. */
     public boolean mayGrant(long term, LogPoint candidatesLast) {
-        return candidacy.mayVote(standing()) && !incarnation.floor().isAfter(candidatesLast) && grants.release(term);
+        return !abstains
+                && candidacy.mayVote(standing())
+                && !incarnation.floor().isAfter(candidatesLast)
+                && grants.release(term);
     }
 
     /** Rule 2. Called before this node votes for itself, which it may only if this returns true. */
     public boolean beginCampaign(long term, LogPoint ownLast, Voters voters) {
         Standing own = standing();
-        if (incarnation.floor().isAfter(ownLast) || !candidacy.mayStand(own, voters)) return false;
+        if (abstains || incarnation.floor().isAfter(ownLast) || !candidacy.mayStand(own, voters)) return false;
         // A sole voter wins with no reply that could be held, so it is judged here.
         boolean winsAlone = quorum.reached(voters, _ -> own) && !forfeited && !forgotten.isAfter(ownLast);
         if (voters.all().equals(List.of(id)) && !winsAlone) return false;

@@ -1,5 +1,6 @@
 package io.kestrel.consensus.seal;
 
+import io.kestrel.consensus.folder.Departure;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -31,7 +32,7 @@ public record Consent(SealDirectory directory, Path dataFolder, String node) {
             if (note.contains(Long.toString(boot))) return;
             note.add(Long.toString(boot));
             Path file = directory.consentOf(history, node);
-            Path draft = draft(file, String.join("\n", note).getBytes(StandardCharsets.UTF_8));
+            Path draft = SealDirectory.draft(file, String.join("\n", note).getBytes(StandardCharsets.UTF_8));
             HeldFiles.hold(dataFolder, history, draft);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
@@ -66,9 +67,11 @@ public record Consent(SealDirectory directory, Path dataFolder, String node) {
                     LogPoint.START,
                     Witness.NONE,
                     false,
-                    true);
+                    true,
+                    Departure.NONE,
+                    next.replaced());
             Path file = directory.fileOf(next.history(), node);
-            Files.move(draft(file, seal.toBytes()), file, StandardCopyOption.ATOMIC_MOVE);
+            Files.move(SealDirectory.draft(file, seal.toBytes()), file, StandardCopyOption.ATOMIC_MOVE);
             return true;
         } catch (IOException _) {
             return false;
@@ -96,11 +99,5 @@ public record Consent(SealDirectory directory, Path dataFolder, String node) {
 
     private List<String> heading() throws IOException {
         return List.of(SealDirectory.nameOf(dataFolder), SealDirectory.whereabouts(dataFolder));
-    }
-
-    private static Path draft(Path file, byte[] content) throws IOException {
-        Path draft = file.resolveSibling(file.getFileName() + ".new");
-        Files.deleteIfExists(draft);
-        return Files.write(draft, content);
     }
 }

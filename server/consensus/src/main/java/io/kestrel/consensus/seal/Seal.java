@@ -1,5 +1,6 @@
 package io.kestrel.consensus.seal;
 
+import io.kestrel.consensus.folder.Departure;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.previous.PreviousSeal;
@@ -8,7 +9,9 @@ import io.kestrel.consensus.wire.Checksummed;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param witness the last of those that can be known by its contents
  * @param outweighsMark its folder was marked as having lost data, and its floor stands in for all that was lost
  * @param compared the log was found not to be behind its archive, so the next process need not wait for that
+ * @param ancestors the histories that its own has replaced; null if an earlier release wrote it
  */
 record Seal(
         String folder,
@@ -32,7 +36,9 @@ record Seal(
         LogPoint committed,
         Witness witness,
         boolean outweighsMark,
-        boolean compared) {
+        boolean compared,
+        Departure departure,
+        @Nullable List<UUID> ancestors) {
     /** A later release may add fields at the end without raising it, since those are skipped. */
     private static final long FORMAT_VERSION = 2;
 
@@ -47,7 +53,27 @@ record Seal(
         return last.withFloor(floor).withFloor(committed).havingForgotten(lastEntry);
     }
 
-    /** Always as many for one folder, so that one write replaces the whole. */
+    /** Whether the node has gone on from that history in this seal's. One that is made before its folder enters names nothing. */
+    boolean hasGoneOnFrom(UUID history) {
+        return ancestors != null && ancestors.contains(history) && (votedTerm > 0 || lastEntry.index() > 0);
+    }
+
+    Seal withAncestors(List<UUID> known) {
+        return new Seal(
+                folder,
+                whereabouts,
+                votedTerm,
+                floor,
+                lastEntry,
+                sealedAt,
+                committed,
+                witness,
+                outweighsMark,
+                compared,
+                departure,
+                known);
+    }
+
     byte[] toBytes() {
         Encoder out = new Encoder(384)
                 .number(FORMAT_VERSION)
@@ -55,7 +81,12 @@ record Seal(
                 .text(whereabouts)
                 .number(votedTerm);
         for (LogPoint point : List.of(floor, lastEntry, sealedAt, committed)) point.writeTo(out);
-        return Checksummed.close(witness.writeTo(out).flag(outweighsMark).flag(compared));
+        witness.writeTo(out).flag(outweighsMark).flag(compared);
+        if (ancestors != null) {
+            departure.writeTo(out).number(ancestors.size());
+            ancestors.forEach(out::uuid);
+        }
+        return Checksummed.close(out);
     }
 
     /** Null if the bytes are damaged, or of another format. */
@@ -73,10 +104,18 @@ record Seal(
                     LogPoint.readFrom(in),
                     Witness.readFrom(in),
                     in.flag(),
-                    in.flag());
+                    in.flag(),
+                    in.hasMore() ? Departure.readFrom(in) : Departure.NONE,
+                    in.hasMore() ? readAncestors(in) : null);
         } catch (MalformedException _) {
             return null;
         }
+    }
+
+    private static List<UUID> readAncestors(Decoder in) {
+        List<UUID> ancestors = new ArrayList<>();
+        for (long left = in.number(); left > 0; left--) ancestors.add(in.uuid());
+        return ancestors;
     }
 
     static Seal of(PreviousSeal old) {
@@ -90,6 +129,8 @@ record Seal(
                 old.annex().committed(),
                 old.annex().witness(),
                 old.annex().outweighsMark(),
-                false);
+                false,
+                Departure.NONE,
+                null);
     }
 }

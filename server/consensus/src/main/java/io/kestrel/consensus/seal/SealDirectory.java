@@ -16,15 +16,20 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a machine keeps its seals, one for each node of each history. */
 public record SealDirectory(Path path) {
-    private static final String SUFFIX = ".seal";
+    static final String SUFFIX = ".seal";
+    static final String SPENT_SUFFIX = ".spent";
     private static final String CONSENT_SUFFIX = ".consent";
     private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
     /** A folder is missing while an old copy takes its place, which is just when its seal is needed. */
@@ -41,7 +46,7 @@ public record SealDirectory(Path path) {
 
     /** The seals of this data folder. Removing one is what a reboot does. */
     public List<Path> sealsOf(Path dataFolder) {
-        return find(seal -> seal.folder().equals(nameOf(dataFolder)));
+        return find(SUFFIX, seal -> seal.folder().equals(nameOf(dataFolder)));
     }
 
     /** False too if the seals cannot be listed, since none can then be used. */
@@ -55,6 +60,7 @@ public record SealDirectory(Path path) {
 
     public void removeSealsOf(Path dataFolder) {
         sealsOf(dataFolder).forEach(SealDirectory::remove);
+        find(SPENT_SUFFIX, seal -> seal.folder().equals(nameOf(dataFolder))).forEach(SealDirectory::remove);
         consentsOf(dataFolder).forEach(SealDirectory::remove);
     }
 
@@ -72,12 +78,16 @@ public record SealDirectory(Path path) {
         return path.resolve(node + "-" + history + SUFFIX);
     }
 
-    /** Each would bless a snapshot of the folder from before it left that history. */
-    void removeSealsOfOtherHistories(Path dataFolder, Path own, String node) {
-        sealsOf(dataFolder).stream()
-                .filter(file ->
-                        !file.equals(own) && file.getFileName().toString().startsWith(node + "-"))
-                .forEach(SealDirectory::remove);
+    /** That node's files of one kind, by history, whichever folder they name. */
+    Map<UUID, Seal> byHistory(String node, String suffix) {
+        var name = Pattern.compile(Pattern.quote(node) + "-(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})"
+                + Pattern.quote(suffix));
+        Map<UUID, Seal> found = new TreeMap<>();
+        for (Path file : list(suffix, _ -> true)) {
+            Matcher parts = name.matcher(file.getFileName().toString());
+            if (parts.matches() && read(file) instanceof Seal seal) found.put(UUID.fromString(parts.group(1)), seal);
+        }
+        return found;
     }
 
     /** Makes it if need be. Returns why it cannot be relied on, or null if it can. */
@@ -95,7 +105,9 @@ public record SealDirectory(Path path) {
                     && !found.permissions().contains(PosixFilePermission.OTHERS_WRITE);
             if (!ours) return "another user can write to it";
             Stream.concat(
-                            find(seal -> Files.notExists(Path.of(seal.folder()))).stream(),
+                            Stream.of(SUFFIX, SPENT_SUFFIX)
+                                    .flatMap(suffix ->
+                                            find(suffix, seal -> Files.notExists(Path.of(seal.folder()))).stream()),
                             findConsents(folder -> Files.notExists(Path.of(folder))).stream())
                     .filter(SealDirectory::isAbandoned)
                     .forEach(SealDirectory::remove);
@@ -167,8 +179,15 @@ public record SealDirectory(Path path) {
         }
     }
 
-    private List<Path> find(Predicate<Seal> test) {
-        return list(SUFFIX, file -> read(file) instanceof Seal seal && test.test(seal));
+    /** A new file beside that one, which is to take its place. */
+    static Path draft(Path file, byte[] content) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        Files.deleteIfExists(draft);
+        return Files.write(draft, content);
+    }
+
+    private List<Path> find(String suffix, Predicate<Seal> test) {
+        return list(suffix, file -> read(file) instanceof Seal seal && test.test(seal));
     }
 
     /** Each begins with a line that names its data folder. */

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.folder.Witness;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -16,6 +17,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,9 @@ public final class Sealer implements AutoCloseable {
     private final String folderName;
     private @Nullable Path file;
     private String whereabouts = "";
+    private @Nullable Identity owner;
+    private List<UUID> ancestors = List.of();
+    private boolean wasEmpty;
     private Vote vote = Vote.NONE;
     private LogPoint lastEntry = LogPoint.START;
     private LogPoint inherited = LogPoint.START;
@@ -56,9 +61,20 @@ public final class Sealer implements AutoCloseable {
         folderName = SealDirectory.nameOf(dataFolder);
     }
 
+    /** The folder has no history yet, so no seal that is here can be of one that follows the history which it will take up. */
+    public synchronized void onEmptyFolder() {
+        wasEmpty = true;
+    }
+
+    /** Comes before {@link #start}, and again if the node learns more of it. */
+    public synchronized void onLineage(Lineage lineage) {
+        ancestors = lineage.replaced();
+        rewrite();
+    }
+
     /**
      * Must come before this process promises anything. If the last one's seal proves the disk, this carries the seal on,
-     * and returns where the log ended when it was last confirmed. Otherwise it removes the seal: a process that may have an
+     * and returns where the log ended when it was last confirmed. Otherwise the seal is spent: a process that may have an
      * old disk must leave nothing that would bless it at the next start.
      *
      * @param recall stores what a seal proves that the disk has forgotten, so that the proof outlasts the seal
@@ -71,10 +87,13 @@ public final class Sealer implements AutoCloseable {
         lastEntry = new LogPoint(log.lastIndex(), log.termAt(log.lastIndex()));
         Path own = directory.fileOf(identity.history(), identity.node());
         if (storedVote.forgotten().isAfter(lastEntry)) forgotten = lacking(storedVote.forgotten());
+        if (storedVote.departure().entered() instanceof UUID later) forgotten = precedes(later);
+        owner = identity;
+        var spent = new SpentSeals(directory, identity.node());
         String unusable = prepare();
         if (directory.isWithinReach())
             new Consent(directory, dataFolder, identity.node()).endOutside(identity.history());
-        if (unusable == null) directory.removeSealsOfOtherHistories(dataFolder, own, identity.node());
+        if (unusable == null) heedOtherHistories(identity, spent, recall);
         HeldFiles.endOutside(dataFolder, identity.history());
         if (unusable != null) {
             if (Files.isWritable(own)) SealDirectory.remove(own);
@@ -83,25 +102,15 @@ public final class Sealer implements AutoCloseable {
         }
         file = own;
         Seal found = SealDirectory.read(own);
-        String doubt = found == null ? null : forgottenSince(found, log);
-        // Emptying a node is how an operator gives up what it had committed, so then the seal does not keep it from
-        // serving.
-        boolean emptied = identity.lostData() && log.lastIndex() == 0;
-        Witness witnessed = found == null || emptied ? Witness.NONE : found.witness();
-        if (found != null && doubt != null) {
-            forgotten = doubt;
-            vote = found.bind(storedVote, identity.node()).havingWitnessed(witnessed);
-            recall.accept(vote);
-        } else if (found != null) {
-            doubt = doubtAbout(found);
-            // A leader confirms an entry that the others hold, even if its own disk never gets it.
-            if (found.committed().isAfter(LogPoint.later(lastEntry, vote.floor()))) {
-                vote = storedVote.withFloor(found.committed()).havingWitnessed(witnessed);
-                recall.accept(vote);
-            }
-        }
+        // A disk that is marked counts for nothing in any case, and the operator may have emptied it to be rid of that
+        // proof.
+        Seal proof = found != null || marked ? found : spent.of(identity.history());
+        String doubt = vote.departure().entered() != null
+                ? forgotten
+                : proof == null ? null : heed(proof, found != null, identity, log, recall);
         if (found == null || doubt != null) {
-            SealDirectory.remove(own);
+            if (found != null) spent.spend(identity.history(), found);
+            else SealDirectory.remove(own);
             if (doubt != null) LOG.warn("{} counts as restarted on an old disk, because {}.", identity.node(), doubt);
             return null;
         }
@@ -113,11 +122,58 @@ public final class Sealer implements AutoCloseable {
         return inherited;
     }
 
+    /** A disk from before a history that its node has entered gets that history's promises back, and can only follow it there. */
+    private void heedOtherHistories(Identity identity, SpentSeals spent, Consumer<Vote> recall) {
+        UUID own = identity.history();
+        var heededBefore = spent.lastAfter(own);
+        spent.spendAllBut(own, folderName, other -> !wasEmpty && !ancestors.contains(other));
+        var last = spent.lastAfter(own);
+        if (last.isEmpty()) return;
+        Seal seal = last.get().getValue();
+        // As within a history, a disk that was emptied is told of a commit, but only once.
+        if (marked && (last.equals(heededBefore) || seal.committed().equals(LogPoint.START))) return;
+        UUID later = last.get().getKey();
+        forgotten = precedes(later);
+        var ballot =
+                new Vote(vote.term(), vote.candidate()).with(vote.departure().havingEntered(later));
+        remember(seal.bind(ballot, identity.node()).havingWitnessed(seal.witness()), recall);
+    }
+
+    /**
+     * Returns why the disk cannot be trusted on that seal, if there is more to say than that it is spent.
+     *
+     * @param isCurrent false if it is spent. A leader may have replaced its last entries since.
+     */
+    private @Nullable String heed(
+            Seal seal, boolean isCurrent, Identity identity, SegmentLog log, Consumer<Vote> recall) {
+        String lacked = forgottenSince(seal, isCurrent, log);
+        // Emptying a node is how an operator gives up what it had committed, so then the seal does not keep it from
+        // serving.
+        Witness witnessed = marked && log.lastIndex() == 0 ? Witness.NONE : seal.witness();
+        Vote next = isCurrent ? vote.with(vote.departure().with(seal.departure().pledges())) : vote;
+        if (lacked != null) {
+            forgotten = lacked;
+            next = seal.bind(next, identity.node()).havingWitnessed(witnessed);
+        } else if (seal.committed().isAfter(LogPoint.later(lastEntry, vote.floor()))) {
+            // A leader confirms an entry that the others hold, even if its own disk never gets it.
+            next = next.withFloor(seal.committed()).havingWitnessed(witnessed);
+        }
+        remember(next, recall);
+        return lacked == null && isCurrent ? doubtAbout(seal) : lacked;
+    }
+
+    private void remember(Vote next, Consumer<Vote> recall) {
+        if (!next.equals(vote)) recall.accept(next);
+        vote = next;
+    }
+
     /** Comes after the vote is synced, and before it leaves. */
     public synchronized void onVoteStored(Vote stored) {
         requireOpen();
+        boolean keepsItsSize = stored.departure().equals(vote.departure());
         vote = stored;
-        write();
+        if (keepsItsSize) write();
+        else rewrite();
     }
 
     /** Comes after an append is synced and before it is acknowledged, but before a truncation. */
@@ -251,12 +307,17 @@ public final class Sealer implements AutoCloseable {
         return same ? null : "its folder is not the one that it last ran on";
     }
 
-    private @Nullable String forgottenSince(Seal seal, SegmentLog log) {
+    private @Nullable String forgottenSince(Seal seal, boolean isCurrent, SegmentLog log) {
         if (seal.votedTerm() > vote.term() || seal.floor().isAfter(vote.floor())) return "its disk lacks its last vote";
         LogPoint promised = seal.lastEntry();
+        if (!isCurrent) return promised.isAfter(lastEntry) ? lacking(promised) : null;
         return promised.index() <= log.lastIndex() && log.termAt(promised.index()) == promised.term()
                 ? null
                 : lacking(promised);
+    }
+
+    private static String precedes(UUID history) {
+        return "its disk is from before history " + history + ", which it had entered";
     }
 
     private static String lacking(LogPoint entry) {
@@ -274,9 +335,19 @@ public final class Sealer implements AutoCloseable {
             kept = own;
             hasSealed = true;
             state = "kept in " + directory.path();
+            if (owner != null)
+                new SpentSeals(directory, owner.node()).removeThoseReplacedBy(owner.history(), ancestors);
         } catch (IOException e) {
             giveUp(e.toString());
         }
+    }
+
+    /** For a change of its size, which one write in place cannot make. */
+    private void rewrite() {
+        FileChannel before = channel;
+        if (before == null || file == null) return;
+        open(file);
+        close(before);
     }
 
     private void write() {
@@ -300,7 +371,9 @@ public final class Sealer implements AutoCloseable {
                 committed,
                 witness,
                 marked,
-                compared);
+                compared,
+                vote.departure(),
+                ancestors);
     }
 
     /** One small write to memory, which no signal can tear. */

@@ -2,9 +2,11 @@ package io.kestrel.consensus.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.consensus.folder.Departure;
 import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.folder.StoredPledge;
 import io.kestrel.consensus.history.VouchSurvey.Verdict;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -31,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Voters that crash, reboot, are emptied and rolled back, under an operator who vouches at random, truly or not, and several
- * times at once. The decisions are the real {@link VouchSurvey}, {@link Pledge}, {@link HistoryView} and {@link Lineage}. Raft
- * is reduced to a term at a time: an election, and one sale that reaches some of the voters.
+ * times at once. The decisions are the real {@link VouchSurvey}, {@link PledgeKeeper}, {@link HistoryView} and {@link Lineage}. Raft
+ * is reduced to elections, and sales that reach some of the voters. A leader goes on selling while a vouch is under way.
  */
 final class ForkSimulation {
     enum Bug {
@@ -40,7 +42,11 @@ final class ForkSimulation {
         A_VOUCH_KEEPS_THE_ID,
         PLEDGES_ARE_NOT_ASKED,
         OTHER_VOTERS_SEALS_ARE_NOT_ASKED,
-        READERS_TRUST_AN_UNCOMMITTED_END
+        READERS_TRUST_AN_UNCOMMITTED_END,
+        A_PLEDGED_VOTER_TAKES_PART,
+        A_RESTART_LIFTS_A_PLEDGE,
+        A_PLEDGE_IGNORES_THE_LOGS_END,
+        A_START_ERASES_A_LATER_SEAL
     }
 
     private static final Quorum QUORUM = Quorum.LARGEST_MINORITY;
@@ -65,7 +71,7 @@ final class ForkSimulation {
         }
     }
 
-    private final class Node {
+    private final class Node implements PledgeKeeper.Giver {
         final String id;
         Disk disk;
         Disk snapshot;
@@ -77,7 +83,14 @@ final class ForkSimulation {
         boolean runs;
         long boot;
         Standing standing = Standing.VOUCHED;
-        Pledge pledge = new Pledge();
+        PledgeKeeper pledges;
+        Departure departure = Departure.NONE;
+        Departure snapshotsDeparture = Departure.NONE;
+        /** Its disk went back to an earlier history, and its machine did not reboot. */
+        boolean hadALaterSeal;
+
+        @Nullable
+        Node leader;
 
         @Nullable
         Word word;
@@ -88,25 +101,69 @@ final class ForkSimulation {
             snapshot = disk;
             runs = true;
             boot = ++serial;
+            pledges = new PledgeKeeper(id, this);
+        }
+
+        @Override
+        public Departure departure() {
+            return departure;
+        }
+
+        @Override
+        public boolean store(StoredPledge pledge) {
+            if (disk.last().isAfter(pledge.through()) && bug != Bug.A_PLEDGE_IGNORES_THE_LOGS_END) return false;
+            departure = departure.with(List.of(pledge));
+            if (!takesPart()) leader = null;
+            return true;
+        }
+
+        @Override
+        public void release(UUID history) {
+            departure = departure.withoutPledgeTo(history);
+        }
+
+        @Override
+        public Incarnation incarnation() {
+            return new Incarnation(boot, standing, LogPoint.START, disk.floor);
+        }
+
+        @Override
+        public @Nullable LogPoint commitAnother() {
+            if (leader != this) return null;
+            sellInOffice(this);
+            return disk.committed == disk.log.size() ? lastCommit() : null;
+        }
+
+        LogPoint lastCommit() {
+            return disk.committed == 0
+                    ? LogPoint.START
+                    : new LogPoint(disk.committed, disk.log.get(disk.committed - 1).term);
+        }
+
+        boolean takesPart() {
+            return departure.entered() == null
+                    && (departure.pledges().isEmpty() || bug == Bug.A_PLEDGED_VOTER_TAKES_PART);
         }
 
         void restart(Standing next) {
             boot = ++serial;
             standing = disk.marked ? Standing.LOST_DATA : next;
-            pledge = new Pledge();
+            pledges = new PledgeKeeper(id, this);
+            if (bug == Bug.A_RESTART_LIFTS_A_PLEDGE) departure = new Departure(List.of(), departure.entered());
+            leader = null;
             word = null;
         }
 
         HistoryStatus status() {
-            var incarnation = new Incarnation(boot, standing, LogPoint.START, disk.floor);
+
             return new HistoryStatus(
                     id,
                     disk.history,
                     disk.lineage,
-                    incarnation,
+                    incarnation(),
                     disk.last(),
                     word != null && word.acceptsLoss(),
-                    false,
+                    leader != null,
                     true);
         }
 
@@ -114,7 +171,7 @@ final class ForkSimulation {
             String loss = disk.marked || provedOld ? "It has lost data." : null;
             return new VouchStatus(
                     status(),
-                    false,
+                    leader == this,
                     headOf(disk.log),
                     disk.committed,
                     1
@@ -137,15 +194,14 @@ final class ForkSimulation {
         final UUID history;
         final long givenAtNanos;
         final boolean isTrue;
-        final List<Sale> committedBefore;
+
         int pledged;
 
-        Command(Verdict.Begin plan, UUID history, long givenAtNanos, boolean isTrue, List<Sale> committedBefore) {
+        Command(Verdict.Begin plan, UUID history, long givenAtNanos, boolean isTrue) {
             this.plan = plan;
             this.history = history;
             this.givenAtNanos = givenAtNanos;
             this.isTrue = isTrue;
-            this.committedBefore = committedBefore;
         }
     }
 
@@ -159,11 +215,16 @@ final class ForkSimulation {
     /** By boot id, when the last history that counted on that process began. */
     private final Map<Long, Long> countedOnAtNanos = new HashMap<>();
 
+    /** By parent, the logs that true vouches have gone on from. */
+    private final Map<UUID, List<List<Sale>>> trueBases = new HashMap<>();
+
     private long serial;
     private long nowNanos;
     int historiesThatSold;
     int trueVouches;
     int refusals;
+    int releases;
+    int returnsAcrossAHistory;
 
     ForkSimulation(long seed, Bug bug) {
         random = new Random(seed);
@@ -187,10 +248,15 @@ final class ForkSimulation {
             else if (dice < 84) node.runs = true;
             else if (dice < 88) node.runs = false;
             else if (dice < 93) node.restart(Standing.UNCONFIRMED);
-            else if (dice < 96) node.snapshot = node.disk;
+            else if (dice < 96) takeSnapshot(node);
             else forget(node);
         }
         return this;
+    }
+
+    private static void takeSnapshot(Node node) {
+        node.snapshot = node.disk;
+        node.snapshotsDeparture = node.departure;
     }
 
     /** Never more than a minority at once, as the guarantees assume. */
@@ -199,15 +265,17 @@ final class ForkSimulation {
         Disk was = node.disk;
         Disk back = node.snapshot;
         node.old = true;
-        if (random.nextInt(3) == 0 || !back.history.equals(was.history)) {
+        if (random.nextInt(3) == 0) {
             empty(node, was);
         } else {
             boolean sealed = node.standing == Standing.CONFIRMED
                     && random.nextBoolean()
                     && was.last().isAfter(back.last());
-            LogPoint commit = was.committed == 0
-                    ? LogPoint.START
-                    : new LogPoint(was.committed, was.log.get(was.committed - 1).term);
+            node.hadALaterSeal = sealed && !back.history.equals(was.history);
+            sealed &= !node.hadALaterSeal || bug != Bug.A_START_ERASES_A_LATER_SEAL;
+            node.departure = node.snapshotsDeparture.with(sealed ? node.departure.pledges() : List.of());
+            if (sealed && node.hadALaterSeal) node.departure = node.snapshotsDeparture.havingEntered(was.history);
+            LogPoint commit = node.lastCommit();
             node.disk = sealed
                     ? new Disk(
                             back.history,
@@ -226,7 +294,8 @@ final class ForkSimulation {
     private void empty(Node node, Disk joined) {
         LogPoint floor = joined.lineage == null ? LogPoint.START : joined.lineage.base();
         node.disk = new Disk(joined.history, joined.lineage, List.of(), 0, floor, 0, true);
-        node.snapshot = node.disk;
+        node.departure = Departure.NONE;
+        takeSnapshot(node);
         node.old = true;
     }
 
@@ -253,8 +322,15 @@ final class ForkSimulation {
     }
 
     private void sell(Node leader) {
+        if (!leader.runs) return;
+        if (leader.leader == leader && random.nextInt(4) > 0) {
+            sellInOffice(leader);
+            return;
+        }
+        nodes.stream().filter(node -> node == leader || random.nextBoolean()).forEach(node -> node.leader = null);
         LogPoint last = leader.disk.last();
         List<Node> electors = fellowsOf(leader).stream()
+                .filter(Node::takesPart)
                 .filter(node -> !node.disk.last().isAfter(last) && !node.disk.floor.isAfter(last))
                 .toList();
         if (!leader.runs || !electors.contains(leader) || !isQuorum(electors)) return;
@@ -262,6 +338,21 @@ final class ForkSimulation {
                 1 + electors.stream().mapToLong(node -> node.disk.term).max().orElseThrow();
         electors.forEach(
                 node -> node.disk = node.disk.with(node.disk.log, term, node.disk.committed, node.disk.marked));
+        electors.forEach(node -> node.leader = leader);
+        replicate(leader, term, electors);
+    }
+
+    private void sellInOffice(Node leader) {
+        long term = leader.disk.term;
+        replicate(
+                leader,
+                term,
+                fellowsOf(leader).stream()
+                        .filter(node -> node.takesPart() && node.leader == leader && node.disk.term == term)
+                        .toList());
+    }
+
+    private void replicate(Node leader, long term, List<Node> electors) {
         List<Sale> log = new ArrayList<>(leader.disk.log);
         log.add(new Sale(term, ++serial));
         List<Node> storing = electors.stream()
@@ -276,6 +367,7 @@ final class ForkSimulation {
             node.old = false;
             node.provedOld = false;
             node.word = null;
+            node.hadALaterSeal = false;
         }
         if (commits) onCommitted(leader.disk);
     }
@@ -287,6 +379,7 @@ final class ForkSimulation {
                 .isTrue();
         if (before.isEmpty()) historiesThatSold++;
         committed.put(disk.history, disk.log);
+        trueBases.getOrDefault(disk.history, List.of()).forEach(base -> requireEverySaleIn(base, disk.history));
         for (Ancestor ancestor : disk.lineage == null ? List.<Ancestor>of() : disk.lineage.ancestors()) {
             List<Sale> seen = committed.getOrDefault(ancestor.history(), List.of());
             for (int checkpoint = 1; checkpoint <= seen.size(); checkpoint++) {
@@ -296,6 +389,12 @@ final class ForkSimulation {
                         .isEqualTo(seen.get(checkpoint - 1));
             }
         }
+    }
+
+    private void requireEverySaleIn(List<Sale> base, UUID parent) {
+        assertThat(beginsWith(base, committed.getOrDefault(parent, List.of())))
+                .as("a true vouch lost a sale")
+                .isTrue();
     }
 
     private void vouch(Node asked) {
@@ -320,14 +419,26 @@ final class ForkSimulation {
                 .as("a plain vouch went on though a seal showed a loss")
                 .isFalse();
         boolean isTrue = plain && plan.willing().stream().noneMatch(voter -> named(voter).old);
-        List<Sale> before = committed.getOrDefault(asked.disk.history, List.of());
-        commands.add(new Command(plan, plan.idFor(new UUID(1, ++serial)), nowNanos, isTrue, before));
+        assertThat(plain && plan.willing().stream().anyMatch(voter -> named(voter).hadALaterSeal))
+                .as("a plain vouch was taken for a disk that a seal proved old")
+                .isFalse();
+        commands.add(new Command(plan, new UUID(1, ++serial), nowNanos, isTrue));
     }
 
     private void pledge() {
         if (commands.isEmpty()) return;
         Command command = commands.get(random.nextInt(commands.size()));
-        List<VouchStatus> willing = command.plan.willing();
+        List<VouchStatus> willing = command.plan.pledgers();
+        Node base = named(command.plan.base());
+        boolean isBusy = commands.stream()
+                .anyMatch(other -> other != command
+                        && other.pledged > 0
+                        && other.plan.base().boot() == base.boot);
+        if (base.boot != command.plan.base().boot() || isBusy) {
+            commands.remove(command);
+            return;
+        }
+        base.pledges.setBeginning(command.history);
         if (command.pledged == willing.size()) {
             commands.remove(command);
             begin(command);
@@ -338,28 +449,36 @@ final class ForkSimulation {
         if (node.runs
                 && node.boot == next.boot()
                 && (bug == Bug.PLEDGES_ARE_NOT_ASKED
-                        || node.pledge.giveTo(command.history, command.givenAtNanos, nowNanos))) return;
+                        || node.pledges.give(command.plan.pledgeTo(command.history), command.givenAtNanos, nowNanos)))
+            return;
         commands.remove(command);
-        willing.forEach(voter -> named(voter).pledge.release(command.history));
+        base.pledges.setBeginning(null);
+        fellowsOf(base).forEach(voter -> voter.pledges.release(command.history));
     }
 
     private void begin(Command command) {
         Node base = named(command.plan.base());
-        if (base.boot != command.plan.base().boot()
-                || !base.disk.last().equals(command.plan.base().lastEntry())) return;
+        if (!base.disk.last().equals(command.plan.base().lastEntry())) {
+            base.pledges.setBeginning(null);
+            return;
+        }
         for (VouchStatus voter : command.plan.willing()) {
             Long earlier = countedOnAtNanos.put(voter.boot(), command.givenAtNanos);
             assertThat(earlier != null && Math.abs(command.givenAtNanos - earlier) < Pledge.HOLDS.toNanos())
                     .as("two histories began from one agreement")
                     .isFalse();
         }
-        boolean keepsAll = beginsWith(base.disk.log, command.committedBefore);
-        if (command.isTrue) trueVouches++;
-        assertThat(keepsAll || !command.isTrue).as("a true vouch lost a sale").isTrue();
+        if (command.isTrue) {
+            trueVouches++;
+            requireEverySaleIn(base.disk.log, base.disk.history);
+        }
         if (bug == Bug.A_VOUCH_KEEPS_THE_ID && command.plan.cause() == Cause.VOUCH) {
             command.plan.willing().forEach(voter -> named(voter).standing = Standing.VOUCHED);
+            nodes.forEach(node -> node.release(command.history));
             return;
         }
+        if (command.isTrue)
+            trueBases.computeIfAbsent(base.disk.history, _ -> new ArrayList<>()).add(base.disk.log);
         HistoryChange change = command.plan.changeOfTheBase(command.history);
         Fork fork = change.lineage().fork();
         if (bug == Bug.READERS_TRUST_AN_UNCOMMITTED_END) {
@@ -374,6 +493,11 @@ final class ForkSimulation {
         if (!node.runs) return;
         List<Node> others =
                 reachedBy(node).stream().filter(other -> other != node).toList();
+        for (StoredPledge pledge : node.pledges.stored()) {
+            if (fellowsOf(node).stream().noneMatch(fellow -> fellow.pledges.provesVoid(pledge))) continue;
+            node.pledges.release(pledge.history());
+            releases++;
+        }
         Map<UUID, Boolean> keptBy = new HashMap<>();
         for (Node other : others) {
             if (other.disk.lineage instanceof Lineage next
@@ -390,12 +514,13 @@ final class ForkSimulation {
                 others.stream().map(Node::status).toList(),
                 List.of(),
                 keptBy,
-                node.word != null);
+                node.word != null,
+                node.departure.entered());
         if (view.givenUpBy().isPresent()
                 || view.foreignAmong(voters.all(), nodes.size()).isPresent()) {
             moveFolderAway(node, others);
         } else {
-            view.change(node.pledge.history()).ifPresent(change -> enter(node, change));
+            view.change(node.pledges.latest()).ifPresent(change -> enter(node, change));
         }
     }
 
@@ -409,9 +534,13 @@ final class ForkSimulation {
     private void enter(Node node, HistoryChange change) {
         Disk was = node.disk;
         Lineage next = change.lineage();
-        node.disk = new Disk(next.history(), next, was.log, was.term, next.base(), 0, was.marked && !change.trusted());
-        node.snapshot = node.disk;
-        node.provedOld = false;
+        boolean returns = next.history().equals(node.departure.entered());
+        if (returns) returnsAcrossAHistory++;
+        LogPoint floor = returns ? LogPoint.later(was.floor, next.base()) : next.base();
+        node.disk = new Disk(next.history(), next, was.log, was.term, floor, 0, was.marked && !change.trusted());
+        node.departure = Departure.NONE;
+        node.provedOld = returns;
+        node.hadALaterSeal &= !change.trusted() && (returns || bug == Bug.A_START_ERASES_A_LATER_SEAL);
         node.old &= !change.trusted();
         node.restart(change.trusted() ? Standing.VOUCHED : Standing.UNCONFIRMED);
     }

@@ -19,13 +19,15 @@ class ForkSimulationTest {
     void noVouchGivesAPositionAwayWithinAHistoryOrUnderAReaderThatCarriesOn() {
         List<int[]> counts = LongStream.range(0, SEEDS)
                 .mapToObj(seed -> run(seed, Bug.NONE))
-                .map(run -> new int[] {run.historiesThatSold - 1, run.trueVouches, run.refusals})
+                .map(run -> new int[] {
+                    run.historiesThatSold - 1, run.trueVouches, run.refusals, run.releases, run.returnsAcrossAHistory
+                })
                 .toList();
 
-        for (int kind = 0; kind < 3; kind++) {
+        for (int kind = 0; kind < 5; kind++) {
             int column = kind;
             assertThat(counts.stream().mapToLong(count -> count[column]).sum())
-                    .as("new histories that sold, true vouches and refusals, number %d", kind)
+                    .as("new histories that sold, true vouches, refusals, releases and returns, number %d", kind)
                     .isPositive();
         }
     }
@@ -35,7 +37,11 @@ class ForkSimulationTest {
         "A_VOUCH_KEEPS_THE_ID, a position was used twice",
         "PLEDGES_ARE_NOT_ASKED, two histories began",
         "OTHER_VOTERS_SEALS_ARE_NOT_ASKED, a seal showed a loss",
-        "READERS_TRUST_AN_UNCOMMITTED_END, a reader carried on"
+        "READERS_TRUST_AN_UNCOMMITTED_END, a reader carried on",
+        "A_PLEDGED_VOTER_TAKES_PART, a true vouch lost a sale",
+        "A_RESTART_LIFTS_A_PLEDGE, a true vouch lost a sale",
+        "A_PLEDGE_IGNORES_THE_LOGS_END, a true vouch lost a sale",
+        "A_START_ERASES_A_LATER_SEAL, that a seal proved old"
     })
     void theChecksNoticeAPlantedBug(Bug bug, String violation) {
         assertThatThrownBy(() -> LongStream.range(0, 50 * SEEDS).forEach(seed -> run(seed, bug)))

@@ -48,7 +48,7 @@ class VouchSurveyTest {
         assertThat(withMore.changeOfTheBase(NEW).trusted())
                 .as("nobody vouched for it")
                 .isFalse();
-        assertThat(withMore.idFor(NEW)).isNotEqualTo(begin(accepting, survivor).idFor(NEW));
+        assertThat(withMore.pledgers()).extracting(VouchStatus::id).containsExactly("n3", "n1", "n2");
     }
 
     @Test
