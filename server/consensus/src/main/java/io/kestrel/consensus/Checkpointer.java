@@ -20,6 +20,8 @@ final class Checkpointer {
     private final BackgroundTask files;
     private final Adoption adoption;
     private volatile long checkpointedIndex;
+    private volatile long markedIndex;
+    private long lastIndexAtLastTick;
     private long nextCheckpointNanos;
 
     Checkpointer(VoterContext context, DataFolder folder, SegmentLog log, BackgroundTask files, Adoption adoption) {
@@ -34,6 +36,8 @@ final class Checkpointer {
     /** For the ticker's thread. */
     void tick(Raft raft) {
         long now = context.clock().nanos();
+        boolean isIdle = raft.lastIndex() == lastIndexAtLastTick;
+        lastIndexAtLastTick = raft.lastIndex();
         if (context.self().rejoin().isDueConfirmation(raft.durableIndex())) {
             files.start(() -> confirm(raft));
         } else if (!context.format().isSaved()) {
@@ -41,9 +45,17 @@ final class Checkpointer {
         } else if (now >= nextCheckpointNanos && raft.durableIndex() > checkpointedIndex) {
             nextCheckpointNanos = now + context.options().checkpointInterval().toNanos();
             checkpoint(raft);
+        } else if (isIdle && raft.durableIndex() > Math.max(markedIndex, checkpointedIndex)) {
+            files.start(() -> markCommit(raft.durableIndex()));
         } else if (adoption.isDue()) {
             files.start(adoption::review);
         }
+    }
+
+    /** Under load, each append takes the last commit to the disk. A power cut must not erase the one that came after. */
+    private void markCommit(long index) {
+        log.settleMark();
+        markedIndex = index;
     }
 
     void checkpoint(Raft raft) {

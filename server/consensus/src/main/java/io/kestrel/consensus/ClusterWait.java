@@ -33,7 +33,7 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                 return "it gets no heartbeats from the leader: %s follows %s, but this node does not hear from it."
                         .formatted(peer.id(), peer.leader());
         }
-        if (couldElect(this::worthOf)) return forElection();
+        if (couldElect(this::worthOf)) return forPledges(address) instanceof String wait ? wait : forElection();
 
         List<String> away = those(voter -> standingOf(voter) == null);
         List<String> lost = those(voter -> standingOf(voter) == Standing.LOST_DATA);
@@ -62,6 +62,17 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                 .toList();
         return "%s The voters that run may lack acknowledged events%s. No safe command ends this wait. %s"
                 .formatted(missing, causes.isEmpty() ? "" : ", since " + String.join(" and ", causes), LAST_RESORT);
+    }
+
+    /** Null unless the election needs a voter that has pledged itself to a new history. */
+    private @Nullable String forPledges(String address) {
+        List<String> pledged = those(voter -> statuses.get(voter) instanceof PeerStatus status
+                && status.profile().seals().abstains());
+        Map<String, PeerStatus> others = new TreeMap<>(statuses);
+        pledged.forEach(others::remove);
+        if (new ClusterWait(others, voters, quorum).couldElect(this::worthOf)) return null;
+        return "%s agreed to a new history, and will not vote in this one. If this lasts, give the vouch again: `kestrel member vouch --all --connect %s`."
+                .formatted(names(pledged), address);
     }
 
     /** A voter that is unfit to lead mostly votes all the same, but not if its read hangs under Raft's lock. */

@@ -51,6 +51,7 @@ final class ConsensusTicker implements RaftHost {
     private final BackgroundTask inquiries;
     private final HistorySearch historySearch;
     private final Adoption adoption;
+    private final OutgrownDisk outgrownDisk;
     private final Checkpointer checkpointer;
     private final FormatUpgrade formatUpgrade;
     private final ArchiveUpkeep archiveUpkeep;
@@ -65,7 +66,7 @@ final class ConsensusTicker implements RaftHost {
     private volatile @Nullable LogPoint stuckEntry;
     private volatile boolean historySaved;
     private volatile boolean startingAfresh;
-    private volatile boolean toleratesNoRollback = true;
+
     private long nextConnectNanos;
     private long loggedTerm;
 
@@ -81,6 +82,7 @@ final class ConsensusTicker implements RaftHost {
         inquiries = new BackgroundTask(context.pool(), this::onFatal);
         historySearch = new HistorySearch(context, driver);
         adoption = new Adoption(context, folder);
+        outgrownDisk = new OutgrownDisk(context, folder, driver);
         checkpointer = new Checkpointer(context, folder, log, files, adoption);
         formatUpgrade = new FormatUpgrade(context);
         archiveUpkeep = new ArchiveUpkeep(context, files);
@@ -118,6 +120,10 @@ final class ConsensusTicker implements RaftHost {
         return listener instanceof CommitListener started ? started.archiveGate() : ArchiveGate.OPEN;
     }
 
+    OutgrownDisk outgrownDisk() {
+        return outgrownDisk;
+    }
+
     FormatUpgrade formatUpgrade() {
         return formatUpgrade;
     }
@@ -132,11 +138,6 @@ final class ConsensusTicker implements RaftHost {
     @Nullable
     String trouble() {
         return trouble;
-    }
-
-    /** Then the quorum rules do not cover a disk that quietly loses its last writes. */
-    boolean toleratesNoRollback() {
-        return toleratesNoRollback;
     }
 
     /** The term that this node leads, or 0. */
@@ -217,7 +218,7 @@ final class ConsensusTicker implements RaftHost {
     }
 
     private void supervise(Raft running) {
-        toleratesNoRollback = !context.quorum().toleratesARollbackAmong(running.recentVoters());
+        outgrownDisk.tick(running);
         long term = leadingTerm();
         if (term > loggedTerm) {
             loggedTerm = term;

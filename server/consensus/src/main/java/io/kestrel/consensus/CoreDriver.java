@@ -196,7 +196,8 @@ final class CoreDriver {
         var seals = new SealEvidence(
                 context.sealer().forgotten() != null,
                 starts,
-                context.self().rejoin().forgotten());
+                context.self().rejoin().forgotten(),
+                context.self().rejoin().abstains());
         return new PeerStatus.Profile(
                 folder.history(),
                 identity == null ? Map.of() : identity.founders(),

@@ -100,7 +100,7 @@ final class Voter implements Consensus {
         historySubject = new HistorySubject(this, context, folder, log, ticker, fence);
         historyMonitor = new HistoryMonitor(historySubject, fence, network, quorum, context.pool());
         this.log = log;
-        log.witnessEveryWriteWhile(ticker::toleratesNoRollback);
+        log.witnessEveryWriteWhile(() -> true);
     }
 
     /** Never shut down, so that a late callback still runs. Its threads end when idle. */
@@ -321,8 +321,9 @@ final class Voter implements Consensus {
         return voters().all().stream().map(this::member).toList();
     }
 
-    /** Until the log says who votes, the command line does. */
+    /** Until the log says who votes, the command line does. Other nodes do if the cluster has outgrown the log. */
     Voters voters() {
+        if (ticker.outgrownDisk().laterVoters() instanceof Voters later) return later;
         Raft raft = ticker.raft();
         Voters logged = raft == null ? folder.bootCheckpoint().voters() : raft.recentVoters();
         return logged.current().isEmpty() ? Voters.of(context.options().voters().keySet()) : logged;

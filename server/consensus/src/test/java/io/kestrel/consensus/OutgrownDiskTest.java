@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.rejoin.Candidacy;
+import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.seal.SealDirectory;
+import io.kestrel.consensus.seal.Sealer;
+import io.kestrel.log.SegmentLog;
 import io.kestrel.model.Vouch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -63,6 +68,63 @@ class OutgrownDiskTest {
         cluster.wires.mend();
         cluster.awaitAllConfirmed();
         cluster.assertAllHold("a", "sold");
+    }
+
+    @Test
+    void ifItHasLedItStopsAsSoonAsItMeetsTheOthersAndIsMarked() {
+        forkOnAMistakenAdoption();
+
+        cluster.wires.mend();
+
+        cluster.await("it to give up its standing", () -> founder.applied().forfeited);
+        assertThat(founder.consensus().confirmed()).isFalse();
+        cluster.isolate(founder);
+        founder.stop();
+        founder.start();
+        assertDoesNotLead();
+        assertThat(founder.consensus().details()).containsEntry("standing", "lost_data");
+        cluster.wires.mend();
+        cluster.await(
+                "it to know who judges its log",
+                () -> founder.consensus().members().size() == 3);
+    }
+
+    @Test
+    void alsoIfTheyCanCallItButCannotBeCalled() {
+        forkOnAMistakenAdoption();
+        // With no leader among them, only their questions reach it.
+        third.kill();
+        second.kill();
+        cluster.wires.mend();
+        cluster.wires.shutPort(second.address);
+
+        second.start();
+
+        cluster.await("it to give up its standing", () -> founder.applied().forfeited);
+        assertThat(founder.consensus().confirmed()).isFalse();
+    }
+
+    /** A fork that is longer than the cluster's log holds the point of any barrier. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void andASealFromHearingOfItsBarrierDoesNotLetItLeadAloneAgain() {
+        forkOnAMistakenAdoption();
+        founder.kill();
+        founder.loseSeal();
+        markAsRefilling();
+        DataFolder folder = DataFolder.inspect(founder.directory, founder.clusterName, founder.id);
+        try (var log = SegmentLog.open(founder.directory.resolve("log"), founder.logOptions);
+                var sealer = new Sealer(SealDirectory.usual(), founder.directory)) {
+            var barrier = new LogPoint(log.lastIndex(), log.termAt(log.lastIndex()));
+            folder.recall(folder.bootVote().withFloor(barrier));
+            sealer.start(Objects.requireNonNull(folder.identity()), folder.bootVote(), log, folder::recall);
+            sealer.onHeardOfBarrier(barrier);
+        }
+        cluster.keepsSeals = true;
+
+        SealTest.awaitStanding(cluster, founder.start(), "sealed");
+
+        assertDoesNotLead();
     }
 
     @Test
@@ -179,6 +241,12 @@ class OutgrownDiskTest {
         assertDoesNotLead();
 
         assertThat(founder.consensus().term()).isEqualTo(term);
+    }
+
+    private void forkOnAMistakenAdoption() {
+        DataFolder.inspect(founder.directory, founder.clusterName, founder.id).adoptLog();
+        cluster.isolate(founder);
+        cluster.commitAmong(List.of(founder.start()), "forked");
     }
 
     private void markAsRefilling() {

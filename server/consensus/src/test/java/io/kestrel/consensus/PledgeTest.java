@@ -1,6 +1,7 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.Vouch;
 import java.io.IOException;
@@ -92,11 +93,56 @@ class PledgeTest {
             cluster.nodes.forEach(TestNode::kill);
             cluster.nodes.forEach(TestNode::start);
             cluster.assertNobodyIsConfirmed(cluster.nodes);
+            cluster.await(
+                    "each to say so",
+                    () -> cluster.nodes.stream()
+                            .allMatch(node -> node.waitingFor().contains("give the vouch again")));
 
             Eventually.result(cluster.nodes.getFirst().consensus().vouch(Vouch.of(false, false, true)));
             cluster.followIntoNewHistory();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("before", "only on the base");
+        }
+    }
+
+    @Test
+    void aBaseThatDiesAloneInItsHistoryJoinsTheOneThatASecondVouchBegan() {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode base = pledgeTo(cluster, false);
+            List<TestNode> rest = cluster.others(base);
+            rest.forEach(TestNode::kill);
+            base.changeHistory();
+            base.kill();
+            rest.forEach(TestNode::start);
+            cluster.vouchFor(rest);
+            cluster.commitAmong(rest, "after");
+
+            base.start();
+            Consensus.checkFolder(cluster.options(base.directory), base.network());
+            base.changeHistory();
+
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("before", "after");
+            assertThat(base.directory.resolve("log/damaged")).isNotEmptyDirectory();
+        }
+    }
+
+    @Test
+    void noLossIsAcceptedFromAShorterLogThanASilentBasesUntilTheOperatorHasBeenTold() {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode base = pledgeTo(cluster, false);
+            List<TestNode> rest = cluster.others(base);
+            cluster.nodes.forEach(TestNode::kill);
+            rest.forEach(TestNode::start);
+            Vouch acceptingLoss = Vouch.of(true, false, true);
+
+            assertThatThrownBy(
+                            () -> Eventually.result(rest.getFirst().consensus().vouch(acceptingLoss)))
+                    .hasMessageContainingAll(base.id + " has a longer log", "Nothing was changed");
+
+            Eventually.result(rest.getFirst().consensus().vouch(acceptingLoss));
+            cluster.followIntoNewHistory();
+            cluster.commit("after");
         }
     }
 

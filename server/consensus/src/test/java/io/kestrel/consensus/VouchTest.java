@@ -163,8 +163,9 @@ class VouchTest {
             if (reboots) leader.loseSeal();
 
             leader.start();
-
-            leader.changeHistory();
+            leader.changeHistory(() -> cluster.isolate(leader));
+            assertThat(leader.consensus().details()).containsEntry("standing", "unconfirmed");
+            cluster.wires.mend();
             cluster.awaitAllConfirmed();
             cluster.assertAllHold("a", "b");
             assertThat(leader.directory.resolve("log/damaged")).isNotEmptyDirectory();

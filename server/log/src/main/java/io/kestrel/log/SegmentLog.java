@@ -26,6 +26,7 @@ import io.kestrel.log.segment.SegmentRewrite;
 import io.kestrel.log.write.DataLossMarker;
 import io.kestrel.log.write.DiskReserve;
 import io.kestrel.log.write.HiddenEnd;
+import io.kestrel.log.write.KnownCommit;
 import io.kestrel.log.write.LogWriter;
 import io.kestrel.log.write.SyncMark;
 import io.kestrel.model.StoredEvent;
@@ -160,10 +161,30 @@ public final class SegmentLog implements AutoCloseable {
 
     /**
      * While {@code needed} says so, an append syncs twice, and then no damage to it can pass for an unfinished write. That
-     * is for a log whose silent loss no other replica would make good.
+     * is for a log whose appends are acknowledged to anyone.
      */
     public void witnessEveryWriteWhile(BooleanSupplier needed) {
         writer.witnessEveryWriteWhile(needed);
+    }
+
+    /** For an entry that is synced. It is stored with the next append, by {@link #settleMark}, or within a quarter of a second. */
+    public void noteCommit(KnownCommit commit) {
+        mark.noteCommit(commit);
+    }
+
+    /** The last that was noted, by this process or an earlier one. */
+    public KnownCommit knownCommit() {
+        return mark.commit();
+    }
+
+    /** Blocks until the last commit that was noted would survive a power loss, unless the disk is full. */
+    public void settleMark() {
+        try {
+            mark.settle();
+        } catch (IOException e) {
+            writer.refuseFurtherWrites(e);
+            throw new UncheckedIOException("cannot write the log in " + catalog.directory, e);
+        }
     }
 
     /** Returns once the entries are synced. On a full disk it waits for room, or for {@link #close}. */

@@ -3,7 +3,6 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static io.kestrel.node.WholeNodes.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.consensus.Consensus;
@@ -449,9 +448,7 @@ class RightDiskTest {
         rightDisks.forEach(nodes::mount);
         WRONG.forEach(nodes::start);
 
-        long untilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
-        await(() -> !hasTheVerdict("n1") || System.nanoTime() - untilNanos > 0);
-        assumeFalse(hasTheVerdict("n1"), "expected failure: a current disk that lagged is taken for a rolled-back one");
+        await(() -> !hasTheVerdict("n1"));
         await(() -> VOTERS.stream()
                 .map(nodes::status)
                 .allMatch(status -> status.ready() && status.head().value() == SALES + 1));

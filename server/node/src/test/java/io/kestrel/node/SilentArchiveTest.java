@@ -94,6 +94,21 @@ class SilentArchiveTest {
         await(() -> lengthsOfTheLogs().equals(lengths));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"BARE_MOUNT_POINT", "SOMETHING_ELSE"})
+    void norDoDisksThatHaveNoNoteOfAnArchive(Silence silence) throws IOException {
+        takeSnapshots(VOTERS);
+        sell(2);
+        VOTERS.forEach(this::goBack);
+        for (String id : VOTERS) Files.delete(noteOf(id));
+        silence(silence);
+
+        VOTERS.forEach(nodes::start);
+
+        await(() -> VOTERS.stream().allMatch(this::waitsForTheArchive));
+        assertThatNobodyIsElected();
+    }
+
     @Test
     void afterAPowerCutItsAnswerToOneVoterIsEnough() throws IOException {
         VOTERS.forEach(this::reboot);

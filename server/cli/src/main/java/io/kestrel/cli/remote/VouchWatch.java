@@ -23,6 +23,7 @@ record VouchWatch(ConnectOptions connection, String address, NodeStatus before, 
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(150);
 
     private static final Duration ASK_LIMIT = Duration.ofSeconds(5);
+    private static final Duration MOST_SILENCE = Duration.ofSeconds(20);
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
 
     /** Returns what to tell the operator. */
@@ -31,9 +32,18 @@ record VouchWatch(ConnectOptions connection, String address, NodeStatus before, 
                 System.nanoTime() + connection.timeoutOr(DEFAULT_TIMEOUT).toNanos();
         try (ClientRuntime runtime = ClientRuntime.start(1);
                 NodeHandle node = connection.openNode(runtime, address)) {
+            long heardNanos = System.nanoTime();
             for (NodeStatus last = before; ; LockSupport.parkNanos(BETWEEN_LOOKS.toNanos())) {
                 NodeStatus now = node.status(ASK_LIMIT).exceptionally(_ -> null).join();
-                if (now != null) last = now;
+                if (now != null) {
+                    last = now;
+                    heardNanos = System.nanoTime();
+                } else if (System.nanoTime() - heardNanos > MOST_SILENCE.toNanos()) {
+                    throw new CommandFailure(
+                            ExitCode.UNAVAILABLE,
+                            last.node()
+                                    + " has stopped answering, and the vouch may still take effect. Start that node, and see 'kestrel status'.");
+                }
                 boolean isLate = System.nanoTime() - deadlineNanos > 0;
                 if (!Objects.equals(last.history(), before.history())) {
                     if (last.leader() != null || isLate) return begun(last);

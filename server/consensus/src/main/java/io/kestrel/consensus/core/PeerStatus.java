@@ -97,7 +97,9 @@ public record PeerStatus(
         out.number(term).number(lastEntry.index()).number(lastEntry.term());
         voters.writeTo(out).text(leader).flag(wantsLeader).choice(health);
         profile.seals.forgotten().writeTo(out);
-        if (awaitsAdoption) PreviousObjection.writeTo(out).flag(true);
+        if (awaitsAdoption || profile.seals.abstains())
+            PreviousObjection.writeTo(out).flag(awaitsAdoption);
+        if (profile.seals.abstains()) out.flag(true);
         return out.toBytes();
     }
 
@@ -120,16 +122,16 @@ public record PeerStatus(
                 in.choice(Health.values()));
         LogPoint forgotten = LogPoint.readFrom(in);
         if (in.hasMore()) PreviousObjection.skip(in);
-        return status.completed(forgotten, in.hasMore() && in.flag());
+        return status.completed(forgotten, in.hasMore() && in.flag(), in.hasMore() && in.flag());
     }
 
-    private PeerStatus completed(LogPoint forgotten, boolean unadopted) {
+    private PeerStatus completed(LogPoint forgotten, boolean unadopted, boolean abstains) {
         var whole = new Profile(
                 profile.history,
                 profile.founders,
                 profile.startedMillis,
                 profile.quorum,
-                profile.seals.havingForgotten(forgotten));
+                profile.seals.havingForgotten(forgotten).abstaining(abstains));
         return new PeerStatus(id, incarnation, whole, term, lastEntry, voters, leader, wantsLeader, health, unadopted);
     }
 }

@@ -144,7 +144,9 @@ public final class DataFolder {
         boolean sameNode = owner.cluster().equals(own.cluster()) && owner.node().equals(own.node());
         // A crash can interrupt the step into a new history, which the log takes first.
         boolean entering = lineageFile.content() instanceof Lineage next
-                && next.forkFrom(own.history()) != null
+                && (next.forkFrom(own.history()) != null
+                        || (lineageFile.owner() instanceof Identity writer
+                                && writer.history().equals(own.history())))
                 && next.history().equals(owner.history());
         if (sameNode && (owner.history().equals(own.history()) || entering)) return;
         throw new StartupException(

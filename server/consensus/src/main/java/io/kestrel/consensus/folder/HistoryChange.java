@@ -49,12 +49,18 @@ public record HistoryChange(Lineage lineage, boolean trusted, boolean leads, lon
     /** Blocks, and may be repeated. Returns whether the folder is now of the new history. */
     public boolean applyTo(DataFolder folder, SegmentLog log) {
         if (lineage.history().equals(folder.history())) return true;
-        if (!(folder.history() instanceof UUID leaving) || !fits(leaving, log)) return false;
+        if (!(folder.history() instanceof UUID leaving)) return false;
+        UUID from = folder.lineage() instanceof Lineage own && own.lastSharedWith(lineage) instanceof UUID shared
+                ? shared
+                : leaving;
+        if (!fits(from, log)) return false;
         folder.recover(log);
+        // What it cuts was never part of the new history, so the cut loses nothing of that.
+        boolean whole = trusted || !folder.isMarked();
         if (cutAfter < log.lastIndex()) cut(folder, log);
         // The mark of lost data is in the identity by now, so the log's own can go.
-        if (trusted) log.forgetLoss();
-        folder.enter(lineage, trusted);
+        if (whole) log.forgetLoss();
+        folder.enter(lineage, whole);
         announce(leaving);
         return true;
     }

@@ -78,6 +78,17 @@ public record Lineage(UUID history, List<Fork> forks, Set<Long> willingBoots) {
         return forkOfTheLogFrom(ancestor) instanceof Fork whole && whole.keepsTheLog() ? whole : null;
     }
 
+    /** The last history from which a voter can have come both to this one and to the other, if neither follows the other. */
+    public @Nullable UUID lastSharedWith(Lineage other) {
+        if (history.equals(other.history) || forkFrom(other.history) != null || other.forkFrom(history) != null)
+            return null;
+        return forks.stream()
+                .map(Fork::parent)
+                .filter(ancestor -> forkFrom(ancestor) != null && other.forkFrom(ancestor) != null)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** The same, but also across a promotion, which a read replica can cross and a voter cannot. */
     public @Nullable Fork forkOfTheLogFrom(UUID ancestor) {
         return wholeForks().stream()

@@ -87,7 +87,7 @@ public final class HistoryFence {
         Voters voters = checkpoint.voters().current().isEmpty() ? Voters.of(configured.keySet()) : checkpoint.voters();
         List<HistoryStatus> answers = fence.ask(
                 own, voters.all(), ASK_LIMIT_AT_START, peer -> peer.history().equals(history));
-        var view = new HistoryView(own, ChainHead.EMPTY, voters, answers, List.of());
+        var view = new HistoryView(own, ChainHead.EMPTY, voters, answers, List.of()).besideASibling();
         Optional<StartupException> refusal = fence.givenUp(view).or(() -> fence.foreignAfterGrace(view));
         if (refusal.isPresent()) throw refusal.get();
     }

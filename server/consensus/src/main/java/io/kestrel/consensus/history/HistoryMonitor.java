@@ -221,7 +221,8 @@ public final class HistoryMonitor {
             return Optional.empty();
         HistoryView whole = compared(new HistoryView(own, subject.log().head(), voters, answers, called)
                 .withWord(vouching.hasWord())
-                .havingEntered(subject.departure().entered()));
+                .havingEntered(subject.departure().entered())
+                .besideASibling());
         boolean cuts = whole.isBarredByAVouch();
         HistoryView view = cuts && seen != null ? compared(whole.keepingOnly(seen)) : whole;
         long cutAfter = cuts && seen != null ? view.own().lastEntry().index() : HistoryChange.NO_CUT;

@@ -3,6 +3,7 @@ package io.kestrel.consensus.history;
 import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Ancestor.Cause;
@@ -43,6 +44,43 @@ record HistoryView(
             List<HistoryStatus> answers,
             List<HistoryStatus> callers) {
         this(own, head, voters, answers, callers, Map.of(), false, null);
+    }
+
+    /**
+     * A voter whose history has come to nothing, while a sibling has committed, is judged as a voter of the history that both began
+     * from. It must have no entry, floor or commit of its own history, so that it gives up no more than such a voter would.
+     */
+    HistoryView besideASibling() {
+        if (!(own.lineage() instanceof Lineage lineage)
+                || entered != null
+                || !lineage.fork().covers(own.lastEntry())
+                || !lineage.fork().covers(own.incarnation().floor())
+                || Stream.concat(Stream.of(own), answers.stream())
+                        .anyMatch(
+                                node -> isOrFollows(node, own.history()) && (node.hasLeader() || node.hasCommitted())))
+            return this;
+        return answers.stream()
+                .filter(peer -> voters.contains(peer.id()) && peer.hasCommitted())
+                .flatMap(peer -> Stream.ofNullable(peer.lineage()))
+                .flatMap(theirs -> Stream.ofNullable(lineage.lastSharedWith(theirs)))
+                .findFirst()
+                .map(shared -> new HistoryView(
+                        ownIn(shared), head, voters, only(answers, lineage), List.of(), keptBy, hasWord, null))
+                .orElse(this);
+    }
+
+    private static List<HistoryStatus> only(List<HistoryStatus> nodes, Lineage siblingsOf) {
+        return nodes.stream()
+                .filter(node -> node.lineage() instanceof Lineage theirs && siblingsOf.lastSharedWith(theirs) != null)
+                .toList();
+    }
+
+    /** Without its floor, which is only its own history's base. */
+    private HistoryStatus ownIn(UUID ancestor) {
+        var process =
+                new Incarnation(own.incarnation().boot(), own.incarnation().standing());
+        return new HistoryStatus(
+                own.id(), ancestor, null, process, own.lastEntry(), own.acceptsLoss(), false, own.canLead());
     }
 
     /** The nodes of later histories that must say whether those have this voter's batches, before it can enter one. */

@@ -46,6 +46,10 @@ public record VouchStatus(
     }
 
     VouchStatus given(Word next) {
+        return with(next, seals);
+    }
+
+    private VouchStatus with(@Nullable Word next, SealEvidence evidence) {
         return new VouchStatus(
                 status,
                 leads,
@@ -53,7 +57,7 @@ public record VouchStatus(
                 committedPosition,
                 previousTermEnd,
                 voters,
-                seals,
+                evidence,
                 next,
                 hasReadItsSeal,
                 knownLoss,
@@ -70,12 +74,12 @@ public record VouchStatus(
         if (knownLoss != null) out.text(knownLoss);
         out.flag(lackedInArchive != null);
         if (lackedInArchive != null) Fork.writeHead(lackedInArchive, out);
-        return out.toBytes();
+        return out.flag(seals.abstains()).toBytes();
     }
 
     static VouchStatus parse(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        return new VouchStatus(
+        var voter = new VouchStatus(
                 HistoryStatus.parse(in.bytes()),
                 in.flag(),
                 Fork.readHead(in),
@@ -87,5 +91,6 @@ public record VouchStatus(
                 in.flag(),
                 in.flag() ? in.text() : null,
                 in.flag() ? Fork.readHead(in) : null);
+        return voter.with(voter.word, voter.seals.abstaining(in.hasMore() && in.flag()));
     }
 }

@@ -138,7 +138,11 @@ record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
     /** Whether the running voters are enough for a quorum with no operator. They may lack a leader all the same. */
     boolean hasQuorum() {
         return quorum.reached(
-                base().voters(), id -> named(id).map(this::worthOf).orElse(null));
+                base().voters(),
+                id -> named(id)
+                        .filter(voter -> !voter.seals().abstains())
+                        .map(this::worthOf)
+                        .orElse(null));
     }
 
     Verdict verdict() {

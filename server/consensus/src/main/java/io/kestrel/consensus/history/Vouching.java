@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -72,6 +74,7 @@ public final class Vouching implements VouchPeers.Participant {
     private final VouchPeers peers;
     private final PledgeKeeper pledges;
     private final long startedNanos = System.nanoTime();
+    private final Set<String> warnedOf = ConcurrentHashMap.newKeySet();
     private final Object beginning = new Object();
 
     /** The latest that this node was given. An earlier one ends when it finds itself replaced. */
@@ -138,7 +141,7 @@ public final class Vouching implements VouchPeers.Participant {
             return survey.hasLeader()
                     ? "the cluster has a leader, so there is no loss to accept: %s catches up by itself. Nothing was changed."
                             .formatted(id)
-                    : null;
+                    : warningOfASilentBase(survey);
         }
         if (verdict instanceof Verdict.Refused(String reason)) return reason;
         if (!vouch.all()) return survey.lossOf(own) instanceof String loss ? risk(loss, own, survey) : null;
@@ -146,6 +149,19 @@ public final class Vouching implements VouchPeers.Participant {
         return passesOverALoss && verdict instanceof Verdict.NotYet(String reason)
                 ? reason + " " + VouchSurvey.LAST_RESORT
                 : null;
+    }
+
+    /** It may only be slow to restart into its history. But it may be gone, so this refuses just once. */
+    private @Nullable String warningOfASilentBase(VouchSurvey survey) {
+        for (StoredPledge pledge : pledges.stored()) {
+            if (survey.named(pledge.base()).isPresent()
+                    || !pledge.through().isAfter(survey.base().lastEntry())
+                    || !warnedOf.add(pledge.base())) continue;
+            return ("%s has a longer log than any voter that answers, and was about to begin a history from it. Nothing was changed. "
+                            + "Start it, or wait for it. To give up what only it holds, repeat this command.")
+                    .formatted(pledge.base());
+        }
+        return null;
     }
 
     private static String risk(String loss, VouchStatus own, VouchSurvey survey) {

@@ -5,6 +5,7 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.log.write.KnownCommit;
 
 /**
  * Finds the last entry that is both applied and on this disk. Either can be ahead: a leader applies what its followers
@@ -12,11 +13,15 @@ import io.kestrel.log.read.DamagedLogException;
  */
 final class DurableIndexTracker {
     private final SegmentLog log;
+    /** The log has a note of this much already, which a replay must not lower. */
+    private final long bootIndex;
+
     private LogPoint applied;
     private LogPoint synced = new LogPoint(0, 0);
     private volatile LogPoint durable;
 
-    DurableIndexTracker(SegmentLog log, LogPoint checkpoint) {
+    DurableIndexTracker(SegmentLog log, LogPoint checkpoint, long notedIndex) {
+        bootIndex = Math.max(checkpoint.index(), notedIndex);
         this.log = log;
         applied = checkpoint;
         durable = checkpoint;
@@ -54,10 +59,15 @@ final class DurableIndexTracker {
         // Two entries of one term come from one leader's log, so the logs that hold them agree up to the earlier.
         if (synced.term() == applied.term()) {
             LogPoint both = synced.index() < applied.index() ? synced : applied;
-            if (both.index() > durable.index()) durable = both;
+            if (both.index() > durable.index()) advanceTo(both);
         } else if (synced.index() >= applied.index() && diskHolds(applied)) {
-            durable = applied;
+            advanceTo(applied);
         }
+    }
+
+    private void advanceTo(LogPoint point) {
+        if (point.index() > bootIndex) log.noteCommit(new KnownCommit(point.index(), point.term()));
+        durable = point;
     }
 
     private boolean diskHolds(LogPoint point) {

@@ -27,6 +27,7 @@ import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.write.KnownCommit;
 import io.kestrel.model.UnavailableException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -106,7 +107,10 @@ public final class Raft {
                 : Voters.NONE;
         firstConfiguration = EntryCodec.configuration(0, 0, firstVoters);
         knownVoters = new KnownVoters(firstConfiguration, firstVoters);
-        durability = new DurableIndexTracker(log, new LogPoint(checkpoint.index(), checkpoint.term()));
+        KnownCommit noted = folder.isLogUnproved() ? KnownCommit.NONE : log.knownCommit();
+        long notedIndex =
+                noted.index() > checkpoint.index() && log.termAt(noted.index()) == noted.term() ? noted.index() : 0;
+        durability = new DurableIndexTracker(log, new LogPoint(checkpoint.index(), checkpoint.term()), notedIndex);
         damage = new DamagePolicy(this::isApplying, () -> stopping);
         LogAdapter storage = new LogAdapter(
                 log,
@@ -125,7 +129,8 @@ public final class Raft {
         LogPoint sealedAt = raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall);
         LogPoint sealedCommit = raftHost.sealer().lastCommit();
         long held = Math.min(sealedCommit.index(), log.lastIndex());
-        sealedCommitIndex = held > checkpoint.index() && log.termAt(held) == sealedCommit.term() ? held : 0;
+        sealedCommitIndex =
+                Math.max(notedIndex, held > checkpoint.index() && log.termAt(held) == sealedCommit.term() ? held : 0);
         rejoin.onFloorRead(folder.bootVote().floor(), raftHost.sealer().forgotten() != null);
         if (sealedAt != null && identity.lostData()) rejoin.onLaggardsSealMatched(sealedAt);
         else if (sealedAt != null) rejoin.onSealMatched(sealedAt);
@@ -220,7 +225,7 @@ public final class Raft {
         return node.ballotBox().getLastCommittedIndex();
     }
 
-    /** The last entry of this log that its seal showed to be committed, at the start; 0 if the checkpoint knew as much. */
+    /** The last entry of this log that its seal or its sync mark showed to be committed, at the start; 0 if the checkpoint knew as much. */
     public long sealedCommitIndex() {
         return sealedCommitIndex;
     }

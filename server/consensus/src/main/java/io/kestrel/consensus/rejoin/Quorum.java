@@ -27,11 +27,6 @@ public record Quorum(int rollbackTolerance) {
         return Math.min(rollbackTolerance, minorityOf(voters));
     }
 
-    public boolean toleratesARollbackAmong(Voters voters) {
-        return toleranceAmong(voters.current().size()) > 0
-                && (!voters.isChanging() || toleranceAmong(voters.outgoing().size()) > 0);
-    }
-
     private boolean reachedIn(List<String> group, Function<String, @Nullable Standing> replies) {
         int trusted = 0;
         int unconfirmed = 0;

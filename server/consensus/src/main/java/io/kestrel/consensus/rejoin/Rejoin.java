@@ -43,7 +43,7 @@ public final class Rejoin<R> {
     private volatile Candidacy candidacy = Candidacy.ORDINARY;
     private volatile LogPoint forgotten = LogPoint.START;
     private volatile LogPoint ownStartAsTold = LogPoint.START;
-    private Standing withoutSeal = Standing.UNCONFIRMED;
+    private volatile Standing withoutSeal = Standing.UNCONFIRMED;
 
     private volatile boolean withdrawn;
     private boolean withoutStoredFloor;
@@ -111,6 +111,12 @@ public final class Rejoin<R> {
         if (withdrawn || forfeited) return;
         if (standing().trusted()) incarnation = incarnation.withStanding(Standing.UNCONFIRMED);
         forfeited = true;
+    }
+
+    /** The same, for a log that may hold commits of its own making. Its node is to be marked as having lost data. */
+    public synchronized void forfeitAsLost() {
+        if (mayCount()) incarnation = incarnation.withStanding(Standing.LOST_DATA);
+        forfeit();
     }
 
     public boolean hasForfeited() {
@@ -228,7 +234,10 @@ public final class Rejoin<R> {
         if (abstains || incarnation.floor().isAfter(ownLast) || !candidacy.mayStand(own, voters)) return false;
         // A sole voter wins with no reply that could be held, so it is judged here.
         boolean winsAlone = quorum.reached(voters, _ -> own) && !forfeited && !forgotten.isAfter(ownLast);
-        if (voters.all().equals(List.of(id)) && !winsAlone) return false;
+        // Trust that comes of hearing another leader is no reason to lead without it.
+        boolean isLaggard =
+                own == Standing.CATCHING_UP || (own == Standing.SEALED && withoutSeal == Standing.LOST_DATA);
+        if (voters.all().equals(List.of(id)) && (!winsAlone || isLaggard)) return false;
         campaign = new Campaign<>(id, own, term, knownBoots, starts, quorum);
         return true;
     }

@@ -11,12 +11,22 @@ import java.util.TreeMap;
  * @param ownDiskIsOld this process found a seal that names something which its disk lacks
  * @param unsealedStarts for each node, the last barrier which said that it started with no valid seal
  * @param forgotten a seal has proved that this node once stored that entry, though its disk has since lacked it
+ * @param abstains it takes no part in this history, for the sake of a later one
  */
-public record SealEvidence(boolean ownDiskIsOld, Map<String, LogPoint> unsealedStarts, LogPoint forgotten) {
+public record SealEvidence(
+        boolean ownDiskIsOld, Map<String, LogPoint> unsealedStarts, LogPoint forgotten, boolean abstains) {
     public static final SealEvidence NONE = new SealEvidence(false, Map.of(), LogPoint.START);
 
+    public SealEvidence(boolean ownDiskIsOld, Map<String, LogPoint> unsealedStarts, LogPoint forgotten) {
+        this(ownDiskIsOld, unsealedStarts, forgotten, false);
+    }
+
+    public SealEvidence abstaining(boolean does) {
+        return new SealEvidence(ownDiskIsOld, unsealedStarts, forgotten, does);
+    }
+
     public SealEvidence havingForgotten(LogPoint entry) {
-        return new SealEvidence(ownDiskIsOld, unsealedStarts, entry);
+        return new SealEvidence(ownDiskIsOld, unsealedStarts, entry, abstains);
     }
 
     /** Whether that node has run elsewhere since this process, whose log ends there, came to be trusted. */
@@ -32,7 +42,7 @@ public record SealEvidence(boolean ownDiskIsOld, Map<String, LogPoint> unsealedS
         return unsealedStarts.getOrDefault(node, LogPoint.START);
     }
 
-    /** Without the forgotten entry, which goes where an earlier release does not look. */
+    /** Without the last two fields, which go where an earlier release does not look. */
     public Encoder writeTo(Encoder out) {
         out.flag(ownDiskIsOld).number(unsealedStarts.size());
         unsealedStarts.forEach((node, barrier) -> barrier.writeTo(out.text(node)));

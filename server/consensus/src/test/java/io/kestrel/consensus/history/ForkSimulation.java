@@ -508,14 +508,15 @@ final class ForkSimulation {
                         beginsWith(other.disk.log.subList(0, (int) next.base().index()), node.disk.log));
         }
         var view = new HistoryView(
-                node.status(),
-                headOf(node.disk.log),
-                voters,
-                others.stream().map(Node::status).toList(),
-                List.of(),
-                keptBy,
-                node.word != null,
-                node.departure.entered());
+                        node.status(),
+                        headOf(node.disk.log),
+                        voters,
+                        others.stream().map(Node::status).toList(),
+                        List.of(),
+                        keptBy,
+                        node.word != null,
+                        node.departure.entered())
+                .besideASibling();
         if (view.givenUpBy().isPresent()
                 || view.foreignAmong(voters.all(), nodes.size()).isPresent()) {
             moveFolderAway(node, others);

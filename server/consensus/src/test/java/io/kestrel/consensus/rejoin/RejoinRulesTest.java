@@ -268,17 +268,10 @@ class RejoinRulesTest {
     }
 
     @Test
-    void aRollbackIsToleratedOnlyIfEachGroupHasThreeVoters() {
-        List<String> two = List.of("a", "b");
-        Quorum quorum = Quorum.LARGEST_MINORITY;
-
-        assertThat(quorum.toleratesARollbackAmong(THREE)).isTrue();
-        assertThat(quorum.toleratesARollbackAmong(new Voters(FIVE.current(), THREE.current())))
-                .isTrue();
-        assertThat(quorum.toleratesARollbackAmong(Voters.of(two))).isFalse();
-        assertThat(quorum.toleratesARollbackAmong(new Voters(THREE.current(), two)))
-                .isFalse();
-        assertThat(new Quorum(0).toleratesARollbackAmong(THREE)).isFalse();
+    void aRollbackIsToleratedOnlyAmongThreeVotersOrMore() {
+        assertThat(Quorum.LARGEST_MINORITY.toleranceAmong(3)).isOne();
+        assertThat(Quorum.LARGEST_MINORITY.toleranceAmong(2)).isZero();
+        assertThat(new Quorum(0).toleranceAmong(3)).isZero();
         assertThatThrownBy(() -> new Quorum(-1)).isInstanceOf(IllegalArgumentException.class);
     }
 

@@ -11,19 +11,21 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One slot of the {@link SyncMark}: {@code checksum:4 index:8 checksum:4 fingerprint exactIn:8}. Earlier releases read and
- * write only the first two fields, so the rest counts only if it names the same index.
+ * One slot of the {@link SyncMark}: {@code checksum:4 index:8 checksum:4 fingerprint exactIn:8}, and at a fixed place {@code
+ * checksum:4 commitIndex:8 commitTerm:8}. The first releases read and write only the first two fields, so the rest counts only if it
+ * names the same index.
  *
  * @param exactIn the machine's boot in which a reader may be sure that no later entry was acknowledged. A write that was never
  *     synced is certain to be seen for just that long.
  */
-record MarkSlot(long index, @Nullable Fingerprint entry, long exactIn) {
+record MarkSlot(long index, @Nullable Fingerprint entry, long exactIn, KnownCommit commit) {
     static final long NO_BOOT = 0;
     static final long EVERY_BOOT = -1;
 
     static final int REST_AT = Integer.BYTES + Long.BYTES;
     private static final int ENTRY_AT = REST_AT + Integer.BYTES;
-    static final int BYTES = ENTRY_AT + Fingerprint.MOST_BYTES + Long.BYTES;
+    private static final int COMMIT_AT = ENTRY_AT + Fingerprint.MOST_BYTES + Long.BYTES;
+    static final int BYTES = COMMIT_AT + Integer.BYTES + 2 * Long.BYTES;
 
     /** Of the machine that has this folder, if it says. */
     static long bootOf(Path directory) {
@@ -42,8 +44,13 @@ record MarkSlot(long index, @Nullable Fingerprint entry, long exactIn) {
         int end = ENTRY_AT + Fingerprint.bytesBeginningWith(Bytes.getLong(bytes, ENTRY_AT)) + Long.BYTES;
         Fingerprint entry = isIntact(bytes, REST_AT, end) ? Fingerprint.readFrom(rest) : null;
         return entry != null && entry.index() == index
-                ? new MarkSlot(index, entry, rest.getLong())
-                : new MarkSlot(index, null, NO_BOOT);
+                ? new MarkSlot(index, entry, rest.getLong(), commitIn(bytes))
+                : new MarkSlot(index, null, NO_BOOT, KnownCommit.NONE);
+    }
+
+    private static KnownCommit commitIn(byte[] bytes) {
+        var in = ByteBuffer.wrap(bytes).position(COMMIT_AT + Integer.BYTES);
+        return isIntact(bytes, COMMIT_AT, BYTES) ? new KnownCommit(in.getLong(), in.getLong()) : KnownCommit.NONE;
     }
 
     byte[] encode() {
@@ -52,6 +59,8 @@ record MarkSlot(long index, @Nullable Fingerprint entry, long exactIn) {
         byte[] bytes = last.writeTo(out).putLong(exactIn).array();
         Bytes.putInt(bytes, 0, Bytes.checksum(bytes, Integer.BYTES, REST_AT));
         Bytes.putInt(bytes, REST_AT, Bytes.checksum(bytes, ENTRY_AT, out.position()));
+        out.position(COMMIT_AT + Integer.BYTES).putLong(commit.index()).putLong(commit.term());
+        Bytes.putInt(bytes, COMMIT_AT, Bytes.checksum(bytes, COMMIT_AT + Integer.BYTES, BYTES));
         return bytes;
     }
 

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * a torn one, shows when the last segment was cut short or deleted, and names the last entry if that cannot be read.
  *
  * <p>It has three slots, a sector apart. The first is raised after every write but not synced, which costs almost
- * nothing and outlives the process. The other two take turns to be synced a few times a second, so that one of them
- * outlives a power loss.
+ * nothing and outlives the process. The other two take turns to be synced, so that one of them outlives a power
+ * loss: after every write of a voter, and otherwise a few times a second. Each also has the last {@link KnownCommit}.
  */
 public final class SyncMark implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(SyncMark.class);
@@ -41,6 +41,7 @@ public final class SyncMark implements Closeable {
     private final long boot;
     private volatile @Nullable Fingerprint raised;
     private volatile boolean binding;
+    private volatile KnownCommit commit;
     private @Nullable MarkSlot settled;
     private int nextSlot;
     private boolean syncFailed;
@@ -51,6 +52,11 @@ public final class SyncMark implements Closeable {
         file = Disk.openForWriting(directory.resolve(FILE));
         MarkSlot first = readSlot(file, 1);
         MarkSlot second = readSlot(file, 2);
+        commit = Stream.of(readSlot(file, LAZY_SLOT), first, second)
+                .filter(Objects::nonNull)
+                .map(MarkSlot::commit)
+                .max(Comparator.comparingLong(KnownCommit::index))
+                .orElse(KnownCommit.NONE);
         nextSlot = indexIn(first) <= indexIn(second) ? 1 : 2;
         binding = Stream.of(first, second)
                 .anyMatch(slot ->
@@ -95,7 +101,16 @@ public final class SyncMark implements Closeable {
     /** Returns false if the disk is too full. The mark may then pass for exact where it was. */
     public boolean raiseTo(Fingerprint entry) throws IOException {
         raised = entry;
-        return writeSlot(LAZY_SLOT, new MarkSlot(entry.index(), entry, boot));
+        return writeSlot(LAZY_SLOT, new MarkSlot(entry.index(), entry, boot, commit));
+    }
+
+    public KnownCommit commit() {
+        return commit;
+    }
+
+    /** It goes with the next slot that is written. */
+    public void noteCommit(KnownCommit known) {
+        commit = known;
     }
 
     /** Whether the disk may hold a promise that the mark is settled before any later entry is acknowledged. */
@@ -112,7 +127,7 @@ public final class SyncMark implements Closeable {
     synchronized boolean settle(boolean binds) throws IOException {
         if (syncFailed) throw new IOException("an earlier sync of the mark failed");
         if (!(raised instanceof Fingerprint entry)) return true;
-        var slot = new MarkSlot(entry.index(), entry, binds ? MarkSlot.EVERY_BOOT : MarkSlot.NO_BOOT);
+        var slot = new MarkSlot(entry.index(), entry, binds ? MarkSlot.EVERY_BOOT : MarkSlot.NO_BOOT, commit);
         if (slot.equals(settled)) return true;
         // The other slot may make the promise for this very entry.
         boolean endsThePromise = binding && !binds;
@@ -136,6 +151,7 @@ public final class SyncMark implements Closeable {
         Disk.truncate(file, 0);
         Disk.syncOnce(() -> file.force(true));
         settled = null;
+        if (commit.index() > entry.index()) commit = KnownCommit.NONE;
         raiseTo(entry);
         settle();
     }

@@ -68,7 +68,7 @@ class SyncMarkTest {
 
     private void reboot() throws IOException {
         byte[] bytes = Files.readAllBytes(folder.resolve("synced"));
-        System.arraycopy(new MarkSlot(7, SEVENTH, 12345).encode(), 0, bytes, 0, MarkSlot.BYTES);
+        System.arraycopy(new MarkSlot(7, SEVENTH, 12345, KnownCommit.NONE).encode(), 0, bytes, 0, MarkSlot.BYTES);
         Files.write(folder.resolve("synced"), bytes);
     }
 }

@@ -8,6 +8,7 @@ import io.kestrel.archive.ForkedArchiveException;
 import io.kestrel.archive.LogUploader;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
@@ -136,14 +137,25 @@ public final class Archiver implements AutoCloseable {
         try {
             found = Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ZERO);
         } catch (ArchiveException foreign) {
-            if (presence.objectionToFindingNone(history) != null) throw foreign;
+            if (presence.objectionToFindingNone(history) != null || (guard.needsAnAnswer() && !holdsAnAncestors()))
+                throw foreign;
             guard.onNothingToCompare();
             return;
         }
         ArchiveEnd end = found.log().end();
         if (end.index() == 0 && presence.objectionToAnEmptyPlace(succession(history)) instanceof String objection)
             throw new ArchiveException(objection);
+        // The disks may be from before the first upload, and so before any note of it.
+        if (end.index() == 0 && guard.needsAnAnswer())
+            throw new ArchiveException("It is empty, as a share that is not mounted would be.");
         guard.onListedForAll(history, end);
+    }
+
+    /** Then the place is the right one, and this history has written nothing there. */
+    private boolean holdsAnAncestors() throws IOException {
+        return consensus.lineage() instanceof Lineage lineage
+                && Archive.ofAnyHistory(Archive.Kind.CLUSTER, store, Duration.ZERO) instanceof Archive found
+                && lineage.forks().stream().anyMatch(fork -> fork.parent().equals(found.history()));
     }
 
     private LogUploader uploaderFor(UUID history) throws IOException {

@@ -80,17 +80,22 @@ final class KnownEnd {
         if (System.nanoTime() - nextSurveyNanos < 0) return null;
         EndSurvey found = survey.apply(known);
         nextSurveyNanos = System.nanoTime() + BETWEEN_SURVEYS.toNanos();
-        heldByAnother = found == EndSurvey.HELD ? known : null;
-        if (found == EndSurvey.HELD) onceHeldByAnother = known;
-        notFound = found == EndSurvey.HELD ? null : known;
+        heldByAnother = found.isHeld() ? known : null;
+        if (found.isHeld()) onceHeldByAnother = known;
+        notFound = found.isHeld() ? null : known;
         // It may have caught up meanwhile.
         return found == EndSurvey.LOST && judge.lacks(known) ? known : null;
     }
 
     /** Blocks, and is for the thread that reviews. Whether another voter has been found to hold it, so that this log may only lag. */
     boolean mayOnlyLag(ArchiveEnd lacked) {
-        if (!lacked.equals(onceHeldByAnother) && survey.apply(lacked) == EndSurvey.HELD) onceHeldByAnother = lacked;
+        if (!lacked.equals(onceHeldByAnother) && survey.apply(lacked).isHeld()) onceHeldByAnother = lacked;
         return lacked.equals(onceHeldByAnother);
+    }
+
+    /** Blocks. Then the cluster has not lost it, and nothing shows that this log does more than lag. */
+    boolean isHeldByAMajority(ArchiveEnd lacked) {
+        return survey.apply(lacked) == EndSurvey.HELD_BY_A_MAJORITY;
     }
 
     /** Blocks. Whether a review would prove a loss now. */

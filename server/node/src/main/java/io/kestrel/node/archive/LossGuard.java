@@ -165,6 +165,11 @@ public final class LossGuard implements AutoCloseable {
         firstLook.onAnswered();
     }
 
+    /** Whether this voter's vote still waits for the archive. */
+    boolean needsAnAnswer() {
+        return !firstLook.isOver();
+    }
+
     void onNoAnswer(String why) {
         firstLook.onFailed(why);
     }
@@ -233,6 +238,10 @@ public final class LossGuard implements AutoCloseable {
             restart.run();
         } else if (verdict.hasLostItsProof() ? holdsAllThatIsArchived() : judge.isMadeGood(proof)) {
             LOG.warn("{} has got back what the archive showed to be lost, and takes part again.", self);
+            verdict.onLossMadeGood();
+            restart.run();
+        } else if (!verdict.hasLostItsProof() && consensus.leader() == null && knownEnd.isHeldByAMajority(proof)) {
+            LOG.warn("A majority holds what the archive showed to be lost, so {} takes part again.", self);
             verdict.onLossMadeGood();
             restart.run();
         }

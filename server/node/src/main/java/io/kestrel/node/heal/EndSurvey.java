@@ -9,6 +9,12 @@ public enum EndSurvey {
     LOST,
     /** Another voter has it, and this one may only lag. */
     HELD,
+    /** The same, and the voters that have it are a majority. */
+    HELD_BY_A_MAJORITY,
     /** Only a voter that has not answered can have it, or the disks that a majority has started without. */
-    UNKNOWN
+    UNKNOWN;
+
+    public boolean isHeld() {
+        return this == HELD || this == HELD_BY_A_MAJORITY;
+    }
 }

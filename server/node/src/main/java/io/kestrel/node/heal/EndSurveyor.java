@@ -41,10 +41,12 @@ record EndSurveyor(SegmentLog log, Consensus consensus, RepairPeers voters) {
                     atTheMark,
                     other -> other.fingerprint() instanceof Fingerprint last && last.index() < archived.index()));
         }
-        if (!holders.isEmpty())
-            return !isServed && (outranks(holders) || hasCommittedOtherwise(holders, end))
-                    ? EndSurvey.LOST
+        if (!holders.isEmpty()) {
+            if (!isServed && (outranks(holders) || hasCommittedOtherwise(holders, end))) return EndSurvey.LOST;
+            return holders.stream().filter(roll.others()::containsValue).count() > roll.size() / 2
+                    ? EndSurvey.HELD_BY_A_MAJORITY
                     : EndSurvey.HELD;
+        }
         // A majority would not do: an empty disk and a laggard are one, beside a holder that is only down.
         if (!roll.includesSelf() || !lacking.containsAll(roll.others().values())) return EndSurvey.UNKNOWN;
         boolean mayOnlyLag = log.lastIndex() < archived.index() && isMostlyEmpty(roll, heard);

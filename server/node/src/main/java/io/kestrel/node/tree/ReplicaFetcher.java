@@ -29,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,7 +44,6 @@ final class ReplicaFetcher implements AutoCloseable {
     private static final String NO_CONTINUATION = "its entries do not continue this log";
 
     private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-    private static final long AWAIT_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long AWAIT_LEAVE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long RETRY_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -115,7 +113,7 @@ final class ReplicaFetcher implements AutoCloseable {
         Member parent = treePosition.parent();
         if (parent == null || treePosition.disputedIndex() != TreePosition.UNDISPUTED) return Loop.UNTIL_SIGNALLED;
         if (!mayFetch.getAsBoolean()) return AWAIT_LEAVE_NANOS;
-        if (tail.isFull()) return AWAIT_DISK_NANOS;
+
         // A small heap cannot hold the last large entry beside the next.
         listener.onDurable();
         try {
@@ -223,7 +221,7 @@ final class ReplicaFetcher implements AutoCloseable {
         try (var _ = LargeEntryLock.forEntryOf(large.payloadBytes())) {
             if (!apply(large.entries(), large.fingerprint())) treePosition.leave(parent, NO_CONTINUATION);
             dropIncoming();
-            while (tail.isFull() && !closed) LockSupport.parkNanos(AWAIT_DISK_NANOS);
+
             listener.onDurable();
         }
         hasReportedDisk = false;
@@ -257,7 +255,7 @@ final class ReplicaFetcher implements AutoCloseable {
             return false;
         }
         if (!last.equals(through)) return false;
-        if (!received.isEmpty()) tail.add(received);
+        if (!received.isEmpty() && !tail.add(received, () -> closed)) return true;
         // Each is let go of at once, since a batch grows as its blocks are unpacked.
         while (applies.poll() instanceof Runnable next) next.run();
         verified = last.chain();

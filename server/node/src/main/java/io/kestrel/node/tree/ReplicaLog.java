@@ -8,34 +8,36 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A read replica's log, with the newest entries still in memory. They are served and handed on at once, and written a
- * few times a second: a majority of the voters has them already, so nobody waits for this disk.
+ * A read replica's log. An entry is synced before it is served or handed on: if the voters are lost and this folder is promoted, it may
+ * be the only copy of what a reader has seen. The writing has a thread of its own, so that a full or hung disk holds up no stop.
  */
 final class ReplicaLog implements AutoCloseable {
-    private static final long WRITE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    /** A full or hung disk must not hold up a stop for longer. */
-    private static final long LAST_WRITE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     record Received(LogEntry entry, Fingerprint fingerprint) {}
+
+    private record Delivery(List<Received> entries, Thread waiter) {}
 
     private final SegmentLog log;
     private final AgreedFormat format;
     private final long mostBytes;
     private final Loop writer;
-    private final List<Received> unwritten = new ArrayList<>();
-    private volatile long unwrittenBytes;
+    private volatile @Nullable Delivery unwritten;
+    /** The last delivery, if it was small. Children ask for it next. */
+    private volatile List<Received> newest = List.of();
+
     private volatile Fingerprint tip;
 
     ReplicaLog(SegmentLog log, AgreedFormat format, long mostBytes, Consumer<Throwable> onFatal) {
@@ -67,19 +69,13 @@ final class ReplicaLog implements AutoCloseable {
         return fetch.state() == Future.State.SUCCESS ? null : fetch;
     }
 
-    boolean isFull() {
-        return unwrittenBytes >= mostBytes;
-    }
-
-    void add(List<Received> entries) {
+    /** Blocks until they are synced, and says whether they are. After false, nothing more may be added. */
+    boolean add(List<Received> entries, BooleanSupplier isStopping) {
         for (Received received : entries) format.raiseTo(AgreedFormat.of(received.entry));
-        synchronized (this) {
-            unwritten.addAll(entries);
-            unwrittenBytes += bytesOf(entries);
-            tip = entries.getLast().fingerprint;
-        }
-        if (isHalfFull()) writer.wake();
-        else writer.signal();
+        unwritten = new Delivery(entries, Thread.currentThread());
+        writer.wake();
+        while (unwritten != null && !isStopping.getAsBoolean()) LockSupport.parkNanos(LOOK_NANOS);
+        return unwritten == null;
     }
 
     /** The entry that said so is never applied again, so a node that has lost its file {@code format} must be told. */
@@ -108,25 +104,22 @@ final class ReplicaLog implements AutoCloseable {
                 : log.piece(index, offset, mostBytes);
     }
 
-    private synchronized @Nullable Received inMemory(long index) {
-        long offset =
-                unwritten.isEmpty() ? -1 : index - unwritten.getFirst().entry.index();
-        return offset >= 0 && offset < unwritten.size() ? unwritten.get((int) offset) : null;
+    private @Nullable Received inMemory(long index) {
+        List<Received> kept = newest;
+        long offset = kept.isEmpty() ? -1 : index - kept.getFirst().entry.index();
+        return offset >= 0 && offset < kept.size() ? kept.get((int) offset) : null;
     }
 
     private long write() {
-        List<Received> entries;
-        synchronized (this) {
-            entries = List.copyOf(unwritten);
+        if (unwritten instanceof Delivery(List<Received> entries, Thread waiter)) {
+            log.append(entries.stream().map(Received::entry).toList());
+            newest = bytesOf(entries) < mostBytes / 2 ? entries : List.of();
+            tip = entries.getLast().fingerprint;
+            unwritten = null;
+            LockSupport.unpark(waiter);
         }
-        if (entries.isEmpty() && format.isSaved()) return Loop.UNTIL_SIGNALLED;
-        if (!entries.isEmpty()) log.append(entries.stream().map(Received::entry).toList());
         saveFormat();
-        synchronized (this) {
-            unwritten.subList(0, entries.size()).clear();
-            unwrittenBytes -= bytesOf(entries);
-        }
-        return isHalfFull() ? Loop.AGAIN : WRITE_EVERY_NANOS;
+        return format.isSaved() ? Loop.UNTIL_SIGNALLED : LOOK_NANOS;
     }
 
     private void saveFormat() {
@@ -138,24 +131,14 @@ final class ReplicaLog implements AutoCloseable {
         }
     }
 
-    private boolean isHalfFull() {
-        return unwrittenBytes >= mostBytes / 2;
-    }
-
     private static long bytesOf(List<Received> entries) {
         long bytes = 0;
         for (Received received : entries) bytes += Fingerprint.MOST_BYTES + received.entry.payload().length;
         return bytes;
     }
 
-    /** Writes the rest first. If the voters are lost and this folder is promoted, it may be the only copy. */
     @Override
     public void close() {
-        long beganNanos = System.nanoTime();
-        while (unwrittenBytes > 0 && System.nanoTime() - beganNanos < LAST_WRITE_NANOS) {
-            writer.wake();
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
-        }
-        writer.close();
+        writer.closeWithin(Duration.ofSeconds(2));
     }
 }

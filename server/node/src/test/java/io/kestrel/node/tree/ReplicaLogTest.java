@@ -18,15 +18,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaLogTest {
     @Test
-    void aStopWritesWhatWasServedFromMemory(@TempDir Path dir) throws InterruptedException {
+    void nothingCanBeServedBeforeItIsSynced(@TempDir Path dir) {
         var self = new Member("r1", "r1:7000", "", "", false);
         try (var network = PeerNetwork.open(PeerOptions.of("test", self, "127.0.0.1:0"));
                 var log = SegmentLog.open(dir.resolve("log"), LogOptions.tiny())) {
             try (var tail = new ReplicaLog(log, new AgreedFormat(dir, network), 1 << 20, _ -> {})) {
                 tail.start();
                 addEntry(tail);
-                while (log.lastIndex() < 1) Thread.sleep(1);
+                assertThat(log.lastIndex()).isEqualTo(1);
                 addEntry(tail);
+                assertThat(log.lastIndex()).isEqualTo(2);
             }
 
             assertThat(log.lastIndex()).isEqualTo(2);
@@ -36,6 +37,8 @@ class ReplicaLogTest {
     private static void addEntry(ReplicaLog tail) {
         Fingerprint last = tail.tip();
         var entry = new LogEntry(last.index() + 1, 1, LogEntry.Kind.NO_OP, new byte[0]);
-        tail.add(List.of(new ReplicaLog.Received(entry, EntryLink.fingerprintOf(entry, last, last.chain()))));
+        tail.add(
+                List.of(new ReplicaLog.Received(entry, EntryLink.fingerprintOf(entry, last, last.chain()))),
+                () -> false);
     }
 }

@@ -1,0 +1,41 @@
+# LOSS10. After a rollback, the evidence was ignored
+
+Found by an independent check of the limits that the documents admitted: the two `known-right-disk-*` scripts, and
+`known-snapshot-from-before-the-first-upload-sells-again`.
+
+## How it showed
+
+A leader returned on its own disk to voters that had gone back, and gave up five sales that it had served, with no alarm.
+And disks from before the first upload took an unmounted share for a new archive, and sold a seat again.
+
+## Cause
+
+After a reboot a node knew of commits only through its checkpoint, which is written once a second. An empty place was an
+answer unless a note said otherwise, and the note was on the disks that had gone back.
+
+## Fix
+
+- `log/synced` has the last commit that the node knew of. Each append takes it to the disk, and so does the first tick
+  without one. A start treats it as it does a seal's commit: no leader and no vouch cuts it.
+- While a voter's vote waits for the archive, an empty or foreign place is no answer. Only an ancestor's archive is, since
+  it shows that the place is the right one.
+- `--accept-loss` is refused once if a voter to whose longer log this one has pledged itself is silent.
+
+An alarm for every cut after a reboot was weighed and dropped: each power cut under load would raise it.
+
+## Test
+
+`LastWritesTest.itKnowsOfItsLastCommit`, `SilentArchiveTest.norDoDisksThatHaveNoNoteOfAnArchive`, and
+`PledgeTest.noLossIsAcceptedFromAShorterLogThanASilentBasesUntilTheOperatorHasBeenTold`.
+
+## Cost
+
+One more sync when a voter falls idle. A power cut before the first upload needs a vouch.
+
+## What is left
+
+- A client is answered before the mark of that commit is synced. A power cut within those milliseconds, together with a
+  rollback of the majority, leaves a `kept` copy of the last batches and no alarm.
+- If a majority went back unnoticed and took appends, both forks have one history id. No node knew of the fork when it
+  was made, so none could draw another.
+- A silent voter cannot be told from a dead one, so a repeated `--accept-loss` goes on without it.
