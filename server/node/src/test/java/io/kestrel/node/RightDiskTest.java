@@ -180,8 +180,11 @@ class RightDiskTest {
     @Test
     void butAForkGivesWayOnceTheArchiveBacksTheMajority() throws IOException {
         sellAndRollBack(Later.RIGHT_DISKS);
-        archiving.addAll(VOTERS);
         goOnWithoutN1(1);
+        WRONG.forEach(nodes::stop);
+        archiving.addAll(VOTERS);
+        WRONG.forEach(nodes::start);
+        awaitArchived(1);
 
         nodes.mount("n1", rightDisk("n1"));
         nodes.start("n1");
@@ -243,11 +246,23 @@ class RightDiskTest {
         assertHoldsEverySale("n1");
     }
 
-    /** It holds and hears what a voter does whose last entries were never committed, so Raft cuts them. */
     @Test
-    void ifItHasRebootedSinceItKeepsACopyOfThem() throws IOException {
+    void itsSyncMarkKnowsOfThemIfItHasRebootedSince() throws IOException {
         sellAndRollBack(Later.WRONG_DISKS);
         setCheckpointBack("n1");
+        SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+        goOnWithoutN1(1);
+
+        assertThat(givesWayOnItsRightDisk("n1")).isFalse();
+        assertHoldsEverySale("n1");
+    }
+
+    /** It holds and hears what a voter does whose last entries were never committed, so Raft cuts them. */
+    @Test
+    void ifItHasLostThatTooItKeepsACopyOfThem() throws IOException {
+        sellAndRollBack(Later.WRONG_DISKS);
+        setCheckpointBack("n1");
+        Files.delete(rightDisk("n1").resolve("log/synced"));
         SealDirectory.usual().removeSealsOf(rightDisk("n1"));
         goOnWithoutN1(1);
 
