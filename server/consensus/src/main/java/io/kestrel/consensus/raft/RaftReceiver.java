@@ -76,6 +76,7 @@ final class RaftReceiver {
     }
 
     /** Blocks until Raft has every entry that was let in before this call. */
+    @SuppressWarnings("LockNotBeforeTry") // Nothing runs under the lock.
     void awaitEntriesLetIn() {
         appending.lock();
         appending.unlock();
