@@ -39,7 +39,7 @@ public final class ReplicaTree implements AutoCloseable {
         self = network.self();
         source = consensus instanceof ReadReplica replica
                 ? replica.treePosition()
-                : new VoterFeedSource(network, state.log(), consensus, readIndex);
+                : new VoterFeedSource(network, state.log(), consensus, readIndex::get);
         feeder = new Feeder(
                 self,
                 config.tree(),

@@ -11,7 +11,7 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
-import io.kestrel.node.read.ReadIndex;
+import io.kestrel.node.read.FreshHead;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,19 +35,23 @@ final class VoterFeedSource implements FeedSource {
 
     private record Heard(SubtreeSummary subtree, long atNanos) {}
 
-    private record Milestone(long position, long askedNanos) {}
+    private record Milestone(FreshHead head, long askedNanos) {}
 
     private final PeerNetwork network;
     private final SegmentLog log;
     private final Consensus consensus;
-    private final ReadIndex readIndex;
+    private final Function<Caller, CompletableFuture<FreshHead>> readIndex;
     private final Map<String, Heard> otherRoots = new ConcurrentHashMap<>();
     private volatile @Nullable Milestone milestone;
     private volatile long currentAtNanos;
     private volatile boolean measuring;
     private @Nullable Fingerprint tip;
 
-    VoterFeedSource(PeerNetwork network, SegmentLog log, Consensus consensus, ReadIndex readIndex) {
+    VoterFeedSource(
+            PeerNetwork network,
+            SegmentLog log,
+            Consensus consensus,
+            Function<Caller, CompletableFuture<FreshHead>> readIndex) {
         this.network = network;
         this.log = log;
         this.consensus = consensus;
@@ -96,8 +101,7 @@ final class VoterFeedSource implements FeedSource {
 
     @Override
     public SubtreeSummary fleet(SubtreeSummary own) {
-        long nowNanos = System.nanoTime();
-        otherRoots.values().removeIf(heard -> nowNanos - heard.atNanos > FORGET_NANOS);
+        forgetSilentRoots(System.nanoTime());
         List<SubtreeSummary> roots = new ArrayList<>(List.of(own));
         otherRoots.values().forEach(heard -> roots.add(heard.subtree));
         return SubtreeSummary.merge(roots, ThreadLocalRandom.current());
@@ -125,9 +129,12 @@ final class VoterFeedSource implements FeedSource {
     public void tend(SubtreeSummary own, boolean hasChildren) {
         long nowNanos = System.nanoTime();
         if (!measuring) currentAtNanos = nowNanos;
-        measuring = hasChildren;
+        forgetSilentRoots(nowNanos);
+        // Only a voter with children calls. Any of those may move here, also the one that has just left.
+        measuring = hasChildren || !otherRoots.isEmpty();
+        if (measuring) measureStaleness(nowNanos);
         if (!hasChildren) return;
-        measureStaleness(nowNanos);
+
         byte[] summary = summary(own);
         for (Member voter : consensus.members()) {
             if (!voter.id().equals(network.self().id()))
@@ -136,33 +143,35 @@ final class VoterFeedSource implements FeedSource {
         }
     }
 
+    private void forgetSilentRoots(long nowNanos) {
+        otherRoots.values().removeIf(heard -> nowNanos - heard.atNanos > FORGET_NANOS);
+    }
+
     /** Hearing from a leader is not enough: a follower with a slow link or disk hears from one too. */
     private void measureStaleness(long nowNanos) {
         if (milestone instanceof Milestone next) {
-            if (!hasReached(next.position)) return;
+            if (!hasReached(next.head)) return;
             currentAtNanos = Math.max(currentAtNanos, next.askedNanos);
             milestone = null;
         }
-        readIndex
-                .get(Caller.within(0, CALL_TIMEOUT))
-                .thenAccept(head -> milestone = new Milestone(head.position(), nowNanos));
+        readIndex.apply(Caller.within(0, CALL_TIMEOUT)).thenAccept(head -> milestone = new Milestone(head, nowNanos));
     }
 
-    private boolean hasReached(long position) {
+    private boolean hasReached(FreshHead head) {
         return log.repair()
                 .readableFingerprint(consensus.durableIndex())
-                .filter(last -> last.chain().position() >= position)
+                .filter(last -> !last.chain().isBefore(head.position(), head.timestampMillis()))
                 .isPresent();
     }
 
-    private byte[] summary(SubtreeSummary own) {
+    byte[] summary(SubtreeSummary own) {
         Encoder out = new Encoder().text(network.self().id());
         own.writeTo(out);
         own.writeZonesTo(out);
         return out.toBytes();
     }
 
-    private void hear(byte[] summary) {
+    void hear(byte[] summary) {
         Decoder in = new Decoder(summary);
         String voter = in.text();
         SubtreeSummary subtree = SubtreeSummary.readFrom(in);
