@@ -54,11 +54,7 @@ public final class RunningView implements AutoCloseable {
         database = new Database(source, view.name(), instance);
         Leases leases = new Leases(view, database.dialect(), instance);
         Schema.ensure(database);
-        database.schemaChange(sql -> {
-            new Versions(view, database.dialect()).register(sql);
-            return true;
-        });
-        Tables.mendFences(view, database);
+        register(view, database);
         monitor = new Monitor(view, client, database, leases);
         watcher = new PositionWatcher(view, client, database);
         coordinator = new Coordinator(view, client, database, leases, watcher::committed);
@@ -68,6 +64,14 @@ public final class RunningView implements AutoCloseable {
             thread.setDaemon(true);
             return thread;
         });
+    }
+
+    private static void register(View view, Database database) throws Exception {
+        database.schemaChange(sql -> {
+            new Versions(view, database.dialect()).register(sql);
+            return true;
+        });
+        Tables.mendFences(view, database);
     }
 
     static RunningView start(View view, KestrelClient client, DataSource source) {
@@ -213,6 +217,7 @@ public final class RunningView implements AutoCloseable {
     /** One instance reports for all. A view that cannot run has no owner, so then each does. */
     private void observe() {
         monitor.refresh();
+        if (monitor.stage() == Stage.RETIRED && attempt("register " + view, this::registerIfMissing)) monitor.refresh();
         ViewStatus status = status();
         if (status.state() == ViewStatus.State.RETIRED || status.state() == ViewStatus.State.STARTING) return;
         if (!coordinator.ownsFirstPartition() && status.instances() > 0) return;
@@ -228,6 +233,13 @@ public final class RunningView implements AutoCloseable {
                         status.instances(),
                         status.parked(),
                         status.problem() == null ? "" : status.problem()));
+    }
+
+    private boolean registerIfMissing() throws Exception {
+        if (!database.reading(new Versions(view, database.dialect())::isMissing)) return false;
+        LOG.warn("The database has gone back to before {}, which is being built again", view);
+        register(view, database);
+        return true;
     }
 
     private void switchOverIfDue() {

@@ -46,6 +46,16 @@ record Versions(View view, Dialect dialect) {
         return own(all(sql)).map(Row::stage).orElse(Stage.RETIRED);
     }
 
+    /** Whether it is absent though no later one has replaced it, as in a database that has gone back. */
+    boolean isMissing(Sql sql) throws SQLException {
+        List<Row> known = all(sql);
+        return own(known).isEmpty() && !isReplacedIn(known);
+    }
+
+    private boolean isReplacedIn(List<Row> known) {
+        return known.stream().anyMatch(row -> row.version() > view.version() && row.stage() != Stage.BUILDING);
+    }
+
     /** Creates this version if it is new. The first version of all goes live at once, since readers have nothing better. */
     void register(Sql sql) throws Exception {
         List<Row> known = all(sql);
@@ -58,7 +68,7 @@ record Versions(View view, Dialect dialect) {
             if (own.get().stage() != Stage.RETIRED) requireSameColumns(sql, own.get());
             return;
         }
-        if (known.stream().anyMatch(row -> row.version() > view.version() && row.stage() != Stage.BUILDING)) return;
+        if (isReplacedIn(known)) return;
 
         requireOwnTables(sql);
         Tables.create(sql, dialect, view);

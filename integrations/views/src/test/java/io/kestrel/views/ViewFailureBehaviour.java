@@ -289,6 +289,25 @@ abstract class ViewFailureBehaviour extends ViewFixture {
     }
 
     @Test
+    void oneThatHasGoneBackToBeforeTheVersionGetsItAgain() throws Exception {
+        RunningView view = start(seats().onEvent(this::apply));
+        awaitRows(view, append("A:1"), "A:1");
+
+        try (Connection connection = database.pool().getConnection()) {
+            connection.setAutoCommit(false);
+            Sql sql = new Sql(connection);
+            dialect().beginSchemaChange(sql);
+            sql.update("DELETE FROM kestrel_view_checkpoints");
+            sql.update("DELETE FROM kestrel_view_versions");
+            sql.execute("DROP VIEW seats");
+            sql.execute("DROP TABLE seats_v1");
+            connection.commit();
+        }
+
+        awaitRows(view, append("B:2"), "A:1", "B:2");
+    }
+
+    @Test
     void aHandlerThatHangsShowsAsAProblem() throws Exception {
         CompletableFuture<Void> released = new CompletableFuture<>();
         RunningView view = start(seats().onEvent((event, sql) -> {
