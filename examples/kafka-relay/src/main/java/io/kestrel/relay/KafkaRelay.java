@@ -2,15 +2,26 @@ package io.kestrel.relay;
 
 import io.kestrel.client.ConsumerWorker;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.ConsumerStatus;
 import io.kestrel.model.Event;
+import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -19,10 +30,13 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Copies a strict consumer's events to a Kafka topic: at least once, and in order for each key. */
-public record KafkaRelay(Producer<String, byte[]> kafka, String topic, String keyPrefix)
+public record KafkaRelay(KestrelClient kestrel, Producer<String, byte[]> kafka, String topic, String keyPrefix)
         implements ConsumerWorker.Handler {
-    /** Each thread has one record under way, and the producer batches those of all. */
+    /** Each thread has one message under way, and the producer batches those of all. */
     private static final int CONCURRENCY = 128;
+
+    /** Handlers wait for as long as Kafka is down. A message that is left unacknowledged is delivered again. */
+    private static final Duration LONGEST_STOP = Duration.ofSeconds(20);
 
     public static void main(String[] arguments) {
         if (arguments.length != 4) exit("Usage: KafkaRelay KESTREL-ADDRESSES CONSUMER KAFKA-ADDRESSES TOPIC");
@@ -36,9 +50,16 @@ public record KafkaRelay(Producer<String, byte[]> kafka, String topic, String ke
             exit("There is no strict consumer named " + name + ". Any other would let records pass a parked one.");
 
         var kafka = new KafkaProducer<>(settings(arguments[2]), new StringSerializer(), new ByteArraySerializer());
-        var relay = new KafkaRelay(kafka, arguments[3], consumer.orElseThrow().orderBy());
+        var relay = new KafkaRelay(
+                kestrel, kafka, arguments[3], consumer.orElseThrow().orderBy());
         ConsumerWorker worker = kestrel.consumers().work(name, CONCURRENCY, relay);
-        Runtime.getRuntime().addShutdownHook(new Thread(worker::close));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(worker)));
+    }
+
+    private static void stop(ConsumerWorker worker) {
+        CompletableFuture.runAsync(worker::close)
+                .completeOnTimeout(null, LONGEST_STOP.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private static Map<String, Object> settings(String brokers) {
@@ -49,19 +70,58 @@ public record KafkaRelay(Producer<String, byte[]> kafka, String topic, String ke
                 "all",
                 ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG,
                 true,
-                // Together they stay within the 30 s that a worker has by default.
+                // A key's next record waits for the answer to this one.
+                ProducerConfig.LINGER_MS_CONFIG,
+                0,
+                // The producer waits out an outage, and goes on as soon as that ends. If it gave up, the message would
+                // fail,
+                // and its keys would stand still for the worker's back-off of up to five minutes.
                 ProducerConfig.MAX_BLOCK_MS_CONFIG,
-                5_000,
+                (long) Integer.MAX_VALUE,
                 ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG,
                 10_000,
                 ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG,
-                20_000);
+                Integer.MAX_VALUE);
     }
 
-    /** One event at a time: if a record timed out, Kafka might still take those that were sent behind it. */
+    /** Keys go side by side, but each has one record under way: if Kafka rejects that, no later one may have passed it. */
     @Override
     public void handle(ConsumerMessage message) throws ExecutionException, InterruptedException {
-        for (StoredEvent stored : message.events()) kafka.send(recordOf(stored)).get();
+        Queue<Sending> underWay = new ArrayDeque<>();
+        for (var records : byKey(message)) underWay.add(new Sending(kafka.send(records.remove()), records));
+        ExecutionException rejected = null;
+        for (Sending sent = underWay.poll(); sent != null; sent = underWay.poll()) {
+            try {
+                sent.answer().get();
+                if (!sent.rest().isEmpty())
+                    underWay.add(new Sending(kafka.send(sent.rest().remove()), sent.rest()));
+            } catch (ExecutionException failure) {
+                rejected = failure;
+            }
+        }
+        if (rejected != null) throw rejected;
+    }
+
+    private record Sending(Future<?> answer, Queue<ProducerRecord<String, byte[]>> rest) {}
+
+    private Collection<Queue<ProducerRecord<String, byte[]>>> byKey(ConsumerMessage message) {
+        Map<Object, Queue<ProducerRecord<String, byte[]>>> queues = new LinkedHashMap<>();
+        for (StoredEvent stored : message.events()) {
+            var record = recordOf(stored);
+            // One with no key waits for no other.
+            Object queue = record.key() == null ? stored.position() : record.key();
+            queues.computeIfAbsent(queue, _ -> new ArrayDeque<>()).add(record);
+        }
+        return queues.values();
+    }
+
+    /** The earliest history that is known to have this event, so that a repeat is still known as one after a vouch or a restore. */
+    private UUID historyOf(Position position) {
+        UUID earliest = kestrel.history().orElseThrow();
+        for (Ancestor ancestor : kestrel.ancestors()) {
+            if (!position.isAfter(ancestor.sharedThrough())) earliest = ancestor.history();
+        }
+        return earliest;
     }
 
     private ProducerRecord<String, byte[]> recordOf(StoredEvent stored) {
@@ -72,6 +132,7 @@ public record KafkaRelay(Producer<String, byte[]> kafka, String topic, String ke
                 .orElse(null);
         var record = new ProducerRecord<>(topic, key, event.data().sharedArray());
         record.headers()
+                .add("kestrel-history", utf8(historyOf(stored.position()).toString()))
                 .add("kestrel-position", utf8(Long.toString(stored.position().value())))
                 .add("kestrel-type", utf8(event.type()));
         event.tags().forEach(tag -> record.headers().add("kestrel-tag", utf8(tag)));
