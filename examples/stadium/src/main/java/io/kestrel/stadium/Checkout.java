@@ -3,11 +3,15 @@ package io.kestrel.stadium;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Position;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.tickets.BoxOffice;
 import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Refusal;
+import io.kestrel.tickets.TicketEvents;
 import io.kestrel.views.RunningView;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
 
 /** The write side: sells an order, and tells the buyer how it went once the seat map agrees. */
 final class Checkout {
@@ -24,6 +28,9 @@ final class Checkout {
     /** Short enough to watch. A real shop would give some minutes. */
     static final Duration HOLD_TIME = Duration.ofSeconds(20);
 
+    static final String TOO_MANY_TICKETS =
+            "A fan may have at most %d tickets, over all shows.".formatted(Stadium.RULES.ticketsPerFan());
+
     private static final Duration WAIT_FOR_THE_VIEW = Duration.ofSeconds(10);
 
     private final BoxOffice boxOffice;
@@ -35,35 +42,64 @@ final class Checkout {
     }
 
     Answer buy(Order order) throws InterruptedException {
-        return answer(boxOffice.sell(order).join(), order, Result.BOUGHT, "You bought ");
+        return answer(boxOffice.sell(order).join(), order, "Buy", sale -> bought(order, sale));
     }
 
     /** The store frees the seats by itself, even if this application has died by then. */
     Answer hold(Order order) throws InterruptedException {
-        return answer(boxOffice.hold(order).join(), order, Result.HELD, "You hold ");
+        return answer(boxOffice.hold(order).join(), order, "Hold", hold -> stateOfHold(order, hold));
     }
 
     /** The order's key has made its hold already, so sending that again only tells where it is. */
     Answer pay(Order order) throws InterruptedException {
-        Outcome<Refusal> outcome = boxOffice.hold(order).join();
-        if (!(outcome instanceof Outcome.Accepted<Refusal> hold)) return answer(outcome, order, Result.HELD, "");
-        return switch (boxOffice
-                .pay(boxOffice.booking(order, hold.committed().last()))
-                .join()) {
-            case AppendResult.Committed paid ->
-                onceVisible(paid.last(), Result.BOUGHT, "You bought " + seatsOf(order) + ".");
-            case AppendResult.Conflict _ -> new Answer(Result.REFUSED, "Your hold has run out. Nothing was bought.");
-            default ->
-                new Answer(
-                        Result.UNKNOWN, "We could not confirm your payment. Press Pay again: it cannot count twice.");
+        return answer(boxOffice.hold(order).join(), order, "Pay", hold -> payFor(order, hold));
+    }
+
+    private Answer payFor(Order order, Position hold) throws InterruptedException {
+        return switch (boxOffice.pay(boxOffice.booking(order, hold)).join()) {
+            case AppendResult.Committed paid -> bought(order, paid.last());
+            case AppendResult.Conflict _ -> runOut(order);
+            default -> unconfirmed("Pay");
         };
     }
 
-    private Answer answer(Outcome<Refusal> outcome, Order order, Result success, String verb)
+    /** An order that is sent again is told where its hold committed, however long ago that has ended. */
+    private Answer stateOfHold(Order order, Position hold) throws InterruptedException {
+        Optional<StoredEvent> next;
+        try {
+            next = boxOffice.stepAfter(order, hold).join();
+        } catch (CompletionException unread) {
+            return unconfirmed("Hold");
+        }
+        if (next.isEmpty()) return onceVisible(hold, Result.HELD, "You hold " + seatsOf(order) + ".");
+        return next.get().event().type().equals(TicketEvents.PAID)
+                ? bought(order, next.get().position())
+                : runOut(order);
+    }
+
+    private Answer bought(Order order, Position position) throws InterruptedException {
+        return onceVisible(position, Result.BOUGHT, "You bought " + seatsOf(order) + ".");
+    }
+
+    private static Answer runOut(Order order) {
+        return new Answer(Result.REFUSED, "Your hold has run out, so you did not buy " + seatsOf(order) + ".");
+    }
+
+    private static Answer unconfirmed(String button) {
+        return new Answer(
+                Result.UNKNOWN,
+                "We could not confirm your order. Press %s again: it cannot count twice.".formatted(button));
+    }
+
+    private interface OnceTaken {
+        Answer at(Position last) throws InterruptedException;
+    }
+
+    private Answer answer(Outcome<Refusal> outcome, Order order, String button, OnceTaken onceTaken)
             throws InterruptedException {
         return switch (outcome) {
             case Outcome.Accepted<Refusal> taken ->
-                onceVisible(taken.committed().last(), success, verb + seatsOf(order) + ".");
+                onceTaken.at(taken.committed().last());
             case Outcome.Declined<Refusal> no ->
                 onceVisible(no.head(), Result.REFUSED, explain(no.reason(), order) + " Nothing was bought.");
             case Outcome.KeyReused<Refusal> _ ->
@@ -72,11 +108,7 @@ final class Checkout {
             when failed.answer() instanceof AppendResult.Declined ->
                 new Answer(Result.REFUSED, "A rule that is set in the store forbids this order. Nothing was bought.");
             // Even if this call wrote nothing, an earlier one with the same key may have.
-            case Outcome.Failed<Refusal> _ ->
-                new Answer(
-                        Result.UNKNOWN,
-                        "We could not confirm your order. Press %s again: it cannot count twice."
-                                .formatted(success == Result.HELD ? "Hold" : "Buy"));
+            case Outcome.Failed<Refusal> _ -> unconfirmed(button);
         };
     }
 
@@ -90,8 +122,7 @@ final class Checkout {
         return switch (refusal) {
             case SEAT_TAKEN ->
                 (order.seats().size() == 1 ? "Seat " : "At least one of ") + seatsOf(order) + " is already taken.";
-            case FAN_LIMIT ->
-                "A fan may have at most %d tickets, over all shows.".formatted(Stadium.RULES.ticketsPerFan());
+            case FAN_LIMIT -> TOO_MANY_TICKETS;
             case PROMO_USED_UP ->
                 "The code %s is used up%s."
                         .formatted(order.promo(), order.seats().size() == 1 ? "" : ", or has too few uses left");

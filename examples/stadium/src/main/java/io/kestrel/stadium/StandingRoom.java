@@ -11,17 +11,19 @@ import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.stadium.Checkout.Answer;
 import io.kestrel.stadium.Checkout.Result;
+import io.kestrel.tickets.TicketEvents;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Standing tickets, paid for with a gift card. Both are amounts, so an order is two events, however many tickets it has. */
+/** Standing tickets, paid for with a gift card. The floor and the card sum amounts. The fan's limit counts events, so each ticket is one. */
 record StandingRoom(KestrelClient client, String show) {
     /** As the browser sends it. Looking at a card needs only its fan, and loading one needs no tickets. */
     record Form(@Nullable String fan, int tickets, @Nullable String key) {}
 
     record State(long placesLeft, long price, long onTheCard) {}
 
-    private static final String SOLD = "StandingSold";
     private static final String LOADED = "CardLoaded";
     private static final String CHARGED = "CardCharged";
 
@@ -30,14 +32,17 @@ record StandingRoom(KestrelClient client, String show) {
     private static final long LOAD = 250;
     private static final long MOST_ON_A_CARD = 1_000;
 
-    /** It reads nothing. The store adds up both balances as it commits, and takes both events or neither. */
+    /** It reads nothing. The store works out all three balances as it commits, and takes all of the events or none. */
     Answer buy(Form form) {
         if (form.tickets() < 1) throw new BadRequest("Say how many tickets you want.");
+        if (form.tickets() > PLACES) throw new BadRequest("That is too many tickets for one order.");
+        String fan = OrderForm.checkedFan(form.fan());
         String card = cardOf(form);
-        Append order = Append.of(
-                        Event.of(SOLD, floor(), card).withAmount(floor(), form.tickets()),
-                        Event.of(CHARGED, card).withAmount(card, form.tickets() * PRICE))
-                .within(places(), balanceOf(card));
+        Event ticket = Event.of(TicketEvents.STANDING, floor(), TicketEvents.fanTag(fan), card)
+                .withAmount(floor(), 1);
+        List<Event> events = new ArrayList<>(Collections.nCopies(form.tickets(), ticket));
+        events.add(Event.of(CHARGED, card).withAmount(card, form.tickets() * PRICE));
+        Append order = Append.of(events).within(TicketEvents.ticketsOf(fan, Stadium.RULES), places(), balanceOf(card));
         return send(order, form, "You bought %d standing for €%d.".formatted(form.tickets(), form.tickets() * PRICE));
     }
 
@@ -61,7 +66,8 @@ record StandingRoom(KestrelClient client, String show) {
     }
 
     private Limit places() {
-        return Limit.atMost(PLACES, Query.typeAndTags(SOLD, floor())).summing();
+        return Limit.atMost(PLACES, Query.typeAndTags(TicketEvents.STANDING, floor()))
+                .summing();
     }
 
     /** No balance may fall below zero, so this also keeps the card from being overdrawn. */
@@ -85,7 +91,9 @@ record StandingRoom(KestrelClient client, String show) {
     private String explain(AppendResult.Declined no, Append append) {
         if (!(no.reason() instanceof AppendResult.BrokenLimit broken))
             return "A rule that is set in the store forbids this.";
-        if (broken.tag().equals(floor())) return "Only %d places are left.".formatted(PLACES - broken.balance());
+        if (broken.tag().startsWith(TicketEvents.fanTag(""))) return Checkout.TOO_MANY_TICKETS;
+        if (broken.tag().equals(floor()))
+            return "The floor has room for only %d more.".formatted(PLACES - broken.balance());
         return append.events().getFirst().type().equals(LOADED)
                 ? "A card holds at most €%d.".formatted(MOST_ON_A_CARD)
                 : "Your card has only €%d.".formatted(broken.balance());

@@ -20,7 +20,7 @@ final class TicketsView {
 
     /** A row is a sale and not a seat, so a seat that was sold twice would have two rows, and the page would say so. */
     static final View DEFINITION = View.named("tickets", steps())
-            .version(2)
+            .version(3)
             .table("holds", "held_at BIGINT PRIMARY KEY, show_name VARCHAR, seat VARCHAR, since_millis BIGINT")
             .table(
                     "tickets",
@@ -39,6 +39,12 @@ final class TicketsView {
                             "DELETE FROM {holds} WHERE show_name = ? AND seat = ?",
                             step.tagValue("show:"),
                             seatOf(step));
+                if (type.equals(TicketEvents.REFUNDED))
+                    sql.update(
+                            "DELETE FROM {tickets} WHERE show_name = ? AND seat = ? AND fan = ?",
+                            step.tagValue("show:"),
+                            seatOf(step),
+                            step.tagValue("fan:"));
                 if (type.equals(TicketEvents.PAID) || type.equals(TicketEvents.SOLD))
                     sql.update(
                             "INSERT INTO {tickets} VALUES (?, ?, ?, ?, ?)",
@@ -87,9 +93,8 @@ final class TicketsView {
 
     /** Only those of our own shows, since others may use the same log. */
     private static Query steps() {
-        List<String> types = List.of(TicketEvents.SOLD, TicketEvents.HELD, TicketEvents.PAID, TicketEvents.RELEASED);
         return Stadium.SHOWS.stream()
-                .map(show -> Query.of(new Query.Item(types, List.of(TicketEvents.showTag(show)))))
+                .map(show -> TicketEvents.stepsOn(TicketEvents.showTag(show)))
                 .reduce(Query::or)
                 .orElseThrow();
     }

@@ -15,6 +15,8 @@ async function look() {
 async function send(step, order) {
   $('standing-answer').textContent = '';
   const { result, message } = await submit(step, order);
+  // A second Enter then finds the form empty, and buys nothing.
+  if (result === 'BOUGHT' && order.tickets) $('tickets').value = '';
   await look();
   Object.assign($('standing-answer'), { className: result === 'BOUGHT' ? 'good' : 'bad', textContent: message });
 }

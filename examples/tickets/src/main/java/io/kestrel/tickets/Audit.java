@@ -72,6 +72,10 @@ public final class Audit implements Consumer<StoredEvent> {
                     TicketEvents.PAID,
                     TicketEvents.RELEASED,
                     TicketEvents.REFUNDED -> acceptStep(event);
+            case TicketEvents.STANDING -> {
+                String fan = TicketEvents.tag(event, TicketEvents.FAN);
+                if (fan != null) giveTicketTo(fan);
+            }
             default -> {}
         }
     }
@@ -121,11 +125,15 @@ public final class Audit implements Consumer<StoredEvent> {
     private void take(String seat, Ticket ticket) {
         Ticket rival = ticketBySeat.put(seat, ticket);
         if (rival != null) violation(seat + " went to " + ticket.fan + " while " + rival.fan + " had it");
-        long tickets = ticketsByFan.merge(ticket.fan, 1L, Long::sum);
-        if (tickets > rules.ticketsPerFan()) violation(ticket.fan + " has " + tickets + " tickets");
+        giveTicketTo(ticket.fan);
         if (ticket.promo == null) return;
         long uses = usesByPromo.merge(ticket.promo, 1L, Long::sum);
         if (uses > rules.usesPerPromo()) violation(ticket.promo + " has " + uses + " uses");
+    }
+
+    private void giveTicketTo(String fan) {
+        long tickets = ticketsByFan.merge(fan, 1L, Long::sum);
+        if (tickets > rules.ticketsPerFan()) violation(fan + " has " + tickets + " tickets");
     }
 
     private static void giveBack(Map<String, Long> counts, String tag) {

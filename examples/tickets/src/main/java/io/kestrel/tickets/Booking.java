@@ -8,4 +8,9 @@ import java.util.UUID;
  *
  * @param history to which the position belongs. After a restore, another fan's order may stand there.
  */
-public record Booking(Order order, UUID history, Position at) {}
+public record Booking(Order order, UUID history, Position at) {
+    /** The position just before that step's events. */
+    Position before() {
+        return Position.of(at.value() - order.seats().size());
+    }
+}

@@ -6,6 +6,7 @@ import io.kestrel.client.decision.Fact;
 import io.kestrel.client.decision.Facts;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Verdict;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Invalid;
@@ -18,18 +19,21 @@ import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sells tickets under three rules: a seat has one holder, a fan has few tickets, and a promo code has limited uses. */
@@ -42,7 +46,7 @@ public final class BoxOffice {
     private static final Invalid OF_ANOTHER_HISTORY = new Invalid(
             Invalid.Kind.OTHER_HISTORY,
             "booking",
-            "is from before a restore, which may have lost it; look up the order's key, and make its booking again");
+            "is from another history, and the present one may have lost it; look up the order's key, and make its booking again");
 
     private final AsyncClient client;
     private final Rules rules;
@@ -92,7 +96,7 @@ public final class BoxOffice {
         if (holdTime == null) return client.decide(take(order, held));
         // Every step of an order is on all of its seats, so one of them tells whether there has been another.
         FollowUp expiry = FollowUp.after(holdTime, TicketEvents.released(order))
-                .unless(Query.tagged(TicketEvents.seatOf(held.get(0))));
+                .unless(TicketEvents.stepsOn(TicketEvents.seatOf(held.get(0))));
         return client.decide(take(order, held).followedBy(expiry));
     }
 
@@ -119,6 +123,13 @@ public final class BoxOffice {
     /** Takes the booking at its payment or sale. Conflicts if it was never paid for, or has already been refunded. */
     public CompletableFuture<AppendResult> refund(Booking purchase) {
         return nextStep(purchase, TicketEvents.refunded(purchase.order()), ALL_BUT_A_PURCHASE);
+    }
+
+    /** The first event of the step that has followed the one which ends at this position, if any has. */
+    public CompletableFuture<Optional<StoredEvent>> stepAfter(Order order, Position last) {
+        Query seat = TicketEvents.ofSeat(order.show(), order.seats().get(0));
+        return client.read(Read.of(Selection.events(seat).after(last).limit(1)))
+                .thenApply(found -> found.first().events().stream().findFirst());
     }
 
     /** No rule depends on it, so it has no condition. */
@@ -186,7 +197,7 @@ public final class BoxOffice {
     private static List<Fact<Optional<String>>> latestOnEachSeat(List<Event> events) {
         List<Fact<Optional<String>>> seats = new ArrayList<>(events.size());
         for (int i = 0; i < events.size(); i++)
-            seats.add(Fact.latestType(Query.tagged(TicketEvents.seatOf(events.get(i)))));
+            seats.add(Fact.latestType(TicketEvents.stepsOn(TicketEvents.seatOf(events.get(i)))));
         return seats;
     }
 
@@ -203,28 +214,66 @@ public final class BoxOffice {
      *
      * <p>While a booking has its seats, the next event on them can only be its own next step, so that step needs no read. The
      * condition begins just before the booking's own events, and so also fails if they are not the step that this one follows.
-     * That holds only in the booking's own history.
+     * That holds only in a history that has the booking.
      *
      * @param forbidden every step but the ones that this may follow
      */
     private CompletableFuture<AppendResult> nextStep(Booking booking, List<Event> events, List<String> forbidden) {
-        Optional<UUID> history = client.history();
-        if (history.isEmpty()) {
-            // A client that no node has answered yet would append to any history.
-            return client.read(Read.of())
-                    .thenCompose(answered -> nextStep(booking, events, forbidden))
-                    .exceptionally(BoxOffice::unsent);
-        }
-        if (!history.get().equals(booking.history())) return CompletableFuture.completedFuture(OF_ANOTHER_HISTORY);
+        if (isOfThisHistory(booking)) return appendStep(booking, events, forbidden);
+        return hasSurvived(booking)
+                .thenCompose(survived -> survived
+                        ? appendStep(booking, events, forbidden)
+                        : CompletableFuture.<AppendResult>completedFuture(OF_ANOTHER_HISTORY))
+                .exceptionally(BoxOffice::unsent);
+    }
+
+    /** False also while no node has answered the client, which would then append to any history. */
+    private boolean isOfThisHistory(Booking booking) {
+        return client.history().equals(Optional.of(booking.history()));
+    }
+
+    /** The fresh read takes the client to the cluster's present history. */
+    private CompletableFuture<Boolean> hasSurvived(Booking booking) {
+        return client.read(Read.of())
+                .thenCompose(answered -> isOfThisHistory(booking)
+                        ? CompletableFuture.completedFuture(true)
+                        : client.status().thenCompose(node -> wasTakenOver(booking, node)));
+    }
+
+    private CompletableFuture<Boolean> wasTakenOver(Booking booking, NodeStatus node) {
+        if (!client.history().equals(Optional.ofNullable(node.history())))
+            throw new UnavailableException("the nodes are moving to a new history", Duration.ofSeconds(1));
+        Ancestor origin = Ancestor.named(booking.history(), node.ancestors()).orElse(null);
+        if (origin == null) return CompletableFuture.completedFuture(false);
+        if (origin.allowsReader(booking.at())) return CompletableFuture.completedFuture(true);
+        if (origin.followers() != Ancestor.Followers.EVERYONE
+                || booking.at().isAfter(origin.fork().position())) return CompletableFuture.completedFuture(false);
+        // No disk can prove the last commits before a power cut, so the events themselves must.
+        Selection inItsPlace = Selection.events(TicketEvents.stepsOn(
+                        TicketEvents.showTag(booking.order().show())))
+                .after(booking.before())
+                .before(Position.of(booking.at().value() + 1));
+        return client.read(Read.of(inItsPlace))
+                .thenApply(found -> isAStepOf(booking.order(), found.first().events()));
+    }
+
+    private static boolean isAStepOf(Order order, List<StoredEvent> found) {
+        if (found.size() != order.seats().size()) return false;
+        List<Event> step = TicketEvents.forEachSeat(found.get(0).event().type(), order);
+        return IntStream.range(0, step.size())
+                .allMatch(i -> step.get(i).sameAs(found.get(i).event()));
+    }
+
+    private CompletableFuture<AppendResult> appendStep(Booking booking, List<Event> events, List<String> forbidden) {
         Order order = booking.order();
         Query.Item[] seats = new Query.Item[order.seats().size()];
         for (int i = 0; i < seats.length; i++)
             seats[i] = new Query.Item(forbidden, List.of(TicketEvents.seatOf(events.get(i))));
-        Position before = Position.of(booking.at().value() - seats.length);
         String key = order.key() == null
                 ? newKey()
                 : order.key() + '/' + events.get(0).type();
-        return client.append(new Append(events, Condition.of(Clause.noneAfter(Query.of(seats), before)), key, false));
+        return client.append(
+                new Append(events, Condition.of(Clause.noneAfter(Query.of(seats), booking.before())), key, false));
     }
 
     private static AppendResult unsent(Throwable failedRead) {

@@ -20,9 +20,9 @@ public record Rules(int ticketsPerFan, long usesPerPromo) {
 
     public List<Rule> forTheStore() {
         return List.of(
-                rule(SEAT_RULE, TicketEvents.SEAT, 1),
-                rule(FAN_RULE, TicketEvents.FAN, ticketsPerFan),
-                rule(PROMO_RULE, TicketEvents.PROMO, usesPerPromo));
+                rule(SEAT_RULE, TicketEvents.SEAT, TicketEvents.TAKING, 1),
+                rule(FAN_RULE, TicketEvents.FAN, TicketEvents.TAKING_ANY_TICKET, ticketsPerFan),
+                rule(PROMO_RULE, TicketEvents.PROMO, TicketEvents.TAKING, usesPerPromo));
     }
 
     /** From then on no client can break them, whatever it sends. {@link Checks#RULES} relies on this. */
@@ -41,7 +41,7 @@ public record Rules(int ticketsPerFan, long usesPerPromo) {
         };
     }
 
-    private static Rule rule(String name, String tagPrefix, long atMost) {
-        return new Rule(name, tagPrefix, true, TicketEvents.TAKING, TicketEvents.RETURNING, atMost);
+    private static Rule rule(String name, String tagPrefix, List<String> taking, long atMost) {
+        return new Rule(name, tagPrefix, true, taking, TicketEvents.RETURNING, atMost);
     }
 }

@@ -41,7 +41,7 @@ public final class SeatMap implements AutoCloseable {
     public synchronized void apply(Delivery delivery) {
         for (StoredEvent stored : delivery.events()) {
             String seat = TicketEvents.tag(stored.event(), TicketEvents.SEAT);
-            if (seat == null) continue;
+            if (seat == null || !TicketEvents.STEPS.contains(stored.event().type())) continue;
             State state = switch (stored.event().type()) {
                 case TicketEvents.HELD -> State.HELD;
                 case TicketEvents.PAID, TicketEvents.SOLD -> State.SOLD;

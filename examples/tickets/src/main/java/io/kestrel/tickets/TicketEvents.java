@@ -17,6 +17,8 @@ public final class TicketEvents {
     public static final String RELEASED = "SeatReleased";
     public static final String REFUNDED = "SeatRefunded";
     public static final String ACTIVITY = "ShowViewed";
+    /** One ticket with no seat. It counts towards its fan's limit. */
+    public static final String STANDING = "StandingSold";
 
     static final String SEAT = "seat:";
     static final String FAN = "fan:";
@@ -25,6 +27,10 @@ public final class TicketEvents {
 
     static final List<String> TAKING = List.of(HELD, SOLD);
     static final List<String> RETURNING = List.of(RELEASED, REFUNDED);
+    static final List<String> TAKING_ANY_TICKET = List.of(HELD, SOLD, STANDING);
+
+    /** The steps of an order. Other services may put a seat's tag on other events, which say nothing of who has it. */
+    public static final List<String> STEPS = List.of(HELD, PAID, SOLD, RELEASED, REFUNDED);
 
     private TicketEvents() {}
 
@@ -60,16 +66,25 @@ public final class TicketEvents {
         return SHOW + show;
     }
 
+    public static String fanTag(String fan) {
+        return FAN + fan;
+    }
+
+    /** The steps of every order for this seat. */
     public static Query ofSeat(String show, String seat) {
-        return Query.tagged(seatTag(show, seat));
+        return stepsOn(seatTag(show, seat));
     }
 
     public static Limit ticketsOf(String fan, Rules rules) {
-        return limit(rules.ticketsPerFan(), FAN + fan);
+        return limit(rules.ticketsPerFan(), TAKING_ANY_TICKET, fanTag(fan));
     }
 
     public static Limit usesOf(String promo, Rules rules) {
-        return limit(rules.usesPerPromo(), PROMO + promo);
+        return limit(rules.usesPerPromo(), TAKING, PROMO + promo);
+    }
+
+    public static Query stepsOn(String tag) {
+        return Query.of(new Query.Item(STEPS, List.of(tag)));
     }
 
     /** The seat's tag in one of these events. */
@@ -93,12 +108,12 @@ public final class TicketEvents {
         return null;
     }
 
-    private static Limit limit(long most, String tag) {
+    private static Limit limit(long most, List<String> taking, String tag) {
         List<String> tags = List.of(tag);
-        return new Limit(Query.of(new Query.Item(TAKING, tags)), Query.of(new Query.Item(RETURNING, tags)), most);
+        return new Limit(Query.of(new Query.Item(taking, tags)), Query.of(new Query.Item(RETURNING, tags)), most);
     }
 
-    private static List<Event> forEachSeat(String type, Order order) {
+    static List<Event> forEachSeat(String type, Order order) {
         String fan = FAN + order.fan();
         String show = SHOW + order.show();
         Event[] events = new Event[order.seats().size()];

@@ -17,25 +17,18 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
-import io.kestrel.model.FollowUp;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
-/** The examples in the client's guide and in the guide to modelling are this code, and work. */
+/** The examples in the client's guide are this code, and work. */
 @SuppressWarnings("UnusedVariable")
 class ClientGuideTest extends RealProcessTest {
     sealed interface SeatEvent {}
@@ -49,7 +42,6 @@ class ClientGuideTest extends RealProcessTest {
     @Test
     void everyExampleIsInThisFile() {
         new Guide("docs/client.md").requireJavaIsCopiedIn(getClass());
-        new Guide("docs/modelling.md").requireJavaIsCopiedIn(getClass());
     }
 
     @Test
@@ -130,80 +122,5 @@ class ClientGuideTest extends RealProcessTest {
 
         assertThatThrownBy(done::join).hasMessageContaining("the log ends at 0");
         assertThat(client.read(Read.of().with(Consistency.ANY)).head()).isEqualTo(Position.START);
-    }
-
-    @Test
-    void aPaymentAfterTheHoldHasExpiredConflicts() {
-        start(1);
-        KestrelClient client = client();
-        Duration holdTime = Duration.ofMillis(50);
-        List<Append> payments = new ArrayList<>();
-        Consumer<Append> checkout = payments::add;
-
-        Query seat = Query.tagged("seat:gig/A1");
-        Append hold = Append.of(Event.of("SeatHeld", "seat:gig/A1", "fan:ada"))
-                .followedBy(FollowUp.after(holdTime, Event.of("SeatReleased", "seat:gig/A1", "fan:ada"))
-                        .unless(seat));
-
-        if (client.append(hold) instanceof AppendResult.Committed held) {
-            Append payment = Append.of(Event.of("SeatPaid", "seat:gig/A1", "fan:ada"))
-                    .onlyIf(Clause.noneAfter(seat, held.last()));
-            checkout.accept(payment);
-        }
-
-        await(
-                "the release",
-                () -> client.read(Read.of(Selection.count(seat))).first().count() == 2);
-        assertThat(client.append(payments.getFirst())).isInstanceOf(AppendResult.Conflict.class);
-    }
-
-    @Test
-    void standingTicketsArePaidByCardBeforeADeadline() {
-        start(1);
-        KestrelClient client = client();
-        kestrel(new Guide("docs/modelling.md")
-                        .take("kestrel rule set cards")
-                        .replace("kestrel ", "")
-                        .split(" +"))
-                .succeeded();
-
-        client.append(Append.of(Event.of("CardLoaded", "card:9").withAmount("card:9", 10_000)));
-
-        Limit floor = Limit.atMost(5_000, Query.typeAndTags("StandingSold", "floor:gig"))
-                .summing();
-        Append order = Append.of(
-                        Event.of("StandingSold", "floor:gig", "fan:ada").withAmount("floor:gig", 3),
-                        Event.of("CardCharged", "card:9", "fan:ada").withAmount("card:9", 7_500))
-                .within(floor);
-
-        Instant heldSince = Instant.now();
-        AppendResult paid = client.append(order.notAfter(heldSince.plus(Duration.ofMinutes(5))));
-
-        committed(paid);
-        assertThat(client.append(order.withKey("again"))).isInstanceOf(AppendResult.Declined.class);
-        assertThat(client.sum(floor.taken())).isEqualTo(3);
-    }
-
-    @Test
-    void aGuardedReturnHappensOnceAndMakesRoom() {
-        start(1);
-        KestrelClient client = client();
-        Limit uses = Limit.atMost(10_000, Query.typeAndTags("SeatSold", "promo:VIP"))
-                .less(Query.typeAndTags("SeatRefunded", "promo:VIP"));
-
-        Event sale = Event.of("SeatSold", "seat:gig/A1", "promo:VIP");
-        Decision<String> buy = Decision.<String>toAppend(sale).within(uses, "used up");
-        Position heldAt = committed(client.append(Append.of(Collections.nCopies(10_000, sale))))
-                .last();
-        assertThat(client.decide(buy)).isInstanceOf(Outcome.Declined.class);
-
-        Event released = Event.of("SeatRefunded", "seat:gig/A1", "promo:VIP");
-        Supplier<Append> giveBack =
-                () -> Append.of(released).onlyIf(Clause.noneAfter(Query.tagged("seat:gig/A1"), heldAt));
-        committed(client.append(giveBack.get()));
-        assertThat(client.append(giveBack.get())).isInstanceOf(AppendResult.Conflict.class);
-
-        assertThat(client.decide(buy)).isInstanceOf(Outcome.Accepted.class);
-        assertThat(client.decide(buy)).isInstanceOf(Outcome.Declined.class);
     }
 }

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 
 /** {@code kestrel tickets} as a process of its own. It leaves screenshots in {@code target/}. */
@@ -68,13 +69,22 @@ class TicketsAppTest extends RealProcessTest {
             browser.awaitText("#on-the-card", "^" + onTheCard);
             browser.awaitText("#standing-answer", "You loaded");
         }
-        browser.type("#tickets", "35");
+        browser.type("#tickets", "3");
         browser.click("#stand");
-        browser.awaitText("#standing-answer", "You bought 35 standing for €700");
-        browser.type("#tickets", "6");
+        browser.awaitText("#standing-answer", "at most 6 tickets|You bought");
+        assertThat(browser.texts("#standing-answer").getFirst()).contains("at most 6 tickets");
+        for (int i = 0; i < 13; i++) {
+            String form = "{\"fan\":\"stander%d\",\"tickets\":3,\"key\":\"%s%1$d\"}";
+            app.post("friday/standing/load", form.formatted(i, "load"));
+            app.post("friday/standing/orders", form.formatted(i, "buy"));
+        }
+        browser.type("#tickets", "2");
         browser.click("#stand");
-        browser.awaitText("#standing-answer", "Only 5 places are left");
-        assertThat(browser.texts("#places-left, #on-the-card")).containsExactly("5", "50");
+        browser.awaitText("#standing-answer", "The floor has room for only 1 more");
+        browser.type("#tickets", "1");
+        browser.click("#stand");
+        browser.awaitText("#standing-answer", "You bought 1 standing for €20");
+        assertThat(browser.texts("#places-left, #on-the-card")).containsExactly("0", "730");
 
         browser.click("#rush");
         browser.awaitText("#sold", "^[12],");
@@ -96,10 +106,7 @@ class TicketsAppTest extends RealProcessTest {
 
     @Test
     void aHoldCountsDownAndFreesItsSeatUnlessItIsPaidFor() throws IOException {
-        Browser browser = closedAfterwards(new Browser());
-        start(1);
-        browser.open(startApp("--connect " + cluster.grpcAddresses().getFirst()).url());
-        browser.awaitText("#health", "up to date");
+        Browser browser = openTheShop();
 
         List.of("#J3-5", "#hold").forEach(browser::click);
         browser.awaitText("#answer", "You hold J3-5");
@@ -153,12 +160,64 @@ class TicketsAppTest extends RealProcessTest {
         browser.awaitText("#health", "up to date");
         browser.click("#J3-5");
         assertThat(buy(browser)).isEqualTo("You bought J3-5.");
-        assertThat(client().count(Query.tagged("fan:" + name))).isEqualTo(4);
-        assertThat(client().count(Query.tagged("card:" + name))).isEqualTo(3);
+        assertThat(client().count(Query.tagged("fan:" + name))).isEqualTo(6);
+        assertThat(client().count(Query.tagged("card:" + name))).isEqualTo(4);
         assertThat(browser.errors()).isEmpty();
         browser.resize(360);
         browser.saveScreenshot("tickets-360");
         assertThat(browser.cutOff("html, .card")).isEmpty();
+    }
+
+    @Test
+    void payTakesEveryHold() throws IOException {
+        Browser browser = openTheShop();
+        for (String seat : List.of("J3-5", "J3-6")) {
+            List.of("#" + seat, "#hold").forEach(browser::click);
+            browser.awaitText("#answer", "You hold " + seat);
+        }
+
+        browser.click("#pay");
+
+        browser.awaitText("#answer", "You bought");
+        assertThat(browser.texts("#mine li")).containsExactlyInAnyOrder("J3-5", "J3-6");
+    }
+
+    @Test
+    void aSecondEnterBuysNoMoreStandingTickets() throws IOException {
+        Browser browser = openTheShop();
+        browser.click("#load");
+        browser.awaitText("#standing-answer", "You loaded");
+
+        browser.enter("#tickets", "2");
+
+        browser.awaitText("#standing-answer", "You bought 2");
+        assertThat(browser.evaluate("String(document.getElementById('standing').checkValidity())"))
+                .as("whether Enter would send the form again")
+                .isEqualTo("false");
+    }
+
+    @Test
+    void aRepeatedHoldARefundAndAnOutageAreToldAsTheyAre() throws IOException {
+        start(1);
+        App app = startApp("--connect " + cluster.grpcAddresses().getFirst());
+        String paid = "{\"fan\":\"ada\",\"seats\":[\"A1-1\"],\"key\":\"A1-1\"}";
+        String released = paid.replace("A1-1", "A1-2");
+        app.post("friday/holds", paid);
+        app.post("friday/payments", paid);
+        app.post("friday/holds", released);
+        committed(client().append(Append.of(TicketEvents.released(Order.of("ada", "friday", "A1-2")))));
+        SoftAssertions all = new SoftAssertions();
+
+        all.assertThat(app.post("friday/holds", paid).toString()).contains("You bought A1-1");
+        all.assertThat(app.post("friday/holds", released).toString()).contains("has run out");
+
+        committed(client().append(Append.of(TicketEvents.refunded(Order.of("ada", "friday", "A1-1")))));
+        app.order("bo", "A1-1", "", "bo");
+        all.assertThat(app.get("friday").get("tickets").findValuesAsText("fan")).containsExactly("bo");
+
+        cluster.leader().kill();
+        all.assertThat(app.post("friday/payments", released).toString()).contains("Press Pay again");
+        all.assertAll();
     }
 
     @Test
@@ -287,6 +346,14 @@ class TicketsAppTest extends RealProcessTest {
         browser.click("#buy");
         browser.awaitText("#answer.bought, #answer.refused", ".");
         return browser.texts("#answer").getFirst();
+    }
+
+    private Browser openTheShop() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        start(1);
+        browser.open(startApp("--connect " + cluster.grpcAddresses().getFirst()).url());
+        browser.awaitText("#health", "up to date");
+        return browser;
     }
 
     private App startApp(String options) throws IOException {

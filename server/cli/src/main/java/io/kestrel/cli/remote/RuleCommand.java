@@ -12,7 +12,9 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleViolations;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -33,9 +35,10 @@ import picocli.CommandLine.Parameters;
         Examples:
           kestrel rule set six-a-fan --tag-prefix fan: --at-most 6 \\
             --taken SeatHeld,SeatSold --returned SeatReleased,SeatRefunded
-          kestrel rule set early --tag code:EARLY --taken SeatSold --at-most 10000
-              kestrel rule set cards --tag-prefix card: --sum \\
-                  --taken CardLoaded --returned CardCharged
+          kestrel rule set early --tag code:EARLY --at-most 10000 \\
+            --taken SeatHeld,SeatSold --returned SeatReleased,SeatRefunded
+          kestrel rule set cards --tag-prefix card: --sum \\
+            --taken CardLoaded --returned CardCharged
           kestrel rule check six-a-fan
           kestrel rule remove early""")
 public final class RuleCommand {
@@ -74,8 +77,9 @@ public final class RuleCommand {
             output.result(
                     () -> "%s holds for every append after position %s.".formatted(name, position),
                     () -> toJson(rule).put("position", position.value()));
-            if (position.value() > 0)
-                output.note("'kestrel rule check " + name + "' shows whether earlier events break it.");
+            if (position.value() == 0) return;
+            new UnusedNames(client, output).noteThoseOf(rule);
+            output.note("'kestrel rule check " + name + "' shows whether earlier events break it.");
         }
     }
 
@@ -121,10 +125,17 @@ public final class RuleCommand {
             var checked = new AtomicLong();
             var broken = new AtomicLong();
             var missing = new AtomicLong();
+            Map<Rule, Long> tagsByRule = new LinkedHashMap<>();
             Progress.during(
-                    () -> rules.forEach(rule -> checkEveryPage(admin, rule, checked, broken, missing, output)),
+                    () -> rules.forEach(rule ->
+                            tagsByRule.put(rule, checkEveryPage(admin, rule, checked, broken, missing, output))),
                     output,
                     () -> "checked %,d tags".formatted(checked.get()));
+            var unused = new UnusedNames(client, output);
+            tagsByRule.forEach((rule, tags) -> {
+                if (rule.isPrefix()) output.note("%s: tags under its prefix: %,d.".formatted(rule.name(), tags));
+                unused.noteThoseOf(rule);
+            });
             output.note("Rules: %,d. Tags checked: %,d. Out of range: %,d."
                     .formatted(rules.size(), checked.get(), broken.get()));
             if (missing.get() > 0)
@@ -133,8 +144,10 @@ public final class RuleCommand {
         }
     }
 
-    private static void checkEveryPage(
+    /** Returns how many tags the rule covers. */
+    private static long checkEveryPage(
             Admin admin, Rule rule, AtomicLong checked, AtomicLong broken, AtomicLong missing, Output output) {
+        long checkedBefore = checked.get();
         String after = "";
         do {
             RuleViolations page = admin.checkRule(rule, after);
@@ -148,6 +161,7 @@ public final class RuleCommand {
             checked.addAndGet(page.checked());
             after = page.resumeAfter();
         } while (!after.isEmpty() && !output.isClosed());
+        return checked.get() - checkedBefore;
     }
 
     private static String describe(Rule rule, RuleViolations.Violation found) {
