@@ -188,8 +188,10 @@ def test_stored_positions_are_judged_in_the_history_that_the_client_was_given() 
     is_stopped(lambda: client.append(SALE, condition=[k.Clause(k.Query(), after=3)]))
     head = client.read().head
     is_stopped(lambda: next(client.deliveries(after=3)))
-    for after, history in [(2, None), (head, None), (3, NEW)]:
+    for after, history in [(2, None), (head, NEW), (3, NEW)]:
         assert next(client.deliveries(after=after, history=history)).through == head
+    is_stopped(lambda: next(client.deliveries(after=head)))
+    is_stopped(lambda: client.append(SALE, condition=[k.Clause(k.Query(), after=head)]))
 
 
 def test_a_client_that_was_idle_until_after_a_vouch_takes_positions_of_the_new_history() -> None:

@@ -7,6 +7,11 @@ import { isOutranked, type Node } from "./homes.js";
 const FIRST_TIMEOUT_MILLIS = 2_000;
 const REVIEW_MILLIS = 200;
 
+/** Every answer that hands out a position has it. */
+export function appliedTerm(reply: object): bigint {
+  return (reply as { appliedTerm?: bigint }).appliedTerm ?? 0n;
+}
+
 interface Circumstances {
   deadline: Deadline;
   failures: number;
@@ -38,7 +43,7 @@ export async function attempt<I extends DescMessage, O extends DescMessage>(
   try {
     const reply = await call.reply;
     const position = reach(reply);
-    if (position !== undefined) cluster.pin.see(position, history);
+    if (position !== undefined) cluster.pin.see(position, history, appliedTerm(reply));
     return reply;
   } finally {
     clearInterval(review);

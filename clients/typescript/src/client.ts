@@ -203,7 +203,7 @@ export class Kestrel {
     const { after = 0, signal, onRetry } = options;
     const matching = encode.query(query);
     const start = encode.wholeNumber("after", after);
-    const history = options.history?.toLowerCase() ?? this.#cluster.pin.historyOf(start);
+    const history = options.history?.toLowerCase() ?? this.#cluster.pin.historyOfACall;
     const deadline = () => this.#deadline({ signal });
     try {
       for await (const { events, through } of subscribe(this.#cluster, matching, start, history, deadline, onRetry)) {
@@ -224,11 +224,9 @@ export class Kestrel {
     return new Deadline(timeout, signal, this.#closing.signal);
   }
 
-  /** Undefined asks for a fresh read. No read goes back behind what this client has seen. */
+  /** Undefined asks for a fresh read. */
   #atLeast({ consistency = "fresh" }: model.ConsistencyOptions): bigint | undefined {
     if (consistency === "fresh") return undefined;
-    if (consistency === "any") return this.#cluster.pin.lastSeen;
-    const wanted = encode.wholeNumber("consistency.atLeast", consistency.atLeast);
-    return wanted > this.#cluster.pin.lastSeen ? wanted : this.#cluster.pin.lastSeen;
+    return consistency === "any" ? 0n : encode.wholeNumber("consistency.atLeast", consistency.atLeast);
   }
 }

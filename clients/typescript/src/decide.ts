@@ -91,7 +91,7 @@ export class Decision<F extends Facts, R> {
       if (!verdict.events) return this.#reject(verdict.reason);
 
       const condition = selections.map(({ query }) => create(wire.ClauseSchema, { query, after: found.head }));
-      const answer = await append(this.cluster, { key, condition, ack: this.ack, ...verdict }, this.deadline);
+      const answer = await append(this.cluster, { key, condition, ack: this.ack, ...verdict }, this.deadline, "client");
       if (answer.kind === "invalid" && answer.code === "KEY_REUSED") return this.#replay();
       if (answer.kind === "invalid" && ["MALFORMED", "TOO_LARGE"].includes(answer.code)) {
         return (await this.#earlierOutcome()) ?? answer;
@@ -156,7 +156,7 @@ export class Decision<F extends Facts, R> {
       earlier = (await ask(this.cluster, wire.Store.method.lookUp, { key }, this.deadline)).committed!;
       const then = this.#facts.map(([, fact]) => ({ ...fact.selection, before: earlier.first }));
       const its = create(wire.SelectionSchema, { query: {}, after: earlier.first - 1n, before: earlier.last + 1n });
-      ({ matches } = await read(this.cluster, [...then, its], earlier.last, this.deadline));
+      ({ matches } = await read(this.cluster, [...then, its], earlier.last, this.deadline, "client"));
     } catch {
       // Refused would be taken for "no sale", and there may well be one.
       const message = `the key has committed, but its events could not be read: ${this.deadline.reason}`;

@@ -11,9 +11,13 @@ export class Pin {
 
   readonly #wasGiven: boolean;
   readonly #ancestors = new Map<string, Ancestor>();
-  /** The history of any position that the application holds and this client has not seen, if not the pinned one. */
-  #origin?: Ancestor;
-  #leastSeenBeyondOrigin?: bigint;
+  /** Of an entry that was committed at or after `lastSeen`, or 0 if the node did not say. */
+  #lastSeenTerm = 0n;
+  /**
+   * The history of every position that a caller passes without one, if not the pinned one. That this client has handed
+   * out the same number since says nothing about where the caller has it from.
+   */
+  #origin?: string;
   /** Set for good once the client has crossed a fork that only readers may cross. */
   #afterALoss?: string;
 
@@ -22,28 +26,26 @@ export class Pin {
   }
 
   /** An answer from a history that the client has left since may lie beyond the fork point, so then this throws. */
-  see(position: bigint, history: string | undefined): void {
+  see(position: bigint, history: string | undefined, term = 0n): void {
     if (history !== this.history) throw new Error("the cluster has begun a new history");
-    if (position > this.lastSeen) this.lastSeen = position;
-    if (!this.#origin || position <= this.#origin.sharedThrough) return;
-    if (position <= (this.#leastSeenBeyondOrigin ?? position)) this.#leastSeenBeyondOrigin = position;
+    if (position < this.lastSeen || (position === this.lastSeen && this.#lastSeenTerm !== 0n)) return;
+    this.lastSeen = position;
+    this.#lastSeenTerm = term;
   }
 
   /** Takes a ready node's history if the client has none, or may carry on in it. */
   follow(node: NodeStatus): void {
     if (node.ready && node.history) this.history ??= node.history;
-    const named = (history?: string) => node.ancestors.find((each) => each.history === history);
-    const left = named(this.history);
-    if (left && node.ready && allowsClient(left, node, this.lastSeen)) {
+    const left = node.ancestors.find((each) => each.history === this.history);
+    if (left && node.ready && allowsClient(left, node, this.lastSeen, this.#lastSeenTerm)) {
       const lossy = left.followers !== Ancestor_Followers.EVERYONE;
       if (lossy) {
         this.#afterALoss =
           `history: ${left.history} has ended in a restore or an accepted loss, and the cluster's is now ` +
           `${node.history}. Only subscriptions carry on. Drop the positions that callers hold, and connect afresh`;
       }
-      if (this.#origin) this.#origin = named(this.#origin.history) ?? this.#origin;
       // A history is given for stored positions, and this client has seen nothing of how far those go.
-      else if (lossy || (this.#wasGiven && this.lastSeen === 0n)) this.#origin = left;
+      if (lossy || (this.#wasGiven && this.lastSeen === 0n)) this.#origin ??= left.history;
       this.history = node.history;
     }
     if (node.history === this.history) node.ancestors.forEach((each) => this.#ancestors.set(each.history, each));
@@ -53,23 +55,16 @@ export class Pin {
     return this.#ancestors.has(history);
   }
 
-  /** The history to which the positions in a new call belong. */
+  /** The history to which a caller's positions belong, unless it names another. */
   get historyOfACall(): string | undefined {
-    return this.#origin && this.#leastSeenBeyondOrigin === undefined ? this.#origin.history : this.history;
-  }
-
-  /** For a subscription that does not say. It is the pinned one only if this client can have handed the position out. */
-  historyOf(checkpoint: bigint): string | undefined {
-    const least = this.#leastSeenBeyondOrigin;
-    const isOwn = least !== undefined && least <= checkpoint && checkpoint <= this.lastSeen;
-    return !this.#origin || isOwn ? this.history : this.#origin.history;
+    return this.#origin ?? this.history;
   }
 
   /** As `admitReader`, for anything but a subscription. */
   admitCall(madeIn: string | undefined, positions: readonly (bigint | undefined)[]): void {
     if (this.#afterALoss) throw new InvalidError("OTHER_HISTORY", "history", this.#afterALoss);
     // If this client was running in `madeIn`, its caller may have a position of the new history from another client.
-    if (madeIn !== this.#origin?.history) return;
+    if (madeIn !== this.#origin) return;
     for (const position of positions) this.admitReader(madeIn, position ?? 0n);
   }
 
@@ -89,15 +84,21 @@ export class Pin {
         ? `which is the same only up to ${ancestor.sharedThrough}`
         : "which does not take its place";
     const message = `${position} is a position of the history ${madeIn}. The cluster's is ${this.history}, ${why}.`;
-    throw new InvalidError("OTHER_HISTORY", "after", `after: ${message} Drop what was built from it, and start over`);
+    const advice =
+      "Drop what was built from it, and start over. If it is of the later history, give the client or the subscription that one";
+    throw new InvalidError("OTHER_HISTORY", "after", `after: ${message} ${advice}`);
   }
 }
 
-/** After plain vouches it goes by the fork points: no disk can prove the last commits before a power cut. */
-function allowsClient(left: Ancestor, { ancestors }: NodeStatus, seen: bigint): boolean {
-  const crossed = ancestors.slice(0, ancestors.indexOf(left) + 1);
-  const isKept = crossed.every(({ fork }) => seen <= (fork?.position ?? 0n));
-  return (left.followers === Ancestor_Followers.EVERYONE && isKept) || allowsReader(left, seen);
+/**
+ * No disk can prove the last commits before a power cut, so beyond `sharedThrough` the client brings the proof. Two logs
+ * that each have an entry of one term at or after a position are both that leader's log up to there.
+ */
+function allowsClient(left: Ancestor, { ancestors }: NodeStatus, seen: bigint, term: bigint): boolean {
+  if (left.followers !== Ancestor_Followers.EVERYONE || seen <= left.sharedThrough) return allowsReader(left, seen);
+  if (left.terms.length > 0) return left.terms.some((end) => end.term === term && seen <= end.position);
+  // A node of the previous release lists no terms, which leaves the operator's word.
+  return ancestors.slice(0, ancestors.indexOf(left) + 1).every(({ fork }) => seen <= (fork?.position ?? 0n));
 }
 
 function allowsReader({ followers, sharedThrough }: Ancestor, checkpoint: bigint): boolean {

@@ -13,19 +13,29 @@ type Question = typeof wire.ReadSchema | typeof wire.LookUpSchema;
 type Answer = typeof wire.ReadResultSchema | typeof wire.KeyLookupSchema;
 
 /**
- * A call that changes nothing, and so can be tried anywhere, any number of times.
- * @param forASubscription it may be made where other calls may not, and no caller sees its answer
+ * Whose the positions in a request are. The client's own hold in any history that it moves to. A subscription's
+ * requests may also be made where other calls may not.
  */
+export type Whose = "caller" | "client" | "subscription";
+
+/** No read goes back behind what this client has seen. */
+export function notGoingBack({ pin }: Cluster, atLeast: bigint | undefined): bigint | undefined {
+  return atLeast !== undefined && atLeast < pin.lastSeen ? pin.lastSeen : atLeast;
+}
+
+/** A call that changes nothing, and so can be tried anywhere, any number of times. */
 export async function ask<I extends Question, O extends Answer>(
   cluster: Cluster,
   method: Method<I, O>,
   request: MessageInitShape<I> & { atLeast?: bigint; selections?: wire.Selection[] },
   deadline: Deadline,
-  forASubscription = false,
+  whose: Whose = "caller",
 ): Promise<MessageShape<O>> {
-  const positions = [request.atLeast, ...(request.selections ?? []).map(({ after }) => after)];
+  const given = [request.atLeast, ...(request.selections ?? []).map(({ after }) => after)];
+  const positions = { caller: given, client: [], subscription: undefined }[whose];
+  if (whose === "caller") request = { ...request, atLeast: notGoingBack(cluster, request.atLeast) };
   const reach = (reply: MessageShape<O>) => (reply as MessageShape<Answer>).head;
-  return repeat(cluster, method, request, deadline, { positions: forASubscription ? undefined : positions, reach });
+  return repeat(cluster, method, request, deadline, { positions, reach });
 }
 
 interface Repeatable<O extends DescMessage> {
@@ -80,12 +90,19 @@ export async function read(
   selections: wire.Selection[],
   atLeast: bigint | undefined,
   deadline: Deadline,
+  whose: Whose = "caller",
 ): Promise<wire.ReadResult> {
-  const result = await ask(cluster, wire.Store.method.read, { selections, atLeast }, deadline);
+  const result = await ask(cluster, wire.Store.method.read, { selections, atLeast }, deadline, whose);
   for (const [index, whole] of result.matches.entries()) {
     let rest = remainder(selections[index]!, whole.events, result.head);
     while (whole.truncated && rest.limit !== 0n) {
-      const next = await ask(cluster, wire.Store.method.read, { selections: [rest], atLeast: result.head }, deadline);
+      const next = await ask(
+        cluster,
+        wire.Store.method.read,
+        { selections: [rest], atLeast: result.head },
+        deadline,
+        "client",
+      );
       const page = next.matches[0]!;
       for (const event of page.events) whole.events.push(event);
       whole.truncated = page.truncated;

@@ -1,11 +1,12 @@
 import { create, equals, type DescMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
+import { appliedTerm } from "./attempt.js";
 import type { Cluster } from "./cluster.js";
 import { explain, type Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { forStream, isSparedStreams, type Node } from "./homes.js";
-import { ask, beyond, remainder } from "./read.js";
+import { ask, beyond, notGoingBack, remainder } from "./read.js";
 
 /** A healthy stream has a message at least each second. */
 const SILENT_MILLIS = 2_000;
@@ -65,7 +66,7 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
           const next = await messages.next().finally(() => clearTimeout(silence));
           if (next.done && source.finite) return;
           if (next.done || deadline.aborted) break;
-          cluster.pin.see(source.reach(next.value), history);
+          cluster.pin.see(source.reach(next.value), history, appliedTerm(next.value));
           if (!source.keepsUp(next.value, node)) {
             reason = "it has fallen behind";
             break;
@@ -116,7 +117,7 @@ export async function* subscribe(
   };
   // Otherwise a wrong address or a position beyond the head would look like a quiet log.
   const atLeast = after <= cluster.pin.lastSeen ? 0n : undefined;
-  const { head } = await ask(cluster, wire.Store.method.read, { atLeast }, deadline(), true);
+  const { head } = await ask(cluster, wire.Store.method.read, { atLeast }, deadline(), "subscription");
   admit();
   if (atLeast === undefined && after > head) {
     throw new InvalidError("BEYOND_HEAD", "after", `after: ${after} is beyond the end of the log, at ${head}`);
@@ -130,7 +131,8 @@ export async function* subscribe(
     const pinned = cluster.pin.history;
     const range = { query, after: last ? last.position - 1n : start, before: after + 1n };
     const selections = [create(wire.SelectionSchema, { ...range, mode: wire.Selection_Mode.BACKWARDS, limit: 1n })];
-    const found = (await ask(cluster, wire.Store.method.read, { selections }, within, true)).matches[0]?.events[0];
+    const found = (await ask(cluster, wire.Store.method.read, { selections }, within, "subscription")).matches[0]
+      ?.events[0];
     if (found && last ? equals(wire.StoredEventSchema, found, last) : found === last) {
       if (pinned === cluster.pin.history) history = pinned;
     } else admit();
@@ -181,7 +183,7 @@ export async function* scan(
     method: wire.Store.method.scan,
     request() {
       cluster.pin.admitCall(madeIn, positions);
-      return { selection, atLeast: head ?? atLeast };
+      return { selection, atLeast: head ?? notGoingBack(cluster, atLeast) };
     },
     reach: (page) => page.head,
     keepsUp: () => true,

@@ -8,6 +8,7 @@ import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { home, type Node } from "./homes.js";
 import type { AbandonResult, AppendResult, Invalid } from "./model.js";
+import type { Whose } from "./read.js";
 import { addTrace } from "./traces.js";
 
 const MOST_DATA_BYTES = 8 << 20;
@@ -15,14 +16,19 @@ const MOST_DATA_BYTES = 8 << 20;
 type Append = Pick<wire.Append, "key" | "events" | "condition" | "limits" | "notAfterMillis" | "followUp" | "ack">;
 
 /** It is never marked as `neverSent`, so the log records every Declined, and each one is final whoever sees the key. */
-export async function append(cluster: Cluster, request: Append, deadline: Deadline): Promise<AppendResult> {
+export async function append(
+  cluster: Cluster,
+  request: Append,
+  deadline: Deadline,
+  whose: Whose = "caller",
+): Promise<AppendResult> {
   // gRPC cuts off a far larger message without an answer, which would look like Unknown.
   const events = request.followUp ? [...request.events, ...request.followUp.events] : request.events;
   if (events.reduce((bytes, event) => bytes + event.data.length, 0) > MOST_DATA_BYTES) {
     return invalid(request.key, new InvalidError("TOO_LARGE", "events", "events: hold over 8 MiB; split the append"));
   }
   addTrace(events, MOST_DATA_BYTES);
-  return settle(cluster, wire.Store.method.append, request, deadline);
+  return settle(cluster, wire.Store.method.append, request, deadline, whose);
 }
 
 export function abandon(cluster: Cluster, key: string, deadline: Deadline): Promise<AbandonResult> {
@@ -47,10 +53,11 @@ async function settle<I extends DescMessage>(
   method: Method<I, typeof wire.AppendResultSchema>,
   request: MessageInitShape<I> & { key: string; condition?: wire.Clause[] },
   deadline: Deadline,
+  whose: Whose = "caller",
 ): Promise<AppendResult> {
   const { key, condition = [] } = request;
   const madeIn = cluster.pin.historyOfACall;
-  const positions = condition.map(({ after }) => after);
+  const positions = whose === "caller" ? condition.map(({ after }) => after) : [];
   // Once an attempt may have reached the log, no refusal of a later one proves anything.
   let inDoubt = false;
   let avoided: Node | undefined;

@@ -121,9 +121,11 @@ test("stored positions are judged in the history that the client was given", asy
   assert.equal((await kestrel.append(sale, { condition: { query: [], after: 3 } })).kind, "invalid");
   const { head } = await kestrel.read([]);
   await assert.rejects(kestrel.subscribeInBatches([], { after: 3 }).next(), stopped);
-  for (const options of [{ after: 2 }, { after: head }, { after: 3, history: NEW }]) {
+  for (const options of [{ after: 2 }, { after: head, history: NEW }, { after: 3, history: NEW }]) {
     assert.equal((await kestrel.subscribeInBatches([], options).next()).value?.through, 5);
   }
+  await assert.rejects(kestrel.subscribeInBatches([], { after: head }).next(), stopped);
+  assert.equal((await kestrel.append(sale, { condition: { query: [], after: head } })).kind, "invalid");
 });
 
 test("a late answer of the old history is dropped", () => {
@@ -137,5 +139,5 @@ test("a client that was idle until after a vouch takes positions of the new hist
   const pin = new Pin(undefined);
   pin.follow({ ready: true, history: HISTORY, ancestors: [] } as unknown as Parameters<Pin["follow"]>[0]);
   pin.follow({ ready: true, ...forked(2n, EVERYONE) } as Parameters<Pin["follow"]>[0]);
-  assert.deepEqual([pin.historyOfACall, pin.historyOf(3n)], [NEW, NEW]);
+  assert.equal(pin.historyOfACall, NEW);
 });

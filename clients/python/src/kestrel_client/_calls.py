@@ -14,13 +14,18 @@ from ._steps import Budget, Setback, Steps, refusal
 AnswerT = TypeVar("AnswerT", pb.ReadResult, pb.KeyLookup)
 
 
-def settle(cluster: Cluster, request: pb.Append | pb.Abandon, budget: Budget) -> Steps[Committed]:
-    """Sends the very same request until it has a final answer."""
+def settle(
+    cluster: Cluster, request: pb.Append | pb.Abandon, budget: Budget, *, own_positions: bool = False
+) -> Steps[Committed]:
+    """Sends the very same request until it has a final answer.
+
+    With `own_positions` the client has itself seen those in its condition, so they hold in any history it moves to.
+    """
     method = "Store/Append" if isinstance(request, pb.Append) else "Store/Abandon"
     # Once an attempt may have reached the log, no refusal of a later one proves anything.
     in_doubt = False
     reason = "the call had no time left"
-    made_in = cluster.pin.history_of_a_call()
+    made_in = None if own_positions else cluster.pin.history_of_a_call()
     furthest = max((clause.after for clause in request.condition), default=0) if isinstance(request, pb.Append) else 0
     while budget.left() and not cluster.closed:
         address = None
@@ -58,14 +63,14 @@ def _attempt(
     result = pb.AppendResult.FromString((yield from cluster.call(address, method, request, budget, history)))
     match result.WhichOneof("answer"):
         case "committed":
-            cluster.pin.see(result.committed.last, history)
+            cluster.pin.see(result.committed.last, history, result.applied_term)
             return _wire.committed(result.committed)
         case "conflict":
             broken = result.conflict.broken_clause
-            cluster.pin.see(broken.position, history)
+            cluster.pin.see(broken.position, history, result.applied_term)
             raise Conflict(broken.clause, broken.position)
         case "declined":
-            cluster.pin.see(result.declined.position, history)
+            cluster.pin.see(result.declined.position, history, result.applied_term)
             raise _wire.declined(result.declined)
         case "invalid":
             invalid = _wire.invalid(result.invalid)
@@ -103,7 +108,7 @@ def read(
 ) -> Steps[ReadResult]:
     mode = pb.Selection.BACKWARDS if backwards else pb.Selection.FORWARDS
     selection = pb.Selection(query=_wire.query(query), after=after, before=before, mode=mode, limit=limit)
-    result = yield from select(cluster, [selection], at_least, budget)
+    result = yield from select(cluster, [selection], at_least, budget, furthest=max(after, at_least or 0))
     matches = result.matches[0]
     return ReadResult([_wire.stored(event) for event in matches.events], result.head, matches.truncated)
 
@@ -119,10 +124,13 @@ def sum_amounts(cluster: Cluster, query: Query, budget: Budget) -> Steps[int]:
 
 
 def select(
-    cluster: Cluster, selections: Sequence[pb.Selection], at_least: int | None, budget: Budget
+    cluster: Cluster, selections: Sequence[pb.Selection], at_least: int | None, budget: Budget, furthest: int = 0
 ) -> Steps[pb.ReadResult]:
-    """Reads each selection whole, as of one head. A node cuts an answer short at a few megabytes."""
-    result = yield from _read(cluster, selections, at_least, budget)
+    """Reads each selection whole, as of one head. A node cuts an answer short at a few megabytes.
+
+    `furthest` is that of the positions that a caller gave, and that the client has not seen for itself.
+    """
+    result = yield from _read(cluster, selections, at_least, budget, furthest)
     for selection, matches in zip(selections, result.matches, strict=True):
         while matches.truncated and not (selection.HasField("limit") and len(matches.events) >= selection.limit):
             # The log up to the head never changes, so any node that has reached it can give the rest.
@@ -148,11 +156,10 @@ def before(selection: pb.Selection, position: int) -> pb.Selection:
 
 
 def _read(
-    cluster: Cluster, selections: Sequence[pb.Selection], at_least: int | None, budget: Budget
+    cluster: Cluster, selections: Sequence[pb.Selection], at_least: int | None, budget: Budget, furthest: int = 0
 ) -> Steps[pb.ReadResult]:
     # A read that may lag still reaches all that this client has written or seen.
     wanted = None if at_least is None else max(at_least, cluster.pin.last_seen)
-    furthest = max([at_least or 0, *(selection.after for selection in selections)])
     request = pb.Read(selections=selections, at_least=wanted)
     return (yield from _ask(cluster, "Store/Read", request, pb.ReadResult, budget, furthest))
 
@@ -179,7 +186,7 @@ def _ask(
             address = yield from cluster.choose(budget)
             history = pin.admit_reader(None, 0) if furthest is None else pin.admit_call(made_in, furthest)
             found = answer.FromString((yield from cluster.call(address, method, request, budget, history)))
-            pin.see(found.head, history)
+            pin.see(found.head, history, found.applied_term)
             return found
         except Setback as setback:
             reason = str(setback)

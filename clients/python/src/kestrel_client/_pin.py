@@ -1,6 +1,5 @@
 """The history that a client's positions belong to, and how far it has seen."""
 
-import math
 import threading
 
 from ._errors import Invalid
@@ -17,20 +16,21 @@ class Pin:
         self.last_seen = 0
         self._lock = threading.Lock()
         self._ancestors: dict[str, Ancestor] = {}
-        # The history of any position that the application holds and this client has not seen, if not the pinned one.
-        self._origin: Ancestor | None = None
-        self._least_seen_beyond_origin = math.inf
+        # Of an entry that was committed at or after `last_seen`, or 0 if the node did not say.
+        self._last_seen_term = 0
+        # The history of every position that a caller passes without one, if not the pinned one. That this client has
+        # handed out the same number since says nothing about where the caller has it from.
+        self._origin: str | None = None
         # Set for good once the client has crossed a fork that only readers may cross.
         self._after_a_loss: str | None = None
 
-    def see(self, position: int, history: str) -> None:
+    def see(self, position: int, history: str, term: int = 0) -> None:
         """An answer from a history that the client has left since may lie beyond the fork point, and is dropped."""
         with self._lock:
             if history != self.history:
                 raise Setback("the cluster has begun a new history")
-            self.last_seen = max(self.last_seen, position)
-            if self._origin is not None and position > self._origin.shared_through:
-                self._least_seen_beyond_origin = min(self._least_seen_beyond_origin, position)
+            if position > self.last_seen or (position == self.last_seen and not self._last_seen_term):
+                self.last_seen, self._last_seen_term = position, term
 
     def follow(self, node: NodeStatus) -> None:
         """Takes a ready node's history if the client has none, or may carry on in it."""
@@ -39,7 +39,7 @@ class Pin:
             if self.history is None and node.ready and node.history:
                 self.history = node.history
             left = ancestors.get(self.history or "")
-            if left is not None and node.ready and _allows_client(left, node, self.last_seen):
+            if left is not None and node.ready and _allows_client(left, node, self.last_seen, self._last_seen_term):
                 lossy = left.followers != Ancestor.EVERYONE
                 if lossy:
                     self._after_a_loss = (
@@ -47,11 +47,9 @@ class Pin:
                         f" {node.history}. Only subscriptions carry on. Drop the positions that callers hold, and"
                         " connect afresh"
                     )
-                if self._origin is not None:
-                    self._origin = ancestors.get(self._origin.history, self._origin)
                 # A history is given for stored positions, and this client has seen nothing of how far those go.
-                elif lossy or (self._was_given and self.last_seen == 0):
-                    self._origin = left
+                if self._origin is None and (lossy or (self._was_given and self.last_seen == 0)):
+                    self._origin = left.history
                 self.history = node.history
             if self.history == node.history:
                 self._ancestors |= ancestors
@@ -60,26 +58,16 @@ class Pin:
         return history in self._ancestors
 
     def history_of_a_call(self) -> str | None:
-        """The history to which the positions in a new call belong."""
+        """The history to which a caller's positions belong, unless it names another."""
         with self._lock:
-            if self._origin is not None and self._least_seen_beyond_origin == math.inf:
-                return self._origin.history
-            return self.history
-
-    def history_of(self, checkpoint: int) -> str | None:
-        """For a subscription that does not say. It is the pinned one only if this client can have handed it out."""
-        with self._lock:
-            if self._origin is None or self._least_seen_beyond_origin <= checkpoint <= self.last_seen:
-                return self.history
-            return self._origin.history
+            return self._origin or self.history
 
     def admit_call(self, made_in: str | None, furthest: int) -> str:
         """As `admit_reader`, for anything but a subscription.
 
         Not if this client was running in `made_in`: its caller may have a position of the new history from elsewhere.
         """
-        origin = self._origin
-        history = self.admit_reader(made_in if origin is not None and origin.history == made_in else None, furthest)
+        history = self.admit_reader(made_in if made_in == self._origin else None, furthest)
         if self._after_a_loss:
             raise Invalid("OTHER_HISTORY", "history", self._after_a_loss)
         return history
@@ -103,13 +91,20 @@ class Pin:
             if ancestor is not None and ancestor.followers != Ancestor.NOBODY:
                 why = f"which is the same only up to {ancestor.shared_through}"
             message = f"{position} is a position of the history {made_in}. The cluster's is {self.history}, {why}."
-            raise Invalid("OTHER_HISTORY", "after", f"{message} Drop what was built from it, and start over")
+            advice = "If it is of the later history, give the client or the subscription that one"
+            raise Invalid("OTHER_HISTORY", "after", f"{message} Drop what was built from it, and start over. {advice}")
 
 
-def _allows_client(left: Ancestor, node: NodeStatus, seen: int) -> bool:
-    """After plain vouches it goes by the fork points: no disk can prove the last commits before a power cut."""
+def _allows_client(left: Ancestor, node: NodeStatus, seen: int, term: int) -> bool:
+    """No disk can prove the last commits before a power cut, so beyond `shared_through` the client brings the proof.
+
+    Two logs that each have an entry of one term at or after a position are both that leader's log up to there.
+    """
     if left.followers != Ancestor.EVERYONE or seen <= left.shared_through:
         return _allows_reader(left, seen)
+    if left.terms:
+        return any(end.term == term and seen <= end.position for end in left.terms)
+    # A node of the previous release lists no terms, which leaves the operator's word.
     latest_first = list(node.ancestors)
     return all(seen <= each.fork.position for each in latest_first[: latest_first.index(left) + 1])
 

@@ -28,7 +28,7 @@ class Subscription:
     def __init__(self, cluster: Cluster, query: Query, after: int, history: UUID | str | None) -> None:
         self._cluster = cluster
         # The one that `_through` belongs to. None stands for the first that the client pins.
-        self._history = cluster.pin.history_of(after) if history is None else str(UUID(str(history)))
+        self._history = cluster.pin.history_of_a_call() if history is None else str(UUID(str(history)))
         self._query = _wire.query(query)
         self._start = after
         self._through = after
@@ -138,7 +138,7 @@ class Subscription:
 
     def _receive(self) -> Steps[Delivery]:
         message = pb.Delivery.FromString((yield Receive(self._stream, self._patience)))
-        self._cluster.pin.see(message.through, self._history or "")
+        self._cluster.pin.see(message.through, self._history or "", message.applied_term)
         if message.events:
             self._last = message.events[-1]
         if message.through > self._through:

@@ -12,6 +12,42 @@ class ConfirmClockRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class TopRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class TopReport(_message.Message):
+    __slots__ = ("tokens", "tags", "nodes", "silent")
+    class Token(_message.Message):
+        __slots__ = ("name", "appends_per_second", "bytes_per_second", "reads_per_second")
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        APPENDS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+        BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+        READS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+        name: str
+        appends_per_second: int
+        bytes_per_second: int
+        reads_per_second: int
+        def __init__(self, name: _Optional[str] = ..., appends_per_second: _Optional[int] = ..., bytes_per_second: _Optional[int] = ..., reads_per_second: _Optional[int] = ...) -> None: ...
+    class Tag(_message.Message):
+        __slots__ = ("tag", "events_per_second", "reads_per_second")
+        TAG_FIELD_NUMBER: _ClassVar[int]
+        EVENTS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+        READS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+        tag: str
+        events_per_second: int
+        reads_per_second: int
+        def __init__(self, tag: _Optional[str] = ..., events_per_second: _Optional[int] = ..., reads_per_second: _Optional[int] = ...) -> None: ...
+    TOKENS_FIELD_NUMBER: _ClassVar[int]
+    TAGS_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    SILENT_FIELD_NUMBER: _ClassVar[int]
+    tokens: _containers.RepeatedCompositeFieldContainer[TopReport.Token]
+    tags: _containers.RepeatedCompositeFieldContainer[TopReport.Tag]
+    nodes: _containers.RepeatedScalarFieldContainer[str]
+    silent: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, tokens: _Optional[_Iterable[_Union[TopReport.Token, _Mapping]]] = ..., tags: _Optional[_Iterable[_Union[TopReport.Tag, _Mapping]]] = ..., nodes: _Optional[_Iterable[str]] = ..., silent: _Optional[_Iterable[str]] = ...) -> None: ...
+
 class StatusRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
@@ -53,7 +89,7 @@ class NodeStatus(_message.Message):
     def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[NodeStatus.Role, str]] = ..., ready: bool = ..., leader: _Optional[str] = ..., head: _Optional[int] = ..., term: _Optional[int] = ..., history: _Optional[str] = ..., waiting_for: _Optional[str] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., details: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., ancestors: _Optional[_Iterable[_Union[Ancestor, _Mapping]]] = ...) -> None: ...
 
 class Ancestor(_message.Message):
-    __slots__ = ("history", "cause", "fork", "shared_through", "followers", "same_cluster")
+    __slots__ = ("history", "cause", "fork", "shared_through", "followers", "same_cluster", "terms")
     class Cause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         RESTORE: _ClassVar[Ancestor.Cause]
@@ -79,19 +115,28 @@ class Ancestor(_message.Message):
         position: int
         hash: str
         def __init__(self, entry: _Optional[int] = ..., position: _Optional[int] = ..., hash: _Optional[str] = ...) -> None: ...
+    class TermEnd(_message.Message):
+        __slots__ = ("term", "position")
+        TERM_FIELD_NUMBER: _ClassVar[int]
+        POSITION_FIELD_NUMBER: _ClassVar[int]
+        term: int
+        position: int
+        def __init__(self, term: _Optional[int] = ..., position: _Optional[int] = ...) -> None: ...
     HISTORY_FIELD_NUMBER: _ClassVar[int]
     CAUSE_FIELD_NUMBER: _ClassVar[int]
     FORK_FIELD_NUMBER: _ClassVar[int]
     SHARED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     FOLLOWERS_FIELD_NUMBER: _ClassVar[int]
     SAME_CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    TERMS_FIELD_NUMBER: _ClassVar[int]
     history: str
     cause: Ancestor.Cause
     fork: Ancestor.ForkPoint
     shared_through: int
     followers: Ancestor.Followers
     same_cluster: bool
-    def __init__(self, history: _Optional[str] = ..., cause: _Optional[_Union[Ancestor.Cause, str]] = ..., fork: _Optional[_Union[Ancestor.ForkPoint, _Mapping]] = ..., shared_through: _Optional[int] = ..., followers: _Optional[_Union[Ancestor.Followers, str]] = ..., same_cluster: bool = ...) -> None: ...
+    terms: _containers.RepeatedCompositeFieldContainer[Ancestor.TermEnd]
+    def __init__(self, history: _Optional[str] = ..., cause: _Optional[_Union[Ancestor.Cause, str]] = ..., fork: _Optional[_Union[Ancestor.ForkPoint, _Mapping]] = ..., shared_through: _Optional[int] = ..., followers: _Optional[_Union[Ancestor.Followers, str]] = ..., same_cluster: bool = ..., terms: _Optional[_Iterable[_Union[Ancestor.TermEnd, _Mapping]]] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("id", "peer_address", "grpc_address", "http_address", "voter", "zone")

@@ -169,7 +169,7 @@ class Group(_message.Message):
     def __init__(self, shared: _Optional[_Iterable[_Union[Clause, _Mapping]]] = ..., members: _Optional[_Iterable[_Union[Append, _Mapping]]] = ...) -> None: ...
 
 class AppendResult(_message.Message):
-    __slots__ = ("committed", "conflict", "refused", "unknown", "invalid", "declined", "key")
+    __slots__ = ("committed", "conflict", "refused", "unknown", "invalid", "declined", "key", "applied_term")
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
     CONFLICT_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
@@ -177,6 +177,7 @@ class AppendResult(_message.Message):
     INVALID_FIELD_NUMBER: _ClassVar[int]
     DECLINED_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_TERM_FIELD_NUMBER: _ClassVar[int]
     committed: Committed
     conflict: Conflict
     refused: Refused
@@ -184,7 +185,8 @@ class AppendResult(_message.Message):
     invalid: Invalid
     declined: Declined
     key: str
-    def __init__(self, committed: _Optional[_Union[Committed, _Mapping]] = ..., conflict: _Optional[_Union[Conflict, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., unknown: _Optional[_Union[Unknown, _Mapping]] = ..., invalid: _Optional[_Union[Invalid, _Mapping]] = ..., declined: _Optional[_Union[Declined, _Mapping]] = ..., key: _Optional[str] = ...) -> None: ...
+    applied_term: int
+    def __init__(self, committed: _Optional[_Union[Committed, _Mapping]] = ..., conflict: _Optional[_Union[Conflict, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., unknown: _Optional[_Union[Unknown, _Mapping]] = ..., invalid: _Optional[_Union[Invalid, _Mapping]] = ..., declined: _Optional[_Union[Declined, _Mapping]] = ..., key: _Optional[str] = ..., applied_term: _Optional[int] = ...) -> None: ...
 
 class GroupResult(_message.Message):
     __slots__ = ("results",)
@@ -339,12 +341,14 @@ class Read(_message.Message):
     def __init__(self, selections: _Optional[_Iterable[_Union[Selection, _Mapping]]] = ..., at_least: _Optional[int] = ...) -> None: ...
 
 class ReadResult(_message.Message):
-    __slots__ = ("head", "matches")
+    __slots__ = ("head", "matches", "applied_term")
     HEAD_FIELD_NUMBER: _ClassVar[int]
     MATCHES_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_TERM_FIELD_NUMBER: _ClassVar[int]
     head: int
     matches: _containers.RepeatedCompositeFieldContainer[Matches]
-    def __init__(self, head: _Optional[int] = ..., matches: _Optional[_Iterable[_Union[Matches, _Mapping]]] = ...) -> None: ...
+    applied_term: int
+    def __init__(self, head: _Optional[int] = ..., matches: _Optional[_Iterable[_Union[Matches, _Mapping]]] = ..., applied_term: _Optional[int] = ...) -> None: ...
 
 class Matches(_message.Message):
     __slots__ = ("events", "count", "truncated", "newest", "blocks", "sum")
@@ -379,14 +383,16 @@ class LookUp(_message.Message):
     def __init__(self, key: _Optional[str] = ..., at_least: _Optional[int] = ...) -> None: ...
 
 class KeyLookup(_message.Message):
-    __slots__ = ("head", "committed", "declined")
+    __slots__ = ("head", "committed", "declined", "applied_term")
     HEAD_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
     DECLINED_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_TERM_FIELD_NUMBER: _ClassVar[int]
     head: int
     committed: Committed
     declined: Declined
-    def __init__(self, head: _Optional[int] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., declined: _Optional[_Union[Declined, _Mapping]] = ...) -> None: ...
+    applied_term: int
+    def __init__(self, head: _Optional[int] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., declined: _Optional[_Union[Declined, _Mapping]] = ..., applied_term: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
     __slots__ = ("selection", "at_least", "history")
@@ -399,16 +405,18 @@ class ScanRequest(_message.Message):
     def __init__(self, selection: _Optional[_Union[Selection, _Mapping]] = ..., at_least: _Optional[int] = ..., history: _Optional[str] = ...) -> None: ...
 
 class Page(_message.Message):
-    __slots__ = ("head", "matches", "history", "searched_to")
+    __slots__ = ("head", "matches", "history", "searched_to", "applied_term")
     HEAD_FIELD_NUMBER: _ClassVar[int]
     MATCHES_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
     SEARCHED_TO_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_TERM_FIELD_NUMBER: _ClassVar[int]
     head: int
     matches: Matches
     history: str
     searched_to: int
-    def __init__(self, head: _Optional[int] = ..., matches: _Optional[_Union[Matches, _Mapping]] = ..., history: _Optional[str] = ..., searched_to: _Optional[int] = ...) -> None: ...
+    applied_term: int
+    def __init__(self, head: _Optional[int] = ..., matches: _Optional[_Union[Matches, _Mapping]] = ..., history: _Optional[str] = ..., searched_to: _Optional[int] = ..., applied_term: _Optional[int] = ...) -> None: ...
 
 class SubscribeRequest(_message.Message):
     __slots__ = ("query", "after", "history")
@@ -421,16 +429,18 @@ class SubscribeRequest(_message.Message):
     def __init__(self, query: _Optional[_Union[Query, _Mapping]] = ..., after: _Optional[int] = ..., history: _Optional[str] = ...) -> None: ...
 
 class Delivery(_message.Message):
-    __slots__ = ("events", "through", "history", "blocks")
+    __slots__ = ("events", "through", "history", "blocks", "applied_term")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     THROUGH_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
     BLOCKS_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_TERM_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[StoredEvent]
     through: int
     history: str
     blocks: _containers.RepeatedCompositeFieldContainer[EventBlock]
-    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., through: _Optional[int] = ..., history: _Optional[str] = ..., blocks: _Optional[_Iterable[_Union[EventBlock, _Mapping]]] = ...) -> None: ...
+    applied_term: int
+    def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., through: _Optional[int] = ..., history: _Optional[str] = ..., blocks: _Optional[_Iterable[_Union[EventBlock, _Mapping]]] = ..., applied_term: _Optional[int] = ...) -> None: ...
 
 class Rule(_message.Message):
     __slots__ = ("name", "tag", "tag_prefix", "taken", "returned", "at_most", "sum")
@@ -529,18 +539,20 @@ class Request(_message.Message):
     def __init__(self, id: _Optional[int] = ..., timeout_millis: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., group: _Optional[_Union[Group, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., look_up: _Optional[_Union[LookUp, _Mapping]] = ..., abandon: _Optional[_Union[Abandon, _Mapping]] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ("replies", "history", "leader", "pong", "members_changed")
+    __slots__ = ("replies", "history", "leader", "pong", "members_changed", "applied_term")
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     PONG_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_CHANGED_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_TERM_FIELD_NUMBER: _ClassVar[int]
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
     history: str
     leader: Leader
     pong: Pong
     members_changed: bool
-    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., history: _Optional[str] = ..., leader: _Optional[_Union[Leader, _Mapping]] = ..., pong: _Optional[_Union[Pong, _Mapping]] = ..., members_changed: bool = ...) -> None: ...
+    applied_term: int
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., history: _Optional[str] = ..., leader: _Optional[_Union[Leader, _Mapping]] = ..., pong: _Optional[_Union[Pong, _Mapping]] = ..., members_changed: bool = ..., applied_term: _Optional[int] = ...) -> None: ...
 
 class Pong(_message.Message):
     __slots__ = ("ready", "is_leader", "term")

@@ -12,9 +12,30 @@ import java.util.UUID;
  * @param fork the last entry that the next history took over from this one
  * @param sharedThrough the positions up to here mean the same events in this history and in the cluster's
  * @param sameCluster false if a restore lies between the two whose parent was not declared dead, as in a rehearsal
+ * @param terms of the entries beyond {@code sharedThrough} that plain vouches kept
  */
 public record Ancestor(
-        UUID history, Cause cause, ForkPoint fork, Position sharedThrough, Followers followers, boolean sameCluster) {
+        UUID history,
+        Cause cause,
+        ForkPoint fork,
+        Position sharedThrough,
+        Followers followers,
+        boolean sameCluster,
+        List<TermEnd> terms) {
+    public Ancestor {
+        terms = List.copyOf(terms);
+    }
+
+    public Ancestor(
+            UUID history,
+            Cause cause,
+            ForkPoint fork,
+            Position sharedThrough,
+            Followers followers,
+            boolean sameCluster) {
+        this(history, cause, fork, sharedThrough, followers, sameCluster, List.of());
+    }
+
     public enum Cause {
         VOUCH,
         ACCEPTED_LOSS,
@@ -36,6 +57,13 @@ public record Ancestor(
      */
     public record ForkPoint(long entry, Position position, String hash) {}
 
+    /** @param position the last that the log has as of that term's last entry */
+    public record TermEnd(long term, Position position) {}
+
+    public Ancestor withTerms(List<TermEnd> kept) {
+        return new Ancestor(history, cause, fork, sharedThrough, followers, sameCluster, kept);
+    }
+
     public static Optional<Ancestor> named(UUID history, List<Ancestor> ancestors) {
         return ancestors.stream().filter(each -> each.history.equals(history)).findFirst();
     }
@@ -46,7 +74,7 @@ public record Ancestor(
     }
 
     /**
-     * A client goes by the fork points, and so by the operator's word: no disk can prove the last commits before a power cut.
+     * By the fork points, and so by the operator's word. A client must also pass {@link #confirms}.
      *
      * @param seen the furthest position of this history that the client has heard of, or been given
      * @param ancestors those that this is one of, the latest first
@@ -55,5 +83,18 @@ public record Ancestor(
         return followers == Followers.EVERYONE
                 && ancestors.subList(0, ancestors.indexOf(this) + 1).stream()
                         .noneMatch(each -> seen.isAfter(each.fork.position));
+    }
+
+    /**
+     * No disk can prove the last commits before a power cut, so beyond {@code sharedThrough} the client brings the proof. Two
+     * logs that each have an entry of one term at or after a position are both that leader's log up to there. A node of the
+     * previous release lists no terms, which leaves the operator's word.
+     *
+     * @param term of an entry that was committed at or after {@code seen}
+     */
+    public boolean confirms(Position seen, long term) {
+        return !seen.isAfter(sharedThrough)
+                || terms.isEmpty()
+                || terms.stream().anyMatch(end -> end.term == term && !seen.isAfter(end.position));
     }
 }

@@ -56,6 +56,12 @@ public final class StatusWire {
                 .setFollowers(AdminWire.Ancestor.Followers.valueOf(
                         ancestor.followers().name()))
                 .setSameCluster(ancestor.sameCluster())
+                .addAllTerms(ancestor.terms().stream()
+                        .map(end -> AdminWire.Ancestor.TermEnd.newBuilder()
+                                .setTerm(end.term())
+                                .setPosition(end.position().value())
+                                .build())
+                        .toList())
                 .build();
     }
 
@@ -78,7 +84,10 @@ public final class StatusWire {
                     case READERS -> Ancestor.Followers.READERS;
                     case NOBODY, UNRECOGNIZED -> Ancestor.Followers.NOBODY;
                 },
-                wire.getSameCluster());
+                wire.getSameCluster(),
+                wire.getTermsList().stream()
+                        .map(end -> new Ancestor.TermEnd(end.getTerm(), Position.of(end.getPosition())))
+                        .toList());
     }
 
     public static NodeStatus fromWire(AdminWire.NodeStatus wire) {

@@ -105,7 +105,7 @@ public final class AsyncClient {
      * the client is closed, and fails if the subscription or the visitor does.
      */
     public CompletableFuture<Void> follow(Query query, Position after, EventVisitor visitor) {
-        Subscription subscription = new Subscription(route, query, after, route.pin.historyOf(after), visitor);
+        Subscription subscription = new Subscription(route, query, after, route.pin.historyOfACall(), visitor);
         CompletableFuture<Void> done = subscription.forEach(never -> {}, Runnable::run);
         done.whenComplete((closed, failure) -> subscription.close());
         return done;

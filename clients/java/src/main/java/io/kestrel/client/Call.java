@@ -24,8 +24,12 @@ abstract class Call<T> extends Task {
     final Kind kind;
     final Route route;
 
-    /** The history that its positions belong to; null if the client had none yet. */
-    final @Nullable UUID madeIn;
+    /** The history that its positions belong to; null for whichever the client has pinned. */
+    @Nullable
+    UUID madeIn;
+
+    /** The {@code applied_term} of the reply that is being settled. */
+    long answerTerm;
 
     /** The client makes it for itself, and no caller sees the answer. */
     boolean internal;
@@ -47,6 +51,12 @@ abstract class Call<T> extends Task {
         this.route = route;
         this.kind = kind;
         this.madeIn = route.pin.historyOfACall();
+    }
+
+    /** The client has itself seen the positions in it, so they hold in any history that it moves to. */
+    final Call<T> withOwnPositions() {
+        madeIn = null;
+        return this;
     }
 
     /** Checked here as well as in the node, since one oversized message would end the stream for every call on it. */

@@ -90,12 +90,12 @@ final class ClusterRoute extends Route implements Store {
 
     @Override
     public void append(Group group, boolean abandons, long deadlineNanos, Receiver<List<AppendResult>> receiver) {
-        startAtOnce(new AppendCall(this, group, abandons, deadlineNanos, receiver));
+        startAtOnce(new AppendCall(this, group, abandons, deadlineNanos, receiver).withOwnPositions());
     }
 
     @Override
     public void read(Read read, long deadlineNanos, Receiver<ReadResult> receiver) {
-        startAtOnce(new ReadCall.OfEvents(this, read, true, true, deadlineNanos, receiver));
+        startAtOnce(new ReadCall.OfEvents(this, read, true, true, deadlineNanos, receiver).withOwnPositions());
     }
 
     @Override
@@ -162,7 +162,7 @@ final class ClusterRoute extends Route implements Store {
 
     @Override
     void succeeded(Call<?> call, long reach) {
-        see(reach);
+        see(reach, call.answerTerm);
         if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
         else if (!call.internal) limit.onAnswer(call.kind == Call.Kind.APPEND, System.nanoTime() - call.startedNanos);
         if (call.kind == Call.Kind.APPEND) appendAnsweredTick = loop.ticks();
@@ -315,7 +315,7 @@ final class ClusterRoute extends Route implements Store {
     }
 
     @Override
-    void see(long position) {
-        pin.see(position);
+    void see(long position, long term) {
+        pin.see(position, term);
     }
 }

@@ -57,6 +57,7 @@ final class Exchange implements Stream.Listener {
     /** Attempts with later ids have not left. */
     private long sentId;
 
+    private long appliedTerm;
     private long newestAnsweredTick;
     private long silentSinceTick;
     private boolean flushDue;
@@ -221,6 +222,7 @@ final class Exchange implements Stream.Listener {
         silentSinceTick = route.loop.ticks();
         node.answered();
         if (news.hasPong()) awaitingPong = false;
+        if (news.getAppliedTerm() != 0) appliedTerm = news.getAppliedTerm();
         if (!news.getHistory().isEmpty()) foreign = !route.pin.accepts(news.getHistory());
         route.heard(node, news, foreign);
         RepliesReader.replies(bytes, length, onReply);
@@ -242,6 +244,7 @@ final class Exchange implements Stream.Listener {
     }
 
     private void settle(Attempt attempt, Answer answer) {
+        attempt.call().answerTerm = appliedTerm;
         if (!attempt.call().settle(answer, attempt.number()) && attempt.isCurrent())
             route.attemptFailed(attempt.call(), node);
     }

@@ -64,7 +64,7 @@ final class LastMatch {
             readIn = route.history();
             Position after =
                     event == null ? start : Position.of(event.position().value() - 1);
-            read = route.read(
+            read = route.readFromOwnPositions(
                     Read.of(Selection.latest(query).startingAt(through).after(after)), TIMEOUT);
             return Comparison.PENDING;
         }

@@ -25,10 +25,14 @@ final class Pin {
     /** Null until a node of the pinned history has listed them. */
     private volatile @Nullable List<Ancestor> ancestors;
 
-    /** The history of any position that the application holds and this client has not seen, if that is not the pinned one. */
-    private volatile @Nullable Ancestor origin;
+    /** Of an entry that was committed at or after {@link #lastSeen}, or 0 if the node did not say. */
+    private long lastSeenTerm;
 
-    private volatile long leastSeenBeyondOrigin = Long.MAX_VALUE;
+    /**
+     * The history of every position that a caller passes without one, if that is not the pinned one. That this client has
+     * handed out the same number since says nothing about where the caller has it from.
+     */
+    private volatile @Nullable UUID origin;
 
     /** Set for good once the client has crossed a fork that only readers may cross. */
     private @Nullable Invalid afterALoss;
@@ -51,12 +55,10 @@ final class Pin {
         return lastSeen;
     }
 
-    void see(long position) {
-        Ancestor left = origin;
-        if (left != null
-                && position < leastSeenBeyondOrigin
-                && position > left.sharedThrough().value()) leastSeenBeyondOrigin = position;
-        if (position > lastSeen) lastSeen = position;
+    void see(long position, long term) {
+        if (position < lastSeen || (position == lastSeen && lastSeenTerm != 0)) return;
+        lastSeen = position;
+        lastSeenTerm = term;
     }
 
     /**
@@ -70,7 +72,7 @@ final class Pin {
         if (pinned.equals(node.history())) ancestors = node.ancestors();
         Position seen = Position.of(lastSeen);
         Ancestor left = Ancestor.named(pinned, node.ancestors()).orElse(null);
-        if (left == null || !node.ready()) return false;
+        if (left == null || !node.ready() || !left.confirms(seen, lastSeenTerm)) return false;
 
         boolean lossy = !left.allowsAppender(seen, node.ancestors());
         if (lossy && !left.allowsReader(seen)) return false;
@@ -79,11 +81,8 @@ final class Pin {
                     "history",
                     "%s has ended in a restore or an accepted loss, and the cluster's is now %s. Only subscriptions carry on. Drop the positions that callers hold, and connect afresh"
                             .formatted(pinned, node.history()));
-        Ancestor earlier = origin;
-        if (earlier != null)
-            origin = Ancestor.named(earlier.history(), node.ancestors()).orElse(earlier);
         // A history is given for stored positions, and this client has seen nothing of how far those go.
-        else if (lossy || (wasGiven && lastSeen == 0)) origin = left;
+        if (origin == null && (lossy || (wasGiven && lastSeen == 0))) origin = pinned;
         ancestors = node.ancestors();
         history = node.history();
         return true;
@@ -93,21 +92,12 @@ final class Pin {
         return other != null && ancestor(other).isPresent();
     }
 
-    /** The history to which the positions in a new call belong. */
+    /** The history to which a caller's positions belong, unless it names another. */
     @Nullable
     UUID historyOfACall() {
         UUID pinned = history;
-        Ancestor left = origin;
-        return left != null && leastSeenBeyondOrigin == Long.MAX_VALUE ? left.history() : pinned;
-    }
-
-    /** For a subscription that does not say. It is the pinned one only if this client can have handed the position out. */
-    @Nullable
-    UUID historyOf(Position checkpoint) {
-        UUID pinned = history;
-        Ancestor left = origin;
-        boolean isOwn = checkpoint.value() >= leastSeenBeyondOrigin && checkpoint.value() <= lastSeen;
-        return left == null || isOwn ? pinned : left.history();
+        UUID left = origin;
+        return left != null ? left : pinned;
     }
 
     /** Whether {@link #objectionToReader} can be asked yet. */
@@ -120,8 +110,7 @@ final class Pin {
      * has seen nothing beyond the fork point, and its caller may have a position of the new history from another client.
      */
     boolean isOrigin(@Nullable UUID made) {
-        Ancestor left = origin;
-        return left != null && left.history().equals(made);
+        return made != null && made.equals(origin);
     }
 
     /** @param made null if the client had no history yet */
@@ -161,7 +150,7 @@ final class Pin {
                 : "which is the same only up to " + ancestor.sharedThrough();
         return otherHistory(
                 "after",
-                "%s is a position of the history %s. The cluster's is %s, %s. Drop what was built from it, and start over"
+                "%s is a position of the history %s. The cluster's is %s, %s. Drop what was built from it, and start over. If it is of the later history, give the client or the subscription that one"
                         .formatted(position, other, history, why));
     }
 

@@ -133,7 +133,12 @@ abstract class Route implements Task.Owner {
     /** The call has its final answer, which its caller has not seen yet. */
     void succeeded(Call<?> call, long reach) {}
 
-    void see(long position) {}
+    /** @param term the answer's {@code applied_term} */
+    void see(long position, long term) {}
+
+    final void see(long position) {
+        see(position, 0);
+    }
 
     /** One line for all of a client's subscriptions, which may be thousands. */
     final void warnOfStuckSubscription(String why) {
@@ -164,6 +169,13 @@ abstract class Route implements Task.Owner {
     final CompletableFuture<ReadResult> read(Read read, Duration timeout) {
         Promise<ReadResult> answer = new Promise<>();
         return submit(new ReadCall.OfEvents(this, read, false, triesAgain(), deadline(timeout), answer), answer);
+    }
+
+    final CompletableFuture<ReadResult> readFromOwnPositions(Read read, Duration timeout) {
+        Promise<ReadResult> answer = new Promise<>();
+        return submit(
+                new ReadCall.OfEvents(this, read, false, triesAgain(), deadline(timeout), answer).withOwnPositions(),
+                answer);
     }
 
     final CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Duration timeout) {

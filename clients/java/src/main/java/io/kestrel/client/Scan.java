@@ -11,6 +11,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.direct.AppliedTerm;
 import io.kestrel.protocol.direct.EventPage;
 import io.kestrel.protocol.direct.EventReader;
 import java.io.IOException;
@@ -118,10 +119,10 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         }
 
         @Override
-        public Matches decode(EventPage message, byte[] bytes, int length) {
+        public Matches decode(EventPage message, byte[] bytes, int length) throws IOException {
             Position fixed = Objects.requireNonNullElse(head, message.reach());
             head = fixed;
-            route.see(fixed.value());
+            route.see(fixed.value(), AppliedTerm.in(bytes, length));
             Matches matches = message.matches();
             rest = WholeReads.rest(rest, matches.events(), fixed);
             if (message.searchedTo() > 0) rest = rest.beyond(Position.of(message.searchedTo()));

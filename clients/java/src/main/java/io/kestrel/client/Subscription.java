@@ -11,6 +11,7 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
+import io.kestrel.protocol.direct.AppliedTerm;
 import io.kestrel.protocol.direct.EventPage;
 import io.kestrel.protocol.direct.EventReader;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -46,7 +47,7 @@ public final class Subscription implements AutoCloseable {
     private final Feed<Delivery> feed;
 
     Subscription(Route route, Query query, Position after) {
-        this(route, query, after, route.pin.historyOf(after), null);
+        this(route, query, after, route.pin.historyOfACall(), null);
     }
 
     /**
@@ -164,7 +165,7 @@ public final class Subscription implements AutoCloseable {
             advanced = delivery.through().isAfter(through);
             if (advanced) through = delivery.through();
             else route.headSearch.begin();
-            route.see(delivery.through().value());
+            route.see(delivery.through().value(), AppliedTerm.in(bytes, length));
             lastMatch.note(delivery.events());
             if (visitor == null) return delivery;
             EventReader.visit(bytes, length, visitor);

@@ -54,7 +54,8 @@ final class WholeReads implements Receiver<ReadResult> {
         if (hasMore(left, page)) {
             left = rest(left, page.events(), result.head());
             Read more = Read.of(left).with(Consistency.atLeast(result.head()));
-            var next = new ReadCall.OfEvents(call.route, more, call.ofADecision, false, call.deadlineNanos, this);
+            var next = new ReadCall.OfEvents(call.route, more, call.ofADecision, false, call.deadlineNanos, this)
+                    .withOwnPositions();
             if (call.ofADecision) call.route.startAtOnce(next);
             else call.route.admit(next);
         } else {

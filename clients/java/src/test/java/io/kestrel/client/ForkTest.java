@@ -188,8 +188,11 @@ class ForkTest {
         isStopped(() -> takeThrough(client.subscribe(Query.ALL, lost), 4));
 
         sell();
-        assertThat(takeThrough(client.subscribe(Query.ALL, head), 5)).isEqualTo(1);
+        assertThat(takeThrough(client.subscribe(Query.ALL, head, cluster.history), 5))
+                .isEqualTo(1);
         assertThat(takeThrough(client.subscribe(Query.ALL, Position.of(2)), 5)).isEqualTo(3);
+        isStopped(() -> takeThrough(client.subscribe(Query.ALL, lost), 5));
+        isStopped(client.append(sale().onlyIf(new Clause(Query.ALL, lost, 0))));
     }
 
     @Test

@@ -172,6 +172,16 @@ class HttpReadTest extends GatewayTest {
                 .isEqualTo(id(3));
     }
 
+    @Test
+    void aReaderIsNotRefusedForGoodByANodeThatGetsReadyJustAfterItsStatusWasTaken() {
+        store.ready = false;
+        store.afterStatus = () -> store.ready = true;
+
+        assertThat(subscribe(request("/v1/subscribe").header("Last-Event-ID", UUID.randomUUID() + ":0"))
+                        .next())
+                .startsWith("retry");
+    }
+
     private int statusOf(HttpRequest.Builder request) {
         return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofLines())
                 .join()

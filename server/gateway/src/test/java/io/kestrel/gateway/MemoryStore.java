@@ -93,6 +93,8 @@ public final class MemoryStore implements EventStore, Administration {
 
     volatile long readNanos;
     volatile Runnable onStatus = () -> {};
+
+    volatile Runnable afterStatus = () -> {};
     volatile List<Rule> rules = List.of();
     final List<RuleChange> ruleChanges = new CopyOnWriteArrayList<>();
     volatile boolean ready = true;
@@ -256,7 +258,7 @@ public final class MemoryStore implements EventStore, Administration {
         onStatus.run();
         NodeStatus.Role role = leader.equals(SELF) ? NodeStatus.Role.LEADER : NodeStatus.Role.FOLLOWER;
         Map<String, Object> details = Map.of("lag", 7L, "disks", List.of(Map.of("full", false, "used", 0.5)));
-        return new NodeStatus(
+        var status = new NodeStatus(
                 SELF.id(),
                 role,
                 ready,
@@ -267,6 +269,8 @@ public final class MemoryStore implements EventStore, Administration {
                 ready ? null : "a barrier",
                 List.of(SELF),
                 details);
+        afterStatus.run();
+        return status;
     }
 
     @Override

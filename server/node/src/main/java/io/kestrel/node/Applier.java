@@ -34,6 +34,7 @@ record Applier(
 
     @Override
     public void onApplyChecked(long index, long term, Batch batch) {
+        state.applied().terms().aboutToApply(term);
         if (state.applied().apply(index, batch)) state.indexer().onApplied();
         appends.onBatch(state.applied().head());
         clockSkew.onApplied(state.applied().head().timestampMillis());

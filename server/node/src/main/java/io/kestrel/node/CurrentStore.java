@@ -96,6 +96,11 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     }
 
     @Override
+    public long appliedTerm() {
+        return current.get().appliedTerm();
+    }
+
+    @Override
     public PingResponse ping() {
         return current.get().ping();
     }

@@ -116,6 +116,11 @@ record NodeStore(
     }
 
     @Override
+    public long appliedTerm() {
+        return report.state().applied().terms().latest();
+    }
+
+    @Override
     public PingResponse ping() {
         return report.ping();
     }

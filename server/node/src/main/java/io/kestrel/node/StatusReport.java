@@ -23,6 +23,7 @@ import io.kestrel.node.heal.Healing;
 import io.kestrel.node.oldlog.LogKeeper;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.salvage.CutSuffixes;
+import io.kestrel.node.state.AppliedTerms;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.CallCounters;
@@ -59,7 +60,9 @@ record StatusReport(
         ClusterClock clock,
         ClockSkewMonitor clockSkew) {
     NodeStatus current() {
-        boolean ready = state.readiness().isReady();
+        Lineage lineage = consensus.lineage();
+        AppliedTerms terms = state.applied().terms();
+        boolean ready = state.readiness().isReady() && (lineage == null || terms.hasOnDisk(lineage));
         CatchUpGauge.Progress progress = ready ? null : catchUp.progress();
         String waitingFor = waitingFor(ready);
         Member leader = consensus.leader();
@@ -75,7 +78,7 @@ record StatusReport(
                 Stream.concat(consensus.members().stream(), tree.someReplicas().stream())
                         .toList(),
                 details(progress),
-                consensus.lineage() instanceof Lineage lineage ? lineage.ancestors() : List.of());
+                lineage == null ? List.of() : terms.ancestorsOf(lineage));
     }
 
     PingResponse ping() {
@@ -101,7 +104,7 @@ record StatusReport(
         if (state.indexer().writeFailure() instanceof String failure) return failure;
         if (state.indexer().isDisputed()) return "it is auditing its index, which differed from another voter's.";
         if (state.indexer().isAuditing()) return "it is auditing its index, as it does once after an upgrade.";
-        if (!ready) return "it is indexing its log.";
+        if (!ready) return state.readiness().isReady() ? "it is writing its log to disk." : "it is indexing its log.";
         return state.log().hasRoom() ? null : "its disk is full; free some space, and it carries on by itself";
     }
 

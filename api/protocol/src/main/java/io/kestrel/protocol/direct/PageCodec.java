@@ -42,10 +42,11 @@ public final class PageCodec {
     }
 
     /** A message of {@link #SUBSCRIBE}, in an array that this thread's next call overwrites. */
-    public static Encoded lend(Delivery delivery) {
+    public static Encoded lend(Delivery delivery, long appliedTerm) {
         ProtoWriter out = LENT.get().rewind();
         EventCodec.write(out, Wire.Delivery.EVENTS_FIELD_NUMBER, Wire.Delivery.BLOCKS_FIELD_NUMBER, delivery.events());
         out.number(Wire.Delivery.THROUGH_FIELD_NUMBER, delivery.through().value());
+        out.number(AppliedTerm.FIELD, appliedTerm);
         return out.finish();
     }
 

@@ -155,6 +155,14 @@ abstract class HistoryScenarios extends ClientScenarioFixture {
             given.read(Query.ALL).expect("events").has("head", 3);
             isStopped(given.subscribe(Query.ALL, 2).first());
             reaches(given.subscribe(Query.ALL, 1), 2, 3);
+
+            // It has now handed out the number 3 itself, which does not make a stored one good.
+            isStopped(given.subscribe(Query.ALL, 3).first());
+            isStopped(given.read(Query.ALL).with("after", 2).start().join());
+            given.read(Query.ALL).with("consistency", "any").expect("events").has("head", 3);
+            for (int tries = 0; tries < 2; tries++)
+                given.number(tag("series"), fan).key(key).expect("accepted").has("last", 4);
+            reaches(given.subscribe(Query.ALL, 3, second), 4);
         }
     }
 
@@ -194,6 +202,7 @@ abstract class HistoryScenarios extends ClientScenarioFixture {
             Subscribed subscription = client.subscribe(Query.ALL, 0);
             client.append(sale()).expect("committed");
             reaches(subscription, 1);
+            List<DrivenClient> witnesses = witnessesOf(own, 1);
             own.killAllAndLoseSeals();
             // Or the base might have had time to note that the sale committed.
             for (String file : List.of("checkpoint-a", "checkpoint-b"))
@@ -205,6 +214,7 @@ abstract class HistoryScenarios extends ClientScenarioFixture {
                     .isZero();
             client.append(sale()).expect("committed");
             reaches(subscription, 1, 2);
+            witnesses.forEach(witness -> witness.append(sale()).expect("committed"));
         }
     }
 
@@ -229,6 +239,7 @@ abstract class HistoryScenarios extends ClientScenarioFixture {
             Subscribed subscription = client.subscribe(Query.ALL, 0);
             client.append(sale()).expect("committed").has("last", 2);
             reaches(subscription, 1, 2);
+            List<DrivenClient> witnesses = witnessesOf(own, 1, 2);
             own.killAllAndLoseSeals();
             for (LocalNode node : rolledBack) {
                 Folders.delete(node.dataDir());
@@ -246,7 +257,23 @@ abstract class HistoryScenarios extends ClientScenarioFixture {
                     .isEqualTo(2);
             await("its subscription to end", () -> subscription.replies().size() > 2);
             isStopped(List.copyOf(subscription.replies()).get(2));
+            // Their callers could use 2 as an `after`, and pass over the event that has it now.
+            witnesses.forEach(
+                    witness -> isStopped(witness.read(Query.ALL).start().join()));
+            witnesses.forEach(
+                    witness -> witness.append(sale()).timeout(BRIEFLY).expect("invalid", "unknown", "refused"));
+            assertThat(base.awaitReady().head().value()).isEqualTo(2);
         }
+    }
+
+    /** Clients that have come to know the whole log, each in one way only. */
+    private List<DrivenClient> witnessesOf(LocalCluster own, long... positions) {
+        String list = String.join(",", own.grpcAddresses());
+        DrivenClient reader = clientOf(list);
+        DrivenClient subscriber = clientOf(list);
+        reader.read(ofFan).expect("events").has("head", positions.length);
+        reaches(subscriber.subscribe(Query.ALL, 0), positions);
+        return List.of(reader, subscriber);
     }
 
     @Scenario

@@ -88,6 +88,9 @@ public final class AppendCommand implements Callable<Integer> {
             description = "--unless counts only events after this position.")
     long after;
 
+    @Mixin
+    HistoryOption history = new HistoryOption();
+
     @Option(names = "--tolerate", paramLabel = "N", description = "--unless allows this many matches.")
     long tolerate;
 
@@ -153,7 +156,7 @@ public final class AppendCommand implements Callable<Integer> {
                 .withKey(key);
         if (followUp != null) append = append.followedBy(followUp.following(event));
         if (notAfter != null) append = append.notAfter(notAfter.toInstant());
-        try (KestrelClient client = connection.open()) {
+        try (KestrelClient client = connection.open(history.given)) {
             return AnswerReport.of(client.append(append), key).print(output, key);
         }
     }

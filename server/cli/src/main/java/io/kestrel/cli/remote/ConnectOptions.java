@@ -163,10 +163,15 @@ public final class ConnectOptions {
     }
 
     public KestrelClient open() {
-        return KestrelClient.builder(List.of(running().toString()))
+        return open(null);
+    }
+
+    /** @param history the one that the user's positions belong to, if it was given */
+    KestrelClient open(@Nullable UUID history) {
+        var client = KestrelClient.builder(List.of(running().toString()))
                 .credentials(credentials())
-                .timeout(timeout())
-                .build();
+                .timeout(timeout());
+        return (history == null ? client : client.history(history)).build();
     }
 
     public NodeHandle openNode(ClientRuntime runtime, String address) {
@@ -175,7 +180,11 @@ public final class ConnectOptions {
 
     /** The client gives only its last reason for failing, which need not say whom it tried. */
     void read(Consumer<KestrelClient> reads) {
-        try (KestrelClient client = open()) {
+        read(null, reads);
+    }
+
+    void read(@Nullable UUID history, Consumer<KestrelClient> reads) {
+        try (KestrelClient client = open(history)) {
             reads.accept(client);
         } catch (UnavailableException e) {
             throw new UnavailableException(

@@ -42,6 +42,9 @@ public final class TailCommand implements Runnable {
     @Nullable
     Long after;
 
+    @Mixin
+    HistoryOption history = new HistoryOption();
+
     @Option(
             names = {"-n", "--limit"},
             paramLabel = "N",
@@ -60,7 +63,7 @@ public final class TailCommand implements Runnable {
     @Override
     public void run() {
         Query query = filter.query();
-        connection.read(client -> follow(client, query));
+        connection.read(history.of(after != null), client -> follow(client, query));
     }
 
     private void follow(KestrelClient client, Query query) {

@@ -13,6 +13,7 @@ import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.LoadShedder;
 import io.kestrel.node.api.Subscription;
 import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.direct.AppliedTerm;
 import io.kestrel.protocol.direct.Encoded;
 import io.kestrel.protocol.direct.PageCodec;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -157,6 +158,8 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
     public void accept(A answer) {
         open();
         Encoded message = Encoded.from(handler.method().streamResponse(answer));
+        if (AppliedTerm.isInAnswersOf(handler.method()))
+            message = AppliedTerm.addTo(message, admission.store().appliedTerm());
         // The pages of a stream have charges of their own.
         if (handler.method().getType().serverSendsOneMessage()) charge.resize(charge.bytes() + message.bytes().length);
         stream.send(message);
@@ -176,7 +179,7 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
 
     @Override
     public Subscription.Shortcut liveDeliveries() {
-        return new LiveDeliveries(stream, round);
+        return new LiveDeliveries(stream, round, admission.store());
     }
 
     @Override

@@ -39,6 +39,7 @@ final class ReplyBuffer {
     private boolean unpaid;
 
     private boolean toldHistory;
+    private long toldTerm;
     private List<Member> members;
 
     ReplyBuffer(GrpcStream stream, EventStore store, ClusterNews news, Charge unsent) {
@@ -92,6 +93,10 @@ final class ReplyBuffer {
             full.add(Wire.Replies.newBuilder().setHistory(history.toString()).build());
             toldHistory = true;
         }
+        long term = store.appliedTerm();
+        if (term != toldTerm)
+            full.add(Wire.Replies.newBuilder().setAppliedTerm(term).build());
+        toldTerm = term;
         if (news.leaderFields() instanceof byte[] leader) full.addFields(leader);
         if (membersHaveChanged())
             full.add(Wire.Replies.newBuilder().setMembersChanged(true).build());

@@ -48,12 +48,14 @@ record ResumePoint(@Nullable UUID history, Position after) {
         if (!(call.history() instanceof UUID current))
             throw new UnavailableException("this node has not joined a cluster yet", RETRY_AFTER);
         if (history == null || history.equals(current)) return current;
+        // One status decides. A second look could find the node ready, and turn a sound reader away for good.
         NodeStatus status = call.status();
-        boolean follows = status.ready()
-                && current.equals(status.history())
-                && Ancestor.named(history, status.ancestors())
-                        .filter(ancestor -> ancestor.allowsReader(after))
-                        .isPresent();
+        if (!status.ready() || !current.equals(status.history()))
+            throw new UnavailableException(
+                    "this node is not ready, and its history is " + current + ", not " + history, RETRY_AFTER);
+        boolean follows = Ancestor.named(history, status.ancestors())
+                .filter(ancestor -> ancestor.allowsReader(after))
+                .isPresent();
         if (!follows) call.requireHistory(history);
         return current;
     }

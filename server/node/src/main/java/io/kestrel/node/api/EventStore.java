@@ -78,6 +78,11 @@ public interface EventStore {
      */
     PingResponse ping();
 
+    /** The term of a committed entry that lies at or after every position answered so far. Cheap enough to ask for every answer. */
+    default long appliedTerm() {
+        return 0;
+    }
+
     /** Whether a client that has a choice should use another node, although this one is ready. */
     default boolean defersToOthers() {
         return false;

@@ -32,6 +32,7 @@ public final class AppliedLog {
     private final SegmentLog log;
     private final LongSupplier durableIndex;
     private final long memoryBytes;
+    private final AppliedTerms terms;
     private final ConcurrentSkipListMap<Long, Batch> byFirstPosition = new ConcurrentSkipListMap<>();
     /** Also those that hold no event, and so have no position of their own. */
     private final Map<ChainHash, Batch> byPreviousHash = new ConcurrentHashMap<>();
@@ -56,6 +57,11 @@ public final class AppliedLog {
         this.durableHead = bootHead;
         this.durableIndex = durableIndex;
         this.memoryBytes = memoryBytes;
+        this.terms = new AppliedTerms(log, durableIndex);
+    }
+
+    public AppliedTerms terms() {
+        return terms;
     }
 
     /**

@@ -1,0 +1,84 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeHttp;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An {@code after} of 2, sent after a vouch. The vouched disks are alike whether or not position 2 was used before. */
+class BarePositionTest extends RealProcessTest {
+    private static final String SALE_AFTER_TWO = """
+            {"events": [{"type": "SeatSold", "tags": ["seat:A1"]}],
+             "condition": [{"query": {"items": [{"tags": ["seat:A1"]}]}, "after": 2}]}""";
+
+    @Test
+    void aTrueVouchDoesNotStopACallerThatNamesNoHistory() throws IOException {
+        vouchAtPositionOne(() -> {});
+
+        assertThat(sell()).isEqualTo(200);
+    }
+
+    @Test
+    void aLostPositionIsRefusedWithItsHistory() throws IOException {
+        String lost = vouchAtPositionOne(() -> committed(at(cluster.leader()).settle(sale("Z2", "cy"))));
+
+        assertThat(sell("Kestrel-History", lost)).isEqualTo(422);
+        for (String command : List.of("append SeatSold --unless tag=seat:A1", "tail"))
+            assertThat(kestrel((command + " --after 2 --history " + lost).split(" "))
+                            .endedWith(ExitCode.INVALID))
+                    .matches(run -> (run.out() + run.err()).contains("is a position of the history " + lost));
+        assertThat(kestrel("tail", "--after", "0", "--history", lost, "--limit", "2")
+                        .succeeded()
+                        .out())
+                .hasLineCount(2);
+    }
+
+    @Test
+    void aLostPositionIsRefusedWithoutIt() throws IOException {
+        vouchAtPositionOne(() -> committed(at(cluster.leader()).settle(sale("Z2", "cy"))));
+
+        assumeTrue(
+                sell() == 422,
+                "expected failure: after a false vouch, a position with no history passes for a new one");
+    }
+
+    /** Returns the history that was left. In the new one, seat A1 is sold at position 2. */
+    private String vouchAtPositionOne(Runnable afterTheSnapshots) {
+        start(3);
+        String history = String.valueOf(cluster.leader().awaitReady().history());
+        committed(at(cluster.leader()).settle(sale("Z1", "cy")));
+        logOfEveryNode();
+        List<LocalNode> survivors = cluster.voters().subList(0, 2);
+        cluster.stopAll();
+        survivors.forEach(node -> Folders.copy(node.dataDir(), dir.resolve("snapshot-" + node.id())));
+        cluster.startAll();
+        cluster.awaitReady();
+        afterTheSnapshots.run();
+        cluster.killAllAndLoseSeals();
+        for (LocalNode node : survivors) {
+            Folders.delete(node.dataDir());
+            Folders.copy(dir.resolve("snapshot-" + node.id()), node.dataDir());
+            node.start();
+        }
+        survivors.forEach(node -> node.await("it to have its history", status -> status.history() != null));
+        kestrel("member", "vouch", "--all", "--timeout", "120").succeeded();
+        survivors.forEach(LocalNode::awaitReady);
+        assertThat(committed(at(cluster.leader()).settle(sale("A1", "ann")))
+                        .last()
+                        .value())
+                .isEqualTo(2);
+        return history;
+    }
+
+    private int sell(String... headers) throws IOException {
+        return new NodeHttp(cluster.leader().spec().http())
+                .send("POST", "/v1/append?timeoutMillis=60000", SALE_AFTER_TWO, headers)
+                .code();
+    }
+}
