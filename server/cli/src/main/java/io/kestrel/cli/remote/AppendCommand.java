@@ -39,7 +39,8 @@ import picocli.CommandLine.Parameters;
           kestrel append CodeUsed --tag code:X --limit tag=code:X --at-most 10000
           kestrel append CardCharged --tag card:9 --amount card:9=2500
           kestrel append SeatHeld --tag seat:A3 --follow-up SeatReleased \\
-            --follow-up-after 300 --follow-up-unless tag=seat:A3
+            --follow-up-after 300 \\
+            --follow-up-unless type=SeatPaid,type=SeatReleased,tag=seat:A3
 
         Exit codes:
           0 committed, 2 invalid, 3 conflict, 4 refused, 5 outcome unknown, 6 declined""")
