@@ -25,7 +25,7 @@ public final class AppliedTerm {
                     StoreGrpc.getSubscribeMethod(),
                     ConsumersGrpc.getReceiveMethod())
             .map(MethodDescriptor::getFullMethodName)
-            .collect(Collectors.toUnmodifiableSet());
+            .collect(Collectors.toSet());
 
     private AppliedTerm() {}
 
