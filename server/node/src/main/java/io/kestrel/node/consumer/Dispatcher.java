@@ -94,10 +94,14 @@ final class Dispatcher {
         share.resize(mostBytes, 0);
     }
 
-    /** Takes the next stored page, once all of the last one is restored. */
-    void expect(List<StateChanges.Entry> page) {
+    /** Takes the next stored page, once all of the last one is {@linkplain #reopen open}. */
+    void restore(List<StateChanges.Entry> page) {
         unrestored.addAll(page);
-        hasAllMessages = page.isEmpty();
+    }
+
+    /** No stored page is left. */
+    void restoredAllMessages() {
+        hasAllMessages = true;
     }
 
     long[] unrestored() {
@@ -109,7 +113,7 @@ final class Dispatcher {
     }
 
     /** Takes as many as it has room for. They are the first of the {@link #unrestored}. */
-    void restore(List<MessageOutline> outlines) {
+    void reopen(List<MessageOutline> outlines) {
         for (MessageOutline outline : outlines) {
             if (!(share.restored.admit(outline) instanceof OpenMessage message)) return;
             StateChanges.Entry stored = unrestored.remove();

@@ -98,12 +98,13 @@ final class StateLoader {
             if (positions.length > 0) {
                 if (!locked(dispatcher::hasRoomToRestore)) return false;
                 List<MessageOutline> outlines = store.outline(positions);
-                change(() -> dispatcher.restore(outlines));
+                change(() -> dispatcher.reopen(outlines));
                 continue;
             }
             List<StateChanges.Entry> page = store.page(nextPage);
-            change(() -> dispatcher.expect(page));
+            change(() -> dispatcher.restore(page));
             if (page.isEmpty()) {
+                change(dispatcher::restoredAllMessages);
                 stage = Stage.DEFERRALS;
                 return step(store);
             }
