@@ -35,16 +35,23 @@ consumers, and a small successor that loaded all of a large leader's state.
 ## Test
 
 `ConsumerMemoryTest.oneAppendWithTheLongestOrderKeysGoesOutInItsTurn`, and `aFolderWithMoreDeferredKeysThanTheHeapIsWorkedOff`
-for a folder of `d09e3105`. `DispatcherTest.everyPromiseHoldsWithLongKeysAndLeadersOfAnySize` is the seeded one.
+and `aSmallReplicaFollowsALogWithAHugeBatchOfDeferrals` for folders of `d09e3105`. `DispatcherTest.everyPromiseHoldsWithLongKeysAndLeadersOfAnySize` is the seeded one.
 
 ## Cost
 
 No change of format. While a leader has only part of a consumer's state, its `position` stands still, it reads no
 further, and a strict consumer's later parked messages cannot be discarded until earlier ones are settled.
 
+## Batches that are already in a log
+
+A small replica still died of the 30 MB batch that `d09e3105` had written. The first guess was that it needed streaming
+decompression. But so large a section is stored plain and read in place, and the second copy was the memtable's.
+`LongNamedRows` keeps names of 160 bytes or more outside the heap. The replica then passed the batch with 48 of its 58 MiB
+live, and again after two restarts. For that moment its process has those 30 MB beyond its usual size.
+
 ## What remains
 
-A batch that `d09e3105` has already written cannot be made smaller. Every node holds an entry whole, stored and unpacked,
-and its rows again in the memtable. So a node of 60 MiB cannot pass one of tens of megabytes, and needs a larger heap. To mend
-that, the log, the feed, the hash, the index and its audits would all have to take an entry in pieces. That was not tried.
-`ConsumerMemoryTest.aSmallReplicaFollowsALogWithAHugeBatchOfDeferrals` is expected to fail.
+Every node holds an entry whole, as one array. By those figures a node of 60 MiB cannot pass one of about 35 MB or more,
+and needs a larger heap. Nor has it room if two readers want one of 30 MB at once. To mend that, the log, the feed, the hash,
+the index and its audits would all have to take an entry in pieces, which was not built.
+`ConsumerMemoryTest.aSmallReplicaFollowsABatchThatIsLargerThanItsHeap` is expected to fail.

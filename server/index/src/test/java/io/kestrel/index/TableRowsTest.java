@@ -32,6 +32,8 @@ class TableRowsTest {
 
     private final TreeMap<String, String> expected = new TreeMap<>();
 
+    private boolean hasLongKeys;
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void theTableAndItsDigestFollowTheLogThroughFlushesAndRestarts(long seed) {
@@ -56,6 +58,12 @@ class TableRowsTest {
             }
             ContentCheck.require(folder, OPTIONS, head, ofLog.value(), () -> {});
         }
+    }
+
+    @Test
+    void soTheyDoWithLongNamesAmongShortOnes() {
+        hasLongKeys = true;
+        theTableAndItsDigestFollowTheLogThroughFlushesAndRestarts(1);
     }
 
     @Test
@@ -106,8 +114,11 @@ class TableRowsTest {
                         .toList());
     }
 
-    private static String key(SplittableRandom random) {
-        return "k" + random.nextInt(120);
+    private String key(SplittableRandom random) {
+        String key = "k" + random.nextInt(120);
+        return hasLongKeys && random.nextBoolean()
+                ? key + (random.nextBoolean() ? "x" : "ж").repeat(random.nextInt(200, 202))
+                : key;
     }
 
     private static byte[] bytes(String text) {

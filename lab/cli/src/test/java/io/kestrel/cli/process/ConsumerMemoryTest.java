@@ -102,13 +102,25 @@ class ConsumerMemoryTest extends RealProcessTest {
     @Test
     void aSmallReplicaFollowsALogWithAHugeBatchOfDeferrals() throws IOException {
         startThePreviousRelease();
+        assertThat(smallReplicaPassesTheDeferralsOf(THIRTY)).isTrue();
+    }
+
+    @Test
+    void aSmallReplicaFollowsABatchThatIsLargerThanItsHeap() throws IOException {
+        startThePreviousRelease("-Xmx1g");
+        assumeTrue(
+                smallReplicaPassesTheDeferralsOf(NAMES.subList(0, 60)),
+                "expected failure: a small replica dies of a batch of 60 MB that the previous release wrote");
+    }
+
+    private boolean smallReplicaPassesTheDeferralsOf(List<String> names) {
         LocalNode replica = cluster.replicas().getFirst();
         LocalNode voter = cluster.leader();
         replica.stop();
         KestrelClient kestrel = client();
         List<String> keys = Stream.generate(this::longestKey).limit(1000).toList();
         append(kestrel, keys.subList(0, KEYS_OF_HALF_A_SHARE));
-        createAndUse(kestrel, THIRTY);
+        createAndUse(kestrel, names);
         append(kestrel, keys);
         awaitTheDeferrals();
         voter.stop();
@@ -126,14 +138,15 @@ class ConsumerMemoryTest extends RealProcessTest {
                                 .filter(status ->
                                         status.ready() && status.head().equals(probe))
                                 .isPresent());
-        assumeTrue(
-                replica.isAlive(),
-                "expected failure: a small replica dies of a batch of 30 MB that the previous release wrote");
+        return replica.isAlive();
     }
 
-    private void startThePreviousRelease() throws IOException {
+    private void startThePreviousRelease(String... jvmFlags) throws IOException {
         PreviousRelease previous = PreviousRelease.findOrBuild();
-        start(options(1).replicas(1).customise(spec -> previous.runs(spec.withJvmFlags(JvmFlags.light()))));
+        start(options(1)
+                .replicas(1)
+                .customise(spec ->
+                        previous.runs(spec.withJvmFlags(JvmFlags.light()).plusJvmFlags(jvmFlags))));
     }
 
     private void restartAsSmallNodesOfThisRelease() {

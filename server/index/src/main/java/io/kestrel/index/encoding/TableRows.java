@@ -35,6 +35,11 @@ public final class TableRows {
         return Arrays.copyOfRange(name, PREFIX.length, name.length);
     }
 
+    /** The least name after this one. */
+    public static byte[] successor(byte[] name) {
+        return Arrays.copyOf(name, name.length + 1);
+    }
+
     public static boolean isRow(byte[] name) {
         return name.length > PREFIX.length && name[0] == PREFIX[0] && name[1] == PREFIX[1];
     }

@@ -1,5 +1,7 @@
 package io.kestrel.node.consumer;
 
+import static io.kestrel.index.encoding.TableRows.successor;
+
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.index.api.IndexView;
@@ -236,10 +238,6 @@ record ConsumerRows(long id) {
     /** What follows a prefix here is a letter, UTF-8, or a number that is not negative. None begins with this byte. */
     private static byte[] endOf(byte[] prefix) {
         return join(prefix, new byte[] {-1});
-    }
-
-    private static byte[] successor(byte[] key) {
-        return join(key, new byte[1]);
     }
 
     private static byte[] rest(Row row, byte[] prefix) {
