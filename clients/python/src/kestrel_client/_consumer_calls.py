@@ -121,7 +121,7 @@ class ConsumerCalls:
                 yield budget.pause(setback.retry_after)
                 continue
             found = answer.FromString(reply)
-            cluster.pin.see(_furthest_in(found), history)
+            cluster.pin.see(_furthest_in(found), history, found.applied_term if isinstance(found, pb.Messages) else 0)
             return found
         raise Refused("the client is closed" if cluster.closed else reason)
 

@@ -75,10 +75,12 @@ class ReceiveRequest(_message.Message):
     def __init__(self, consumer: _Optional[str] = ..., max: _Optional[int] = ..., wait_millis: _Optional[int] = ...) -> None: ...
 
 class Messages(_message.Message):
-    __slots__ = ("messages",)
+    __slots__ = ("messages", "applied_term")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_TERM_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[Message]
-    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ...) -> None: ...
+    applied_term: int
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., applied_term: _Optional[int] = ...) -> None: ...
 
 class Message(_message.Message):
     __slots__ = ("receipt", "attempt", "events")

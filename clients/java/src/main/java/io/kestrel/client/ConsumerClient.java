@@ -18,6 +18,8 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.ConsumerWire;
 import io.kestrel.protocol.ConsumersGrpc;
 import io.kestrel.protocol.ConsumersWire;
+import io.kestrel.protocol.direct.AppliedTerm;
+import io.kestrel.protocol.direct.Encoded;
 import io.kestrel.protocol.direct.MessagesCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -97,9 +99,9 @@ public final class ConsumerClient {
                 .setMax(max)
                 .setWaitMillis((int) wait.toMillis());
         try {
-            List<ConsumerMessage> messages =
-                    MessagesCodec.read(consumer, ask(MessagesCodec.RECEIVE, request.build(), wait));
-            see(messages);
+            Encoded answer = ask(MessagesCodec.RECEIVE, request.build(), wait);
+            List<ConsumerMessage> messages = MessagesCodec.read(consumer, answer);
+            see(messages, AppliedTerm.in(answer.bytes(), answer.length()));
             return messages;
         } catch (IOException malformed) {
             throw new UncheckedIOException(malformed);
@@ -107,7 +109,7 @@ public final class ConsumerClient {
     }
 
     /** So that a handler's reads include its message. */
-    private void see(List<ConsumerMessage> messages) {
+    private void see(List<ConsumerMessage> messages, long appliedTerm) {
         if (messages.isEmpty()) return;
         long furthest = messages.stream()
                 .mapToLong(message -> message.events()
@@ -117,7 +119,7 @@ public final class ConsumerClient {
                 .max()
                 .orElseThrow();
         onLoop(() -> {
-            route.see(furthest);
+            route.see(furthest, appliedTerm);
             return CompletableFuture.completedFuture(furthest);
         });
     }
