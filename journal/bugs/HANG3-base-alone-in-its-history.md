@@ -21,7 +21,9 @@ lost nothing of the new history; and `member vouch` waited 150 s for a node that
 
 A current disk that lagged beside old or refilling ones took the archive's verdict, and kept it when the right disks were
 back. It drops the verdict once a majority holds the archive's end and its own log only lags, which is the state in which
-it would never have taken one. `RightDiskTest` had that as an expected failure.
+it would never have taken one. `RightDiskTest` had that as an expected failure. The first version also freed a wrong disk
+that had given way, whose floor then barred a vouch, as `BehindTheArchiveTest` showed. So a disk that is marked, or has a
+floor beyond the archive, keeps its verdict.
 
 ## Test
 

@@ -3,8 +3,10 @@ package io.kestrel.node.archive;
 import io.kestrel.archive.ArchiveEnd;
 import io.kestrel.archive.LogComparison;
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.ArchiveGate;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
@@ -54,6 +56,7 @@ public final class LossGuard implements AutoCloseable {
     private final KnownEnd knownEnd;
     private final Loop loop;
     private final boolean startedWithProof;
+    private final boolean mayOnlyHaveLagged;
     private final AtomicReference<@Nullable ArchiveEnd> listed = new AtomicReference<>();
     private final AtomicReference<@Nullable ArchiveEnd> told = new AtomicReference<>();
     private final AtomicReference<@Nullable ArchiveEnd> othersVerdict = new AtomicReference<>();
@@ -77,6 +80,7 @@ public final class LossGuard implements AutoCloseable {
         this.chainAgreed = chainAgreed;
         this.restart = restart;
         startedWithProof = verdict.provesALoss();
+        mayOnlyHaveLagged = verdict.lostEnd() instanceof ArchiveEnd lost && showsNoFork(config, lost);
         judge = new LossJudge(new LogComparison(new CommittedLog(log, consensus, () -> {})), log, consensus, readIndex);
         knownEnd = new KnownEnd(judge, consensus, survey);
         loop = new Loop("loss-guard", this::turn, config.onFatal());
@@ -85,6 +89,13 @@ public final class LossGuard implements AutoCloseable {
                 ? new ArchivePresence(config.folder(), archive.location(), config.onFatal())
                 : null;
         gate = new VoterGate(verdict, presence, this::waitingFor, loop::signal);
+    }
+
+    /** A wrong disk looks like a laggard once it has given way, but its floor may name an entry that only its fork had. */
+    private static boolean showsNoFork(NodeConfig config, ArchiveEnd lost) {
+        DataFolder folder = DataFolder.inspect(config.folder(), config.peer().cluster(), config.id());
+        var archived = new LogPoint(lost.lastListed().index(), lost.lastListed().term());
+        return !folder.isMarked() && !folder.bootVote().floor().isAfter(archived);
     }
 
     public void start() {
@@ -240,7 +251,7 @@ public final class LossGuard implements AutoCloseable {
             LOG.warn("{} has got back what the archive showed to be lost, and takes part again.", self);
             verdict.onLossMadeGood();
             restart.run();
-        } else if (!verdict.hasLostItsProof() && consensus.leader() == null && knownEnd.isHeldByAMajority(proof)) {
+        } else if (consensus.leader() == null && mayOnlyHaveLagged && knownEnd.isHeldByAMajority(proof)) {
             LOG.warn("A majority holds what the archive showed to be lost, so {} takes part again.", self);
             verdict.onLossMadeGood();
             restart.run();
