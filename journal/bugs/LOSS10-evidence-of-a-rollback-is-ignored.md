@@ -17,9 +17,14 @@ answer unless a note said otherwise, and the note was on the disks that had gone
 
 - `log/synced` has the last commit that the node knew of. Each append takes it to the disk, and so does the first tick
   without one. A start treats it as it does a seal's commit: no leader and no vouch cuts it.
-- While a voter's vote waits for the archive, an empty or foreign place is no answer. Only an ancestor's archive is, since
+- While a voter's vote waits for the archive, an empty or foreign folder is no answer. Only an ancestor's archive is, since
   it shows that the place is the right one.
 - `--accept-loss` is refused once if a voter to whose longer log this one has pledged itself is silent.
+
+The first version said so of every empty place, and `ShortTortureTest` (seed 668868027) then found a cluster that never
+healed from a power cut before its first upload. A bucket that is away does not answer, so an empty one counts. And a
+voter claims an empty folder, with `.kestrel` in it, as soon as it is confirmed and knows of no archive
+(`FirstUploadTest`).
 
 An alarm for every cut after a reboot was weighed and dropped: each power cut under load would raise it.
 
@@ -30,7 +35,7 @@ An alarm for every cut after a reboot was weighed and dropped: each power cut un
 
 ## Cost
 
-One more sync when a voter falls idle. A power cut before the first upload needs a vouch.
+One more sync when a voter falls idle. Turning on an archive in a folder across a reboot of every machine needs a vouch.
 
 ## What is left
 

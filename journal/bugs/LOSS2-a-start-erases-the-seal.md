@@ -26,6 +26,9 @@ to the old disk and the seal deleted, so a second rollback to the same snapshot 
 Keeping the whole lineage in the seal, and entering at once, was weighed and dropped: the log may not be a prefix of the
 base, and the witness would no longer be in the survey of those that it must stop.
 
+The first version also let a restore with `--parent-dead` into another folder condemn the original, as Axon's
+`EngineTest` showed. Across a restore, a seal speaks only for its own path.
+
 ## Test
 
 `RollbackAcrossAHistoryTest` and `FailedUpTest`. `ForkSimulation` emptied a disk that went back across a history. It

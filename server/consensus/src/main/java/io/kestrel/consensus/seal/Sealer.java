@@ -38,6 +38,7 @@ public final class Sealer implements AutoCloseable {
     private String whereabouts = "";
     private @Nullable Identity owner;
     private List<UUID> ancestors = List.of();
+    private long unrestored;
     private boolean wasEmpty;
     private Vote vote = Vote.NONE;
     private LogPoint lastEntry = LogPoint.START;
@@ -69,6 +70,7 @@ public final class Sealer implements AutoCloseable {
     /** Comes before {@link #start}, and again if the node learns more of it. */
     public synchronized void onLineage(Lineage lineage) {
         ancestors = lineage.replaced();
+        unrestored = lineage.forksThatKeptTheLog();
         rewrite();
     }
 
@@ -89,7 +91,7 @@ public final class Sealer implements AutoCloseable {
         if (storedVote.forgotten().isAfter(lastEntry)) forgotten = lacking(storedVote.forgotten());
         if (storedVote.departure().entered() instanceof UUID later) forgotten = precedes(later);
         owner = identity;
-        var spent = new SpentSeals(directory, identity.node());
+        var spent = new SpentSeals(directory, identity.node(), folderName);
         String unusable = prepare();
         if (directory.isWithinReach())
             new Consent(directory, dataFolder, identity.node()).endOutside(identity.history());
@@ -126,7 +128,7 @@ public final class Sealer implements AutoCloseable {
     private void heedOtherHistories(Identity identity, SpentSeals spent, Consumer<Vote> recall) {
         UUID own = identity.history();
         var heededBefore = spent.lastAfter(own);
-        spent.spendAllBut(own, folderName, other -> !wasEmpty && !ancestors.contains(other));
+        spent.spendAllBut(own, other -> !wasEmpty && !ancestors.contains(other));
         var last = spent.lastAfter(own);
         if (last.isEmpty()) return;
         Seal seal = last.get().getValue();
@@ -336,7 +338,7 @@ public final class Sealer implements AutoCloseable {
             hasSealed = true;
             state = "kept in " + directory.path();
             if (owner != null)
-                new SpentSeals(directory, owner.node()).removeThoseReplacedBy(owner.history(), ancestors);
+                new SpentSeals(directory, owner.node(), folderName).removeThoseReplacedBy(owner.history(), ancestors);
         } catch (IOException e) {
             giveUp(e.toString());
         }
@@ -373,7 +375,8 @@ public final class Sealer implements AutoCloseable {
                 marked,
                 compared,
                 vote.departure(),
-                ancestors);
+                ancestors,
+                unrestored);
     }
 
     /** One small write to memory, which no signal can tear. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One node's seals that no process carries on. A spent seal makes no disk trusted, but still proves one old, however often the disk
  * goes back, and to whichever history. It stays until a seal that says as much has taken its place.
  */
-record SpentSeals(SealDirectory directory, String node) {
+record SpentSeals(SealDirectory directory, String node, String folder) {
     /** A copy, since an earlier process may still have the seal open. */
     void spend(UUID history, Seal seal) {
         Path file = fileOf(history);
@@ -44,9 +44,9 @@ record SpentSeals(SealDirectory directory, String node) {
      *
      * @param mayFollow whether a history can have begun from this one. It is asked about the seals that do not say.
      */
-    void spendAllBut(UUID own, String folder, Predicate<UUID> mayFollow) {
+    void spendAllBut(UUID own, Predicate<UUID> mayFollow) {
         directory.byHistory(node, SealDirectory.SUFFIX).forEach((history, seal) -> {
-            if (history.equals(own) || !(seal.folder().equals(folder) || seal.hasGoneOnFrom(own))) return;
+            if (history.equals(own) || !(seal.folder().equals(folder) || follows(seal, own))) return;
             spend(
                     history,
                     seal.ancestors() == null && mayFollow.test(history) ? seal.withAncestors(List.of(own)) : seal);
@@ -61,16 +61,20 @@ record SpentSeals(SealDirectory directory, String node) {
     /** The last history in which this node has gone on from that one. */
     Optional<Map.Entry<UUID, Seal>> lastAfter(UUID history) {
         return all().entrySet().stream()
-                .filter(spent -> spent.getValue().hasGoneOnFrom(history))
+                .filter(spent -> follows(spent.getValue(), history))
                 .max(Comparator.comparing(spent -> spent.getValue().lastEntry()));
     }
 
     /** The node keeps a seal in that history again. Those of unrelated histories stay. */
     void removeThoseReplacedBy(UUID own, List<UUID> ancestors) {
         all().forEach((history, seal) -> {
-            if (history.equals(own) || ancestors.contains(history) || seal.hasGoneOnFrom(own))
+            if (history.equals(own) || ancestors.contains(history) || follows(seal, own))
                 SealDirectory.remove(fileOf(history));
         });
+    }
+
+    private boolean follows(Seal seal, UUID history) {
+        return seal.folder().equals(folder) ? seal.hasGoneOnFrom(history) : seal.hasTakenItsLogFrom(history);
     }
 
     private Map<UUID, Seal> all() {

@@ -3,6 +3,7 @@ package io.kestrel.consensus.seal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.Vote;
@@ -197,6 +198,30 @@ class SealerTest {
                 recalled::add);
 
         assertThat(restart(Vote.NONE)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaterHistoryInAnotherFolderProvesThisOneOldUnlessItWasRestored(boolean restored, @TempDir Path other)
+            throws IOException {
+        Fork fork = restored
+                ? Fork.restoring(identity.history(), log.head(), true)
+                : Fork.ofAnEarlierRelease(identity.history(), new LogPoint(1, 1), log.head());
+        var next = Lineage.of(UUID.randomUUID(), fork, null, Set.of());
+        Files.createDirectory(other.resolve("log"));
+        try (var later = new Sealer(SealDirectory.usual(), other)) {
+            later.onLineage(next);
+            later.start(
+                    new Identity("test", "n1", Identity.Stage.FOUNDER, next.history(), Map.of(), false),
+                    Vote.NONE,
+                    log,
+                    recalled::add);
+            later.onConfirmed();
+
+            assertThat(restart(Vote.NONE)).isEqualTo(restored ? new LogPoint(1, 1) : null);
+        } finally {
+            SealDirectory.usual().removeSealsOf(other);
+        }
     }
 
     /** As a copy that was made within one tick of the file system's clock does. */

@@ -57,6 +57,7 @@ public final class LossGuard implements AutoCloseable {
     private final Loop loop;
     private final boolean startedWithProof;
     private final boolean mayOnlyHaveLagged;
+    private boolean hasClaimed;
     private final AtomicReference<@Nullable ArchiveEnd> listed = new AtomicReference<>();
     private final AtomicReference<@Nullable ArchiveEnd> told = new AtomicReference<>();
     private final AtomicReference<@Nullable ArchiveEnd> othersVerdict = new AtomicReference<>();
@@ -176,9 +177,20 @@ public final class LossGuard implements AutoCloseable {
         firstLook.onAnswered();
     }
 
-    /** Whether this voter's vote still waits for the archive. */
+    /** Blocks. Whether this voter's vote waits for the archive, and a place without one may be the wrong place. */
     boolean needsAnAnswer() {
-        return !firstLook.isOver();
+        return !firstLook.isOver() && presence != null && new FolderClaim(presence.location()).isMissing();
+    }
+
+    /** Apart, since a share may hang. A confirmed log says whether this history has an archive already. */
+    private void claimANewPlace() {
+        if (hasClaimed || presence == null || !consensus.confirmed()) return;
+        hasClaimed = true;
+        if (presence.identity() == null)
+            Thread.ofPlatform()
+                    .daemon()
+                    .name("kestrel-archive-claim")
+                    .start(new FolderClaim(presence.location())::makeIfEmpty);
     }
 
     void onNoAnswer(String why) {
@@ -202,8 +214,9 @@ public final class LossGuard implements AutoCloseable {
 
     private long turn() {
         if (!(consensus.history() instanceof UUID history)) {
-            return Loop.UNTIL_SIGNALLED;
+            return presence == null ? Loop.UNTIL_SIGNALLED : SOON.toNanos();
         }
+        claimANewPlace();
         if (presence != null) presence.keepTheLogsNote(history);
         if (verdict.proof() instanceof ArchiveEnd proof) {
             actOn(history, proof);
@@ -227,7 +240,7 @@ public final class LossGuard implements AutoCloseable {
             if (verdict.provesALoss()) return Loop.AGAIN;
         }
         boolean isIdle = firstLook.isOver() && listed.get() == null && told.get() == null && knownEnd.isSettled();
-        return isIdle ? Loop.UNTIL_SIGNALLED : SOON.toNanos();
+        return isIdle && (hasClaimed || presence == null) ? Loop.UNTIL_SIGNALLED : SOON.toNanos();
     }
 
     private void judge(AtomicReference<@Nullable ArchiveEnd> pending, UUID history) {
