@@ -41,6 +41,9 @@ public final class Limits {
     /** In a cluster. Every node holds them in memory. */
     public static final int RULES = 100_000;
 
+    /** The names, tags and types of all rules together. Every node holds them in memory. */
+    public static final int ALL_RULES_BYTES = 32 << 20;
+
     /** A name is sought among all of an event's tags, so an event with many counts as several. */
     private static final int TAGS_PER_COMPARISON = 4;
 

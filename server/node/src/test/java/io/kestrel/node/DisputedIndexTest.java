@@ -4,8 +4,6 @@ import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.index.api.IndexOptions;
-import io.kestrel.index.api.IndexView;
-import io.kestrel.index.api.TagSummary;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.log.segment.LogOptions;
@@ -13,21 +11,28 @@ import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.state.Indexer;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three whole nodes. One has an index that has lost the sale of A1, with right checksums. */
 class DisputedIndexTest {
@@ -66,23 +71,81 @@ class DisputedIndexTest {
     }
 
     @Test
-    void aLeaderAnswersNothingFromItOnceItHasDifferedFromAFronts() {
-        differ("n1", "n2");
+    void aLeaderSellsNothingFromItAndOnlyItsIndexIsAudited() {
+        lead("n1");
+        indexer("n1").hold(true);
 
-        assertThat(buyThrough("n1")).isInstanceOf(AppendResult.Refused.class);
-        await(() -> nodes.leader().equals("n3") && buyThrough("n3") instanceof AppendResult.Conflict);
+        assertThat(send("n1", buy(SEAT)))
+                .isInstanceOf(AppendResult.Refused.class)
+                .asString()
+                .contains("differ");
 
-        List.of("n1", "n2").forEach(id -> indexer(id).hold(false));
-        await(() -> nodes.status("n1").ready() && nodes.status("n2").ready());
-        assertThat(indexer("n1").rebuilds()).isOne();
-        assertThat(indexer("n2").rebuilds()).isZero();
+        assertThat(send("n1", buy(SEAT))).isInstanceOf(AppendResult.Refused.class);
+        assertThat(fencedBy("n1")).isEqualTo(List.of("n1"));
+        assertThat(settle("n3", buy(SEAT))).isInstanceOf(AppendResult.Conflict.class);
+        assertOnlyN1IsRebuilt();
         assertThat(nodes.status("n3").head().value()).isEqualTo(2);
     }
 
     @Test
+    void norForAFrontThatKnowsBetter() {
+        lead("n1");
+
+        assertThat(settle("n2", buy(SEAT))).isInstanceOf(AppendResult.Conflict.class);
+
+        assertThat(fencedBy("n1")).isEqualTo(List.of("n1"));
+        assertOnlyN1IsRebuilt();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void norDoesItPassARule(int otherSeats) {
+        lead("n1");
+        nodes.node("n1")
+                .administration()
+                .changeRule(RuleChange.set(Rule.onPrefix("once", "seat:", 1, "Sold")), ScriptedNode.caller())
+                .join();
+        List<Event> sales = new ArrayList<>(List.of(Event.of("Sold", SEAT)));
+        for (int seat = 0; seat < otherSeats; seat++) sales.add(Event.of("Sold", "seat:" + seat));
+
+        assertThat(settle("n1", Append.of(sales))).isInstanceOf(AppendResult.Declined.class);
+    }
+
+    @Test
+    void norDoesAFollowUp() {
+        lead("n1");
+        nodes.node("n1")
+                .administration()
+                .changeRule(RuleChange.set(Rule.onPrefix("once", "seat:", 1, "Sold")), ScriptedNode.caller())
+                .join();
+
+        settle(
+                "n1",
+                Append.of(Event.of("Reserved"))
+                        .followedBy(FollowUp.after(Duration.ofMillis(1), Event.of("Sold", SEAT))));
+
+        await(() ->
+                String.valueOf(nodes.status("n2").details().get("followUps")).matches(".*(declined|committed)=1.*"));
+        assertThat(nodes.status("n2").head().value()).isEqualTo(3);
+    }
+
+    @Test
+    void aFrontIsAuditedWhileTheOthersServe() {
+        lead("n2");
+        // A front that needs its disk for too long passes the append on unresolved, and then nothing is compared.
+        await(() -> settle("n1", buy(SEAT)) instanceof AppendResult.Conflict
+                && fencedBy("n2").equals(List.of("n1")));
+
+        assertThat(send("n2", buy("seat:B1"))).isInstanceOf(AppendResult.Committed.class);
+        assertOnlyN1IsRebuilt();
+    }
+
+    @Test
     void aRestartDoesNotEndTheDistrustOfAFront() {
-        differ("n2", "n1");
-        await(() -> indexer("n1").index() == null);
+        lead("n2");
+        indexer("n1").hold(true);
+        await(() -> !(send("n1", buy(SEAT)) instanceof AppendResult.Committed)
+                && indexer("n1").index() == null);
 
         nodes.stop("n1");
         nodes.start("n1");
@@ -91,50 +154,72 @@ class DisputedIndexTest {
         assertThat(indexer("n1").rebuilds()).isOne();
     }
 
-    /** Their audits are held, as if they took hours. */
-    private void differ(String leader, String front) {
+    @Test
+    void withNoThirdVoterBothAreAuditedAndThenServe() {
+        lead("n1");
+        nodes.stop("n3");
+
+        assertThat(settle("n1", buy(SEAT))).isInstanceOf(AppendResult.Conflict.class);
+
+        assertThat(fencedBy("n1")).isEqualTo(List.of("n1", "n2"));
+        assertThat(settle("n1", buy("seat:B1"))).isInstanceOf(AppendResult.Committed.class);
+    }
+
+    @Test
+    void aMajorityWithOnlyOneIndexCommitsAndSaysSo() {
+        lead("n2");
+        nodes.stop("n3");
+        indexer("n1").hold(true);
+        indexer("n1").dispute().join();
+
+        assertThat(settle("n2", buy("seat:B1"))).isInstanceOf(AppendResult.Committed.class);
+
+        await(() -> settle("n2", buy("seat:B1")) instanceof AppendResult.Conflict
+                && String.valueOf(nodes.status("n2").details().get("warnings")).contains("rest on this node's alone"));
+    }
+
+    private void assertOnlyN1IsRebuilt() {
+        indexer("n1").hold(false);
+        await(() -> indexer("n1").rebuilds() == 1 && nodes.status("n1").ready());
+        assertThat(indexer("n2").rebuilds() + indexer("n3").rebuilds()).isZero();
+    }
+
+    private void lead(String leader) {
         await(() -> {
             nodes.node(leader)
                     .administration()
                     .transferLeadership(leader)
                     .exceptionally(_ -> null)
                     .join();
-            return nodes.leader().equals(leader);
+            return nodes.leader().equals(leader) && send(leader, buy(KNOWN_SEAT)) instanceof AppendResult.Conflict;
         });
-        await(() -> buyThrough(front, KNOWN_SEAT) instanceof AppendResult.Conflict
-                && !nodes.status(leader).details().toString().contains("adopted=0"));
-        await(() -> indexer(leader).reached() == 2 && indexer(front).reached() == 2);
-        // A front that needs its disk for too long passes the append on unresolved, and then nothing is compared.
-        await(() -> hasTheSeatInMemory(front));
-        List.of(leader, front).forEach(id -> indexer(id).hold(true));
-
-        assertThat(buyThrough(front))
-                .isInstanceOf(AppendResult.Refused.class)
-                .asString()
-                .contains("differ");
-        await(() -> String.valueOf(nodes.status(front).waitingFor()).contains("differed"));
     }
 
-    private boolean hasTheSeatInMemory(String id) {
-        IndexView view = nodes.node(id).state().indexed().view();
-        byte[] seat = SEAT.getBytes(StandardCharsets.UTF_8);
-        view.summarize(seat, 0, seat.length, new TagSummary());
-        return view.withoutFileReads().summarize(seat, 0, seat.length, new TagSummary()) == TagSummary.Outcome.FILLED;
+    private Object fencedBy(String id) {
+        return Objects.requireNonNull(
+                ((Map<?, ?>) Objects.requireNonNull(nodes.status(id).details().get("fronts"))).get("fenced"));
     }
 
-    private AppendResult buyThrough(String id) {
-        return buyThrough(id, SEAT);
-    }
-
-    private AppendResult buyThrough(String id, String seat) {
-        Append sale = Append.of(Event.of("Sold", seat))
+    private static Append buy(String seat) {
+        return Append.of(Event.of("Sold", seat))
                 .onlyIf(Clause.noneEver(Query.tagged(seat)))
                 .withKey(Keys.next());
+    }
+
+    private AppendResult send(String id, Append append) {
         return nodes.node(id)
                 .store()
-                .append(Group.of(sale), ScriptedNode.caller())
+                .append(Group.of(append), ScriptedNode.caller())
                 .join()
                 .getFirst();
+    }
+
+    private AppendResult settle(String id, Append append) {
+        List<AppendResult> answers = new ArrayList<>();
+        await(() -> answers.add(send(id, append))
+                && !(answers.getLast() instanceof AppendResult.Refused
+                        || answers.getLast() instanceof AppendResult.Unknown));
+        return answers.getLast();
     }
 
     private Indexer indexer(String id) {

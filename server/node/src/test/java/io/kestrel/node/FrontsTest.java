@@ -37,6 +37,7 @@ import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.bundle.Verdicts;
 import io.kestrel.node.config.NodeSize;
+import io.kestrel.node.confirm.Opinion;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.protocol.ToWire;
@@ -49,6 +50,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +64,7 @@ class FrontsTest {
     private final ClaimedPorts ports = new ClaimedPorts();
     private ScriptedNode leader;
     private ScriptedNode front;
+    private PeerNetwork voterWithoutIndex;
     private byte[] lastBatch;
 
     @BeforeEach
@@ -70,8 +73,9 @@ class FrontsTest {
         // So slow a pace that appends which are sent together share a bundle.
         front = new ScriptedNode(
                 folder.resolve("n2"), NodeSize.tiny().withBatching(8, Duration.ofMillis(100)), voter("n2"));
-        // At an address where nobody answers, or the leader would compare their logs and stop at a fork.
-        leader.consensus.otherVoters = List.of(voter("n2"));
+        // At another address, or the leader would compare their logs and stop at a fork.
+        voterWithoutIndex = withoutIndex(voter("n2"));
+        leader.consensus.otherVoters = List.of(voterWithoutIndex.self());
         front.consensus.follow(leader.consensus.self);
 
         commit(leader.send(buy("seat:0")));
@@ -83,11 +87,12 @@ class FrontsTest {
     void stop() {
         front.close();
         leader.close();
+        voterWithoutIndex.close();
         ports.close();
     }
 
     @Test
-    void theLeaderTakesAFrontsWordAndChecksASample() {
+    void aFrontThatAgreesSparesTheLeaderAskingAnotherVoter() {
         leader.committingAtOnce();
 
         List<CompletableFuture<AppendResult>> sales = IntStream.range(0, 2000)
@@ -98,7 +103,7 @@ class FrontsTest {
                 .hasOnlyElementsOfType(Committed.class)
                 .hasSize(999);
         assertThat(fronts("adopted")).isEqualTo(2000L);
-        assertThat((Long) fronts("checked")).isBetween(1L, 1999L);
+
         await(() -> leader.store().memory().usedBytes() == 0);
     }
 
@@ -152,15 +157,15 @@ class FrontsTest {
     }
 
     @Test
-    void aFrontWhoseIndexLacksASaleIsFencedUntilItHasAnotherIndex() throws InterruptedException {
-        assertThat(claimNothingStandsAgainst(buy("seat:0"), "n2", 7)).isInstanceOf(Refused.class);
-        assertThat(detail(leader, "warnings").toString()).contains("index of n2 differs");
-        await(() -> leader.store().status().ready());
-        assertThat(claimNothingStandsAgainst(buy("seat:0"), "n2", 7)).isInstanceOf(Conflict.class);
-        assertThat(fronts("adopted")).isEqualTo(0L);
+    void aFrontWhoseIndexLacksASaleIsFencedHoweverOftenItClaimsThat() throws InterruptedException {
+        for (int claim = 0; claim < 3; claim++) {
+            assertThat(claimNothingStandsAgainst(buy("seat:0"), "n2", 7)).isInstanceOf(Refused.class);
+            await(() -> leader.store().status().ready());
+        }
 
+        assertThat(fronts("adopted")).isEqualTo(0L);
+        assertThat(fronts("fenced")).as("with no third voter to ask").isEqualTo(List.of("n1", "n2"));
         assertThat(commit(front.send(buy("seat:1")))).isInstanceOf(Committed.class);
-        assertThat(fronts("fenced")).isEqualTo(List.of());
     }
 
     @Test
@@ -170,7 +175,7 @@ class FrontsTest {
 
         assertThat(claimNothingStandsAgainst(buy("seat:2").withKey("order"), "n2", 7))
                 .isInstanceOf(Refused.class);
-        assertThat(fronts("fenced")).isEqualTo(List.of("n2"));
+        assertThat(fronts("fenced")).isEqualTo(List.of("n1", "n2"));
     }
 
     /** Only the leader that fenced it remembers that, and an audit may take hours. */
@@ -216,14 +221,17 @@ class FrontsTest {
         front.consensus.follow(leader.consensus.self);
         giveTheFront(lastBatch);
         IndexedLog indexed = front.node.state().indexed();
-        for (int i = 0; indexed.view().memoryStart() == 0; i++) {
+        byte[] seat = "seat:0".getBytes(StandardCharsets.UTF_8);
+        BooleanSupplier isInMemory =
+                () -> indexed.view().withoutFileReads().summarize(seat, 0, seat.length, new TagSummary())
+                        == TagSummary.Outcome.FILLED;
+        for (int i = 0; indexed.view().memoryStart() == 0 || isInMemory.getAsBoolean(); i++) {
             assertThat(i).as("appends until the sale has left memory").isLessThan(5000);
             commit(leader.send(Append.of(IntStream.range(100 * i, 100 * i + 100)
                     .mapToObj(fan -> Event.of("Seen", "fan:" + fan))
                     .toList())));
             giveTheFront(lastBatch);
         }
-        byte[] seat = "seat:0".getBytes(StandardCharsets.UTF_8);
 
         var hung = new CompletableFuture<Void>();
         try {
@@ -244,7 +252,7 @@ class FrontsTest {
     @Test
     void onlyAVotersFindingsCount() {
         assertThat(claimNothingStandsAgainst(buy("seat:0"), "r1", 7)).isInstanceOf(Conflict.class);
-        assertThat(fronts("checked")).isEqualTo(0L);
+        assertThat(fronts("adopted")).isEqualTo(0L);
     }
 
     @Test
@@ -312,6 +320,14 @@ class FrontsTest {
 
     private static Object detail(ScriptedNode node, String name) {
         return requireNonNull(node.store().status().details().get(name));
+    }
+
+    private static PeerNetwork withoutIndex(Member voter) {
+        var network = PeerNetwork.open(PeerOptions.of("test", voter, voter.peerAddress()));
+        network.serve(
+                PeerServices.CONFIRM_FINDINGS,
+                _ -> CompletableFuture.completedFuture(Opinion.encode(List.of(Opinion.None.UNABLE))));
+        return network;
     }
 
     private Member voter(String id) {

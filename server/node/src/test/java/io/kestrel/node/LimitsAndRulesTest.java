@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import static io.kestrel.node.ScriptedNode.caller;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -19,6 +20,7 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
+import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
@@ -26,6 +28,7 @@ import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleViolations.Violation;
 import io.kestrel.node.ScriptedConsensus.Proposal;
 import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.node.config.NodeSize;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -266,18 +269,36 @@ class LimitsAndRulesTest {
     void anAppendPaysForTheBalancesThatRulesGiveIt() {
         Append wide = Append.of(
                 IntStream.range(0, 2000).mapToObj(i -> held("seat:" + i)).toList());
-        var share = new MemoryAccount(2 << 20, 0).newGroup(false).newShare();
-        for (int rule = 0; rule < 4; rule++) change(RuleChange.set(Rule.onPrefix("rule" + rule, "seat:", 9, "Held")));
+        var share = new MemoryAccount(1 << 19, 0).newGroup(false).newShare();
+        change(RuleChange.set(Rule.onPrefix("rule", "seat:", 9, "Held")));
         assertThat(node.store()
                         .append(Group.of(wide), caller().holding(share.open()))
                         .join())
                 .hasOnlyElementsOfType(Refused.class);
 
-        for (int rule = 1; rule < 4; rule++) change(RuleChange.remove("rule" + rule));
+        change(RuleChange.set(Rule.onPrefix("rule", "seat:2", 9, "Held")));
         assertThat(node.store()
                         .append(Group.of(wide), caller().holding(share.open()))
                         .join())
                 .hasOnlyElementsOfType(Committed.class);
+    }
+
+    @Test
+    void rulesAreRefusedBeyondWhatEveryNodeCanHoldButMayStillBeChanged() {
+        String[] types = IntStream.range(0, Limits.RULE_TYPES)
+                .mapToObj("%01024d"::formatted)
+                .toArray(String[]::new);
+        node.close();
+        node = new ScriptedNode(folder, NodeSize.of(512 << 20, 2)).committingAtOnce();
+        int fit = Limits.ALL_RULES_BYTES / (Limits.RULE_TYPES << 10) - 1;
+        for (int rule = 0; rule < fit; rule++) change(RuleChange.set(Rule.onTag("r" + rule, "t", 1, types)));
+        RuleChange oneMore = RuleChange.set(Rule.onTag("more", "t", 1, types));
+
+        assertThatThrownBy(() -> change(oneMore)).hasMessageContaining("32 MiB");
+
+        change(RuleChange.set(Rule.onTag("r0", "t", 2, types)));
+        change(RuleChange.remove("r1"));
+        change(oneMore);
     }
 
     private void restart() {

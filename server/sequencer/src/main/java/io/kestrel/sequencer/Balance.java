@@ -25,6 +25,10 @@ abstract sealed class Balance extends RunningCount {
         super(0);
     }
 
+    static OfRule of(Rule rule, String tag, int tagHash) {
+        return rule.sum() ? new OfSummingRule(rule, tag, tagHash) : new OfRule(rule, tag, tagHash);
+    }
+
     @Override
     void add(History history, long after) {
         if (summed() instanceof SummedTag summed) {
@@ -86,6 +90,9 @@ abstract sealed class Balance extends RunningCount {
 
     abstract long atMost();
 
+    /** Tells it from the append's other balances, and is the same on every node. */
+    abstract long identity();
+
     abstract Reason broken(long balance);
 
     static sealed class OfRule extends Balance {
@@ -138,12 +145,18 @@ abstract sealed class Balance extends RunningCount {
         }
 
         @Override
+        long identity() {
+            long types =
+                    FindingsDigest.mix(rule.taken().hashCode(), rule.returned().hashCode());
+            return FindingsDigest.mix(FindingsDigest.mix(types, tag.hashCode()), rule.sum() ? ~atMost() : atMost());
+        }
+
+        @Override
         Reason broken(long balance) {
             return new BrokenRule(rule.name(), tag, balance, rule.atMost());
         }
     }
 
-    /** A class of its own, since one append may have half a million balances that count. */
     static final class OfSummingRule extends OfRule {
         private final SummedTag summed;
 
@@ -252,6 +265,11 @@ abstract sealed class Balance extends RunningCount {
         @Override
         long atMost() {
             return group.atMost(place);
+        }
+
+        @Override
+        long identity() {
+            return FindingsDigest.mix(0, number);
         }
 
         @Override

@@ -3,6 +3,8 @@ package io.kestrel.sequencer;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** How far some {@link Findings} had come, for a resend to go on from. It is immutable, and holds none of the append's events. */
 public final class CheckProgress {
@@ -12,19 +14,39 @@ public final class CheckProgress {
     private static final int NAME_BYTES = 64;
 
     private final List<RunningCount.State> states;
+
+    /** By member, for those whose balances are not all among the states. */
+    private final Map<Integer, RuledTags.Progress> ruled;
+
     private final long bytes;
 
-    private CheckProgress(List<RunningCount.State> states, long bytes) {
+    private CheckProgress(List<RunningCount.State> states, Map<Integer, RuledTags.Progress> ruled, long bytes) {
         this.states = states;
+        this.ruled = ruled;
         this.bytes = bytes;
     }
 
-    static CheckProgress of(List<RunningCount> counts) {
-        return new CheckProgress(
-                counts.stream().map(RunningCount::state).toList(),
-                counts.stream()
-                        .mapToLong(count -> COUNT_BYTES + count.questionBytes())
-                        .sum());
+    static CheckProgress of(List<RunningCount> counts, Map<Integer, RuledTags.Progress> ruled) {
+        long bytes = 0;
+        for (RunningCount count : counts) bytes += COUNT_BYTES + count.questionBytes();
+        for (RuledTags.Progress member : ruled.values()) bytes += member.bytes;
+        return new CheckProgress(counts.stream().map(RunningCount::state).toList(), ruled, bytes);
+    }
+
+    RuledTags.@Nullable Progress ofRuledTags(int member) {
+        return ruled.get(member);
+    }
+
+    boolean hasBalances(int clauses) {
+        return states.size() > clauses || !ruled.isEmpty();
+    }
+
+    /** No event beyond this position has been counted. */
+    public long reach() {
+        long reach = 0;
+        for (RunningCount.State state : states) reach = Math.max(reach, state.through());
+        for (RuledTags.Progress member : ruled.values()) reach = Math.max(reach, member.reach());
+        return reach;
     }
 
     /** Copies of one request may be under way together, and the slower must not undo the other's work. */
@@ -32,7 +54,7 @@ public final class CheckProgress {
         List<RunningCount.State> furthest = new ArrayList<>(states);
         for (int i = 0; i < Math.min(size(), other.size()); i++)
             furthest.set(i, states.get(i).orFurther(other.states.get(i)));
-        return new CheckProgress(furthest, bytes);
+        return new CheckProgress(furthest, ruled, bytes);
     }
 
     /** About what it takes of the heap. */

@@ -1,16 +1,19 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.FindingsDigest.mix;
+
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.RuleSet;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +21,13 @@ import org.jspecify.annotations.Nullable;
  * runs in parallel; the {@link Sequencer} then has only the events after that position left to check.
  */
 public final class Findings {
-    /** With more, deriving the balances again after a change of the rules would hold up the serial step. */
-    private static final int MOST_TAGS_DERIVED_SERIALLY = 256;
-
     /** A value, and the position that decided it or the upper half of a sum. */
     private static final int COUNT_BYTES = 2 * Long.BYTES;
 
     private final FlatGroup group;
     private final Consumer<AppendResult> beforeKeeping;
     private final @Nullable AppendResult[] earlier;
+    private final MemoryGrant grant;
     private final Tally[] shared;
     private final Tally[][] own;
     private final long furthestAfter;
@@ -36,14 +37,15 @@ public final class Findings {
     private Balances @Nullable [] balances;
 
     private @Nullable RuleSet rules;
-    private boolean mayCopyBalances = true;
+
     /** Findings as of the start of the log, where nothing is known yet. */
     public Findings(FlatGroup group) {
-        this(group, _ -> {});
+        this(group, _ -> {}, MemoryGrant.UNLIMITED);
     }
 
     /** @param beforeKeeping sees the earlier answer of each key that is used up, and throws if there is no room for it */
-    public Findings(FlatGroup group, Consumer<AppendResult> beforeKeeping) {
+    public Findings(FlatGroup group, Consumer<AppendResult> beforeKeeping, MemoryGrant grant) {
+        this.grant = grant;
         this.beforeKeeping = beforeKeeping;
         this.group = group;
         this.earlier = new AppendResult[group.members()];
@@ -62,12 +64,7 @@ public final class Findings {
      */
     public Findings advance(History history) {
         if (history.head() <= asOf && history.closedKeys() <= closedKeys) return this;
-        for (int member = 0; member < earlier.length; member++) {
-            if (earlier[member] == null && history.lookUp(group, group.key(member)) instanceof AppendResult answer) {
-                beforeKeeping.accept(answer);
-                earlier[member] = answer;
-            }
-        }
+        lookUpKeys(history);
         // After a duplicate nothing more commits, so the conditions no longer matter.
         if (earlier[0] == null) {
             advance(shared, history);
@@ -90,10 +87,65 @@ public final class Findings {
         return this;
     }
 
-    /** Whether another node can {@link #adopt} them. A key that is used up is for the leader to find. */
+    private void lookUpKeys(History history) {
+        for (int member = 0; member < earlier.length; member++) {
+            if (earlier[member] == null && history.lookUp(group, group.key(member)) instanceof AppendResult answer) {
+                beforeKeeping.accept(answer);
+                earlier[member] = answer;
+            }
+        }
+    }
+
+    /** Like {@link #advance}, but from a committed slice of the window. Findings that cannot take it in stay behind. */
+    void takeIn(Slice slice) {
+        if (asOf < slice.start() || closedKeys < slice.closedBefore()) return;
+        if (asOf >= slice.last() && closedKeys >= slice.closedThrough()) return;
+        var history = new SliceHistory(slice);
+        try {
+            lookUpKeys(history);
+        } catch (UnavailableException _) {
+            return;
+        }
+        for (RunningCount tally : tallies()) tally.takeIn(history);
+        for (int member = 0; balances != null && member < balances.length; member++) balances[member].takeIn(history);
+        asOf = Math.max(asOf, slice.last());
+        closedKeys = Math.max(closedKeys, slice.closedThrough());
+    }
+
+    /** They must have been advanced with rules, and be as they were then. */
+    public FindingsDigest digest() {
+        long keys = 0;
+        long latestKeys = 0;
+        for (int member = 0; member < earlier.length; member++) {
+            if (earlier[member] instanceof AppendResult.Committed done) {
+                keys += mix(mix(member, done.first().value()), done.last().value());
+            } else if (earlier[member] instanceof AppendResult.Declined closed) {
+                long position = closed.position().value();
+                if (position < asOf) keys += mix(member, position);
+                else latestKeys += mix(member, position);
+            }
+        }
+        if (isRepeat()) return new FindingsDigest(keys, latestKeys, 0, 0, 0);
+        long clauses = 0;
+        // Which event breaks a clause depends on the stretches in which it was counted.
+        for (RunningCount tally : tallies()) clauses = mix(clauses, tally.decidedAt != 0 ? -1 : tally.value);
+        long ofRules = 0;
+        long values = 0;
+        for (int member = 0, end = isDoomed() ? 0 : earlier.length; member < end; member++) {
+            FindingsDigest.OfBalances ofMember = balances(member).digest();
+            ofRules = mix(ofRules, ofMember.rules);
+            values = mix(values, ofMember.values);
+        }
+        return new FindingsDigest(keys, latestKeys, clauses, ofRules, values);
+    }
+
+    /** Whether {@link #countsToBytes} says all of them. A key that is used up is for the leader to find. */
     public boolean canBeHandedOn() {
         for (AppendResult answer : earlier) {
             if (answer != null) return false;
+        }
+        for (int member = 0; balances != null && member < balances.length; member++) {
+            if (!balances[member].areAllObjects()) return false;
         }
         return true;
     }
@@ -108,7 +160,7 @@ public final class Findings {
         return false;
     }
 
-    /** What another node needs, beside the group and the head, to have the same findings. They must be advanced with rules. */
+    /** What another node needs, beside the group and the head, to compare its findings. They must be advanced with rules. */
     public byte[] countsToBytes() {
         List<RunningCount> counts = isDoomed() ? tallies() : counts();
         ByteBuffer out = ByteBuffer.allocate(COUNT_BYTES * counts.size());
@@ -117,26 +169,9 @@ public final class Findings {
         return out.array();
     }
 
-    /**
-     * Takes what another node found, in place of a first {@link #advance}. The caller has proved that its log was this one, and so
-     * knows the closed keys and the rules at its head.
-     *
-     * @throws RuntimeException if the counts are not those of this group under those rules. The findings are then of no use.
-     */
-    public void adopt(ByteBuffer counts, long itsHead, long itsClosedKeys, RuleSet itsRules) {
-        for (Tally tally : shared) tally.adopt(itsHead, counts.getLong(), counts.getLong());
-        for (Tally[] tallies : own) {
-            for (Tally tally : tallies) tally.adopt(itsHead, counts.getLong(), counts.getLong());
-        }
-        if (!isDoomed()) {
-            for (Balances member : balancesUnder(itsRules)) {
-                for (int i = 0; i < member.size(); i++)
-                    member.get(i).adopt(itsHead, counts.getLong(), counts.getLong());
-            }
-        }
-        if (counts.hasRemaining()) throw new IllegalArgumentException("more counts than the group has questions");
-        asOf = itsHead;
-        closedKeys = itsClosedKeys;
+    /** False if they would be too many, whatever the log holds. */
+    public static boolean mayBeHandedOn(FlatGroup group, RuleSet rules) {
+        return rules.size() == 0 || group.tagCount() <= Balances.MOST_TAGS_WITH_OBJECTS;
     }
 
     /** Whether each question takes one look-up for each tag in it, however long the log is. */
@@ -155,17 +190,13 @@ public final class Findings {
         return true;
     }
 
-    /**
-     * For a group whose balances fit in memory only once. They are then no part of its {@link #progress}, and are counted
-     * anew if the rules on its tags change.
-     */
-    public void neverCopyBalances() {
-        mayCopyBalances = false;
-    }
-
     /** Also after {@link #advance} has thrown. */
     public CheckProgress progress() {
-        return CheckProgress.of(mayCopyBalances ? counts() : tallies());
+        Map<Integer, RuledTags.Progress> ruled = new HashMap<>();
+        for (int member = 0; balances != null && member < balances.length; member++) {
+            if (balances[member].progress() instanceof RuledTags.Progress progress) ruled.put(member, progress);
+        }
+        return CheckProgress.of(counts(), ruled);
     }
 
     /**
@@ -173,7 +204,11 @@ public final class Findings {
      * earlier than any that the other attempt saw.
      */
     public void continueFrom(CheckProgress earlier, RuleSet expected) {
-        if (earlier.size() > counts().size()) balancesUnder(expected);
+        if (earlier.hasBalances(tallies().size())) {
+            Balances[] members = balancesUnder(expected);
+            for (int member = 0; member < members.length; member++)
+                members[member].continueFrom(earlier.ofRuledTags(member));
+        }
         earlier.passTo(counts());
     }
 
@@ -196,41 +231,23 @@ public final class Findings {
     /** Whether they hold all that judging the group under these rules takes from the committed log. */
     boolean cover(RuleSet inForce) {
         if (isRepeat() || isDoomed()) return true;
-        if (rules instanceof RuleSet before && !before.equals(inForce) && isWide()) {
-            if (!areCoveredAlike(before, inForce)) return false;
-            rules = inForce;
-        }
         for (Balances member : balancesUnder(inForce)) {
             if (!member.areCountedThrough(asOf)) return false;
         }
         return true;
     }
 
-    private boolean isWide() {
-        return tags().limit(MOST_TAGS_DERIVED_SERIALLY + 1).count() > MOST_TAGS_DERIVED_SERIALLY;
-    }
-
-    /** Most changes concern other tags. They must not send an append back, or it might never get through. */
-    private boolean areCoveredAlike(RuleSet one, RuleSet other) {
-        return tags().distinct().allMatch(tag -> one.covering(tag).equals(other.covering(tag)));
-    }
-
-    private Stream<String> tags() {
-        return IntStream.range(0, group.members())
-                .flatMap(member ->
-                        IntStream.iterate(group.firstEvent(member), at -> at < group.endOfEvents(member), group::next))
-                .flatMap(event -> IntStream.range(0, group.tags(event)).map(number -> group.tag(event, number)))
-                .mapToObj(group::text);
+    /** They must {@link #cover} the rules. */
+    boolean canBeJudged(Window window) {
+        return isRepeat() || isDoomed() || balances(0).canBeJudged(window);
     }
 
     private Balances[] balancesUnder(RuleSet wanted) {
-        if (!mayCopyBalances && rules instanceof RuleSet before && !before.equals(wanted)) {
-            if (areCoveredAlike(before, wanted)) rules = wanted;
-            else balances = null;
-        }
         if (balances == null) {
+            boolean isWide = group.tagCount() > Balances.MOST_TAGS_WITH_OBJECTS;
             Balances[] made = new Balances[earlier.length];
-            for (int member = 0; member < made.length; member++) made[member] = new Balances(group, member, wanted);
+            for (int member = 0; member < made.length; member++)
+                made[member] = new Balances(group, member, wanted, isWide, grant);
             balances = made;
         } else if (!wanted.equals(rules)) {
             for (Balances member : balances) member.switchTo(wanted);

@@ -38,4 +38,12 @@ public interface History extends EventCounts {
     default long balanceBySummary(FlatGroup group, int limit) {
         return UNSUMMARIZED;
     }
+
+    /** False only if no event after {@code after} has this tag. */
+    default boolean mayHaveTag(FlatGroup group, int tag, long after) {
+        return newest(Query.tagged(group.text(tag)), after) != 0;
+    }
+
+    /** Counts work that asks it nothing, in steps of a walk. Like a question, it may pause that work, or throw to end it. */
+    default void spend(int steps) {}
 }

@@ -24,15 +24,24 @@ public final class RuleActivity {
     /** So that a tag whose rush is over gives way. */
     private static final int MOST_HITS = 1024;
 
+    /** It does not keep the rule, which may be large and made for this verdict alone. */
     private static final class Slot {
-        final Rule rule;
+        final String name;
+        final int ruleHash;
+        final long atMost;
         final String tag;
         long balance;
         int hits;
 
         Slot(Rule rule, String tag) {
-            this.rule = rule;
+            this.name = rule.name();
+            this.ruleHash = rule.hashCode();
+            this.atMost = rule.atMost();
             this.tag = tag;
+        }
+
+        boolean isOf(@Nullable Rule rule) {
+            return rule != null && rule.name().equals(name) && rule.hashCode() == ruleHash;
         }
     }
 
@@ -46,7 +55,7 @@ public final class RuleActivity {
         if (isDeclined) declined.merge(judged.rule.name(), 1L, Long::sum);
         int at = (31 * judged.tag.hashCode() + judged.rule.name().hashCode()) & (SLOTS - 1);
         Slot slot = slots[at];
-        if (slot != null && !(slot.tag.equals(judged.tag) && slot.rule.equals(judged.rule))) {
+        if (slot != null && !(slot.tag.equals(judged.tag) && slot.isOf(judged.rule))) {
             if (--slot.hits > 0 && !slot.tag.equals(judged.tag)) return;
             slot = null;
         }
@@ -67,13 +76,13 @@ public final class RuleActivity {
             counts = new HashMap<>(declined);
             List<Slot> hottestFirst = new ArrayList<>();
             for (Slot slot : slots) {
-                if (slot != null && slot.rule.equals(rules.named(slot.rule.name()))) hottestFirst.add(slot);
+                if (slot != null && slot.isOf(rules.named(slot.name))) hottestFirst.add(slot);
             }
             hottestFirst.sort(Comparator.comparingInt(slot -> -slot.hits));
             for (Slot slot : hottestFirst) {
-                List<HotTag> ofRule = tags.computeIfAbsent(slot.rule.name(), _ -> new ArrayList<>());
-                if (ofRule.size() < mostTags) ofRule.add(new HotTag(slot.tag, slot.balance, slot.rule.atMost()));
-                counts.putIfAbsent(slot.rule.name(), 0L);
+                List<HotTag> ofRule = tags.computeIfAbsent(slot.name, _ -> new ArrayList<>());
+                if (ofRule.size() < mostTags) ofRule.add(new HotTag(slot.tag, slot.balance, slot.atMost));
+                counts.putIfAbsent(slot.name, 0L);
             }
         }
         tags.values().forEach(ofRule -> ofRule.sort(Comparator.comparingLong(tag -> -tag.balance())));

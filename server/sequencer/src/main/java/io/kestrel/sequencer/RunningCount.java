@@ -52,6 +52,13 @@ abstract class RunningCount {
         }
     }
 
+    /** The same from a slice, unless something lies between. */
+    final void takeIn(SliceHistory slice) {
+        if (decidedAt != 0 || through < slice.start() || through >= slice.head()) return;
+        add(slice, through);
+        through = slice.head();
+    }
+
     final long through() {
         return through;
     }
@@ -65,7 +72,7 @@ abstract class RunningCount {
         decidedAt = second;
     }
 
-    /** Takes another node's word for the log through this position. */
+    /** Goes on from what was counted elsewhere, through this position. */
     final void adopt(long position, long itsValue, long itsSecond) {
         through = Math.max(through, position);
         value = itsValue;

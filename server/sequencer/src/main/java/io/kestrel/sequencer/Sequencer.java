@@ -80,9 +80,16 @@ public final class Sequencer {
         window.forgetThrough(position, closedKeys);
     }
 
-    /** False if the findings must first be advanced: they end before the window begins, or lack a balance that a new rule needs. */
+    /** @param position must also be committed just as this sequencer has it, since those who wait take it for the log */
+    public void onIndexed(long position, long closedKeys, Waitlist waiting) {
+        window.forgetThrough(position, closedKeys, waiting::beforeForgetting);
+    }
+
+    /** False if the findings must first be advanced: they end before the window begins, or lack a balance that a new rule or a rival calls for. */
     public boolean canAdmit(Findings findings) {
-        return window.meets(findings.asOf(), findings.closedKeys()) && findings.cover(rules);
+        return window.meets(findings.asOf(), findings.closedKeys())
+                && findings.cover(rules)
+                && findings.canBeJudged(window);
     }
 
     /** Whether the first member's key has been used up, by the tip. The findings must be such as it {@link #canAdmit}. */
@@ -171,16 +178,6 @@ public final class Sequencer {
         long notAfterMillis = findings.group().notAfter(member);
         if (timestampMillis > notAfterMillis)
             return new PastDeadline(Instant.ofEpochMilli(notAfterMillis), Instant.ofEpochMilli(timestampMillis));
-        Balances balances = findings.balances(member);
-        for (int i = 0; i < balances.size(); i++) {
-            Balance balance = balances.get(i);
-            if (balance.allowsAtTip(window)) continue;
-            if (balance instanceof Balance.OfRule ofRule) activity.record(ofRule, balance.atTip(), true);
-            return balance.broken(balance.atTip());
-        }
-        for (int i = 0; i < balances.size(); i++) {
-            if (balances.get(i) instanceof Balance.OfRule passed) activity.record(passed, passed.afterAppend(), false);
-        }
-        return null;
+        return findings.balances(member).reasonToDecline(window, activity);
     }
 }

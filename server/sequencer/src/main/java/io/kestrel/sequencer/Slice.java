@@ -75,6 +75,14 @@ final class Slice {
         return chains.cleared();
     }
 
+    long start() {
+        return first - 1;
+    }
+
+    long closedBefore() {
+        return closedBefore;
+    }
+
     long last() {
         return first + events - 1;
     }

@@ -9,6 +9,7 @@ import io.kestrel.sequencer.flat.FlatGroup;
 import io.kestrel.sequencer.flat.NameHash;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The tags and keys of every event in {@code (start, tip]}, and the keys closed among them. It is in slices so that forgetting costs nothing an event. */
@@ -81,13 +82,17 @@ final class Window implements EventCounts {
 
     /** The index has everything through {@code position}, and so many closed keys, so the window may let those go. */
     void forgetThrough(long position, long closedKeys) {
+        forgetThrough(position, closedKeys, _ -> {});
+    }
+
+    void forgetThrough(long position, long closedKeys, Consumer<Slice> beforeForgetting) {
         allIndexed = position >= tip && closedKeys >= closedAtTip;
         while (!slices.isEmpty()
                 && slices.getFirst() instanceof Slice oldest
                 && oldest.last() <= position
                 && oldest.closedThrough() <= closedKeys
                 && (names - oldest.names() >= size.keep() || !hasRoom() || isOversized(oldest))) {
-            slices.removeFirst();
+            beforeForgetting.accept(slices.removeFirst());
             names -= oldest.names();
             start = oldest.last();
             closedAtStart = oldest.closedThrough();

@@ -63,7 +63,13 @@ class BalancesTest {
 
     @Test
     void aLargeBookingHasOneBalanceForEachSeat() {
-        assertThat(new Balances(Groups.flat(holdABlockAnd(Event.of("Held", "seat:3"))), 0, rules(SEAT)).size())
+        assertThat(new Balances(
+                                Groups.flat(holdABlockAnd(Event.of("Held", "seat:3"))),
+                                0,
+                                rules(SEAT),
+                                false,
+                                MemoryGrant.UNLIMITED)
+                        .size())
                 .isEqualTo(BLOCK);
     }
 

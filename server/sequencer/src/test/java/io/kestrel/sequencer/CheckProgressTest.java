@@ -106,12 +106,11 @@ class CheckProgressTest {
     }
 
     @Test
-    void balancesThatAreNeverCopiedLeaveNoProgressAndStillFollowTheRules() {
+    void theBalancesOfAWideAppendFollowTheRules() {
         History whole = log.asOf(log.head());
-        Findings findings = findingsOf(Group.of(SALE));
-        findings.neverCopyBalances();
+        Findings findings = findingsOf(Group.of(saleOfManySeats()));
         rules = RuleSet.EMPTY.with(Rule.onPrefix("roomy", "show:", 2 * SOLD, "Sold"));
-        assertThat(findings.advance(whole, rules).progress().size()).isZero();
+        findings.advance(whole, rules);
 
         rules = rules.with(Rule.onPrefix("elsewhere", "fan:", 1, "Sold"));
         assertThat(findings.cover(rules)).isTrue();
@@ -120,6 +119,22 @@ class CheckProgressTest {
 
         assertThat(((Declined) judge(whole, findings.advance(whole, rules))).reason())
                 .isEqualTo(new BrokenRule("full", "show:1", SOLD, SOLD));
+    }
+
+    @Test
+    void aWideAppendGoesOnFromTheTagThatItHadReached() {
+        rules = RuleSet.EMPTY.with(Rule.onPrefix("once", "seat:", 1, "Sold"));
+        log.add(Append.of(Event.of("Sold", "seat:299")));
+
+        AppendResult answer = resend(saleOfManySeats(), whole -> new Hurried(whole, new AtomicLong(20 * whole.head())));
+
+        assertThat(((Declined) answer).reason()).isEqualTo(new BrokenRule("once", "seat:299", 1, 1));
+    }
+
+    private static Append saleOfManySeats() {
+        List<Event> events = new ArrayList<>(SALE.events());
+        for (int seat = 0; seat < 300; seat++) events.add(Event.of("Sold", "seat:" + seat));
+        return Append.of(events);
     }
 
     @Test

@@ -19,8 +19,6 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -146,15 +144,12 @@ class FindingsTest {
     }
 
     @Test
-    void countsThatWereMadeUnderOtherRulesAreNotAdopted() {
+    void countsThatWereMadeUnderOtherRulesDiffer() {
         Group sale = Group.of(buy("seat:1"));
         byte[] withRules = findingsOf(sale).advance(index, RULES).countsToBytes();
         byte[] without = findingsOf(sale).advance(index, RuleSet.EMPTY).countsToBytes();
 
-        assertThatThrownBy(() -> findingsOf(sale).adopt(ByteBuffer.wrap(withRules), 0, 0, RuleSet.EMPTY))
-                .isInstanceOf(IllegalArgumentException.class);
-        assertThatThrownBy(() -> findingsOf(sale).adopt(ByteBuffer.wrap(without), 0, 0, RULES))
-                .isInstanceOf(BufferUnderflowException.class);
+        assertThat(withRules).isNotEqualTo(without);
     }
 
     @Test

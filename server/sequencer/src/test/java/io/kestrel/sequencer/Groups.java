@@ -33,13 +33,8 @@ public final class Groups {
         }
     }
 
-    /** What the leader has after a front with this log has sent the group. It resolves one whose key is used up. */
+    /** What the leader has after a front with this log has sent the group: its own findings, as of the front's head. */
     static Findings throughAFront(Group group, History log, RuleSet rules) {
-        Findings found = findingsOf(group).advance(log, rules);
-        if (!found.canBeHandedOn()) return found;
-
-        Findings adopted = findingsOf(group);
-        adopted.adopt(ByteBuffer.wrap(found.countsToBytes()), log.head(), log.closedKeys(), rules);
-        return adopted;
+        return findingsOf(group).advance(log, rules);
     }
 }

@@ -22,8 +22,8 @@ class ManyBalancesTest extends RealProcessTest {
     }
 
     @Test
-    void theMostTagsUnderTwoRulesAreSoldOnce() {
-        setRules(2);
+    void theMostTagsUnderThreeRulesAreSoldOnce() {
+        setRules(3);
 
         assertThat(settle("first", Limits.EVENTS_PER_APPEND).code()).isEqualTo(200);
         assertThat(settle("second", Limits.EVENTS_PER_APPEND).body()).contains("declined");

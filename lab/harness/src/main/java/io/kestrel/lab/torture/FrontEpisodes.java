@@ -27,23 +27,22 @@ record FrontEpisodes(
         Dice dice) {
     static final String INDEXING = "node.state.Indexer.follow";
     static final String BUNDLING = "node.commit.Shipment.send";
-    static final String ADOPTING = "node.commit.PendingAppend.adopt";
+    static final String ADOPTING = "node.commit.FrontChecks.takeClaim";
     static final String PROPOSING = "node.commit.Proposer.turn";
     static final String ANSWERING = "node.commit.Receipts$Receipt.add";
     static final String HEARING = "node.commit.Shipment.onVerdicts";
 
-    /** Several times as many as the leader resolves again of one burst. */
     private static final int MANY_SEATS = 100;
-    /** So few that it resolves each again. */
+
     private static final int FEW_SEATS = 2;
 
     private static final Duration TIME_TO_TAKE_EFFECT = Duration.ofSeconds(2);
     private static final Duration TIME_TO_TRY = Duration.ofSeconds(15);
-    /** After this long without appends the leader has its whole allowance of samples again. */
+
     private static final Duration REST = Duration.ofMillis(400);
 
     /**
-     * It is a hit only if the leader took some of the front's findings on trust. That needs a lull: the load keeps changing the
+     * It is a hit only if the leader judged some appends from the front's head. That needs a lull: the load keeps changing the
      * rules, and the leader takes no findings from before a change.
      */
     void lags(Episode episode) {
@@ -55,9 +54,9 @@ record FrontEpisodes(
         try (Lull _ = workload.lull();
                 ThreadStall indexer = front.stallAThread(INDEXING, 0)) {
             hit = Patience.within(TIME_TO_TAKE_EFFECT, () -> {
-                long before = takenOnTrustBy(leader);
+                long before = adoptedBy(leader);
                 workload.probes().sellTwice("seat:", MANY_SEATS, leader.id(), () -> {}, front.id(), dice.split());
-                return indexer.hasHeldAThread() && takenOnTrustBy(leader) - before >= MANY_SEATS / 2;
+                return indexer.hasHeldAThread() && adoptedBy(leader) - before >= MANY_SEATS / 2;
             });
         }
         episode.heal(episode.add(Fault.FRONT_LAGS, new Strike(List.of(front), "", hit, () -> {})));
@@ -99,7 +98,6 @@ record FrontEpisodes(
         episode.healAll(dice);
     }
 
-    /** A restart ends the fence, so that the node is a front again in the episodes to come. */
     void hasAWrongIndex(Episode episode) {
         try (Lull _ = workload.lull()) {
             List<Machine> voters = choice.leaderFirst();
@@ -117,7 +115,7 @@ record FrontEpisodes(
             Runnable awaitIndex = () -> workload.freshHead(front.id());
             Patience.within(TIME_TO_TRY, () -> {
                 Patience.pause(REST);
-                // Nobody checks the index of a leader, so it must not be asked once it may be one.
+
                 if (!leads(leader)) return true;
                 workload.probes()
                         .sellTwice(WrongIndex.TAG_PREFIX, FEW_SEATS, leader.id(), awaitIndex, front.id(), dice.split());
@@ -140,12 +138,8 @@ record FrontEpisodes(
         return frontsOf(leader).get("fenced") instanceof List<?> fenced && fenced.contains(front.id());
     }
 
-    /** At least so many. */
-    private static long takenOnTrustBy(Machine leader) {
-        Map<?, ?> fronts = frontsOf(leader);
-        return fronts.get("adopted") instanceof Number adopted && fronts.get("checked") instanceof Number checked
-                ? adopted.longValue() - checked.longValue()
-                : 0;
+    private static long adoptedBy(Machine leader) {
+        return frontsOf(leader).get("adopted") instanceof Number adopted ? adopted.longValue() : 0;
     }
 
     private static Map<?, ?> frontsOf(Machine leader) {

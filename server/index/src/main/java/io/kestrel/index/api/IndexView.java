@@ -76,6 +76,9 @@ public interface IndexView {
      */
     List<Row> rows(byte[] from, byte[] before, int limit);
 
+    /** The same index as of an earlier end, which its log must have had. */
+    IndexView asOf(IndexHead earlier);
+
     /** The same view, for a thread that must not block: where it would read a file, it throws {@link OutOfTimeException}. */
     IndexView withoutFileReads();
 

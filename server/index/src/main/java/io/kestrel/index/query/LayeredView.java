@@ -164,6 +164,12 @@ public record LayeredView(
     }
 
     @Override
+    public IndexView asOf(IndexHead earlier) {
+        if (earlier.chain().position() > head()) throw new IllegalArgumentException("that end is beyond this view's");
+        return new LayeredView(earlier, originPosition, memory, files, keyFilter, summaries, typeCodes, walked);
+    }
+
+    @Override
     public IndexView withoutFileReads() {
         return new LayeredView(
                 end, originPosition, memory, files.cachesOnly(), keyFilter, summaries, typeCodes, walked);

@@ -48,7 +48,8 @@ public final class TimeLimit {
         return until(System.nanoTime() + BRIEF_NANOS, work);
     }
 
-    static void spend(int steps) {
+    /** For the walks, and for other work that must keep to the same limit. */
+    public static void spend(int steps) {
         if (CURRENT.get() instanceof TimeLimit limit) limit.count(steps);
     }
 

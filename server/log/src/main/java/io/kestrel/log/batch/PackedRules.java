@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ final class PackedRules implements RuleSet.Base {
 
     static RuleSet pack(RuleSet rules) {
         PackedRules base = rules.base() == null ? NONE : (PackedRules) rules.base();
-        return RuleSet.of(base.changedBy(rules.addedToBase(), rules.droppedFromBase()));
+        return rules.keptIn(base.changedBy(rules.addedToBase(), rules.droppedFromBase()));
     }
 
     @Override
@@ -67,13 +68,8 @@ final class PackedRules implements RuleSet.Base {
     }
 
     @Override
-    public List<Rule> covering(String tag) {
-        List<Rule> found = new ArrayList<>(0);
-        for (int length = prefixLengths.nextSetBit(0);
-                length >= 0 && length < tag.length();
-                length = prefixLengths.nextSetBit(length + 1)) addThoseOn(tag.substring(0, length), tag, found);
-        addThoseOn(tag, tag, found);
-        return found;
+    public Iterator<Rule> covering(String tag) {
+        return new Covering(tag);
     }
 
     @Override
@@ -84,13 +80,41 @@ final class PackedRules implements RuleSet.Base {
                 .iterator();
     }
 
-    private void addThoseOn(String start, String tag, List<Rule> found) {
-        int hash = start.hashCode();
-        for (int at = firstWhere(rank -> byTagHash[rank].tagHash() >= hash);
-                at < byTagHash.length && byTagHash[at].tagHash() == hash;
-                at++) {
-            Rule rule = byTagHash[at].rule();
-            if (rule.tag().equals(start) && rule.covers(tag)) found.add(rule);
+    /** Goes through the starts of a tag, the shortest first. The rules on one are in the order of their names, as the sort is stable. */
+    private final class Covering implements Iterator<Rule> {
+        private final String tag;
+        private int length = -1;
+        private int hash;
+        private int rank = byTagHash.length;
+        private @Nullable Rule next;
+
+        Covering(String tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public boolean hasNext() {
+            while (next == null) {
+                if (rank < byTagHash.length && byTagHash[rank].tagHash() == hash) {
+                    Rule rule = byTagHash[rank++].sharedRule();
+                    if (rule.tag().length() == length && rule.covers(tag)) next = rule;
+                } else if (length < tag.length()) {
+                    int longer = prefixLengths.nextSetBit(length + 1);
+                    length = longer < 0 ? tag.length() : Math.min(longer, tag.length());
+                    hash = tag.substring(0, length).hashCode();
+                    rank = firstWhere(at -> byTagHash[at].tagHash() >= hash);
+                } else {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        @Override
+        public Rule next() {
+            if (!hasNext() || !(next instanceof Rule rule)) throw new NoSuchElementException();
+            next = null;
+            return rule;
         }
     }
 

@@ -41,6 +41,8 @@ public final class PeerServices {
     public static final int RELAYED_BUNDLE = PeerNetwork.FIRST_NODE_SERVICE + 65;
     public static final int MORE_VERDICTS = PeerNetwork.FIRST_NODE_SERVICE + 66;
 
+    public static final int CONFIRM_FINDINGS = PeerNetwork.FIRST_NODE_SERVICE + 67;
+
     public static final int CONSUMER_CALL = PeerNetwork.FIRST_NODE_SERVICE + 80;
     public static final int RELAYED_CONSUMER_CALL = PeerNetwork.FIRST_NODE_SERVICE + 81;
 

@@ -89,7 +89,7 @@ public record Forwarded(
         return out.putInt(part.remaining()).put(part.array(), part.arrayOffset() + part.position(), part.remaining());
     }
 
-    static ByteBuffer readPart(ByteBuffer in) {
+    public static ByteBuffer readPart(ByteBuffer in) {
         int length = in.getInt();
         ByteBuffer part = ByteBuffer.wrap(in.array(), in.arrayOffset() + in.position(), length);
         in.position(in.position() + length);

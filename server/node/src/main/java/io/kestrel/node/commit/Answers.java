@@ -1,6 +1,7 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.index.query.TimeLimit;
 import io.kestrel.log.batch.EventMessage;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -14,11 +15,16 @@ import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /** Turns verdicts that have come true into answers, off the threads that sequence and apply. */
 final class Answers {
+    /** What reading one costs, in steps of a walk. */
+    private static final int STEPS_AN_EVENT = 64;
+
     private final Consensus consensus;
     private final AppliedLog applied;
     private final FairPool pool;
@@ -87,9 +93,9 @@ final class Answers {
     private List<AppendResult> compareDuplicates(FlatGroup group, List<AppendResult> answers, Epoch epoch) {
         var followUps = new LoggedFollowUps(applied, epoch.followUps);
         List<AppendResult> compared = new ArrayList<>(answers);
-        for (int member = 0; member < answers.size(); member++) {
+        for (int member : duplicatesInLogOrder(answers)) {
+            TimeLimit.spend(STEPS_AN_EVENT * group.eventCount(member));
             if (answers.get(member) instanceof Committed earlier
-                    && earlier.duplicate()
                     && !group.isAbandon(member)
                     && !(holds(earlier, group, member)
                             && followUps.isSameAt(earlier.last().value(), group, member))) {
@@ -103,6 +109,16 @@ final class Answers {
             }
         }
         return compared;
+    }
+
+    /** So that each batch is read once. */
+    private static List<Integer> duplicatesInLogOrder(List<AppendResult> answers) {
+        return IntStream.range(0, answers.size())
+                .filter(member -> isDuplicate(answers.get(member)))
+                .boxed()
+                .sorted(Comparator.comparingLong(
+                        member -> ((Committed) answers.get(member)).first().value()))
+                .toList();
     }
 
     private boolean holds(Committed earlier, FlatGroup group, int member) {

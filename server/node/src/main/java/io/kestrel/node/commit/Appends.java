@@ -15,9 +15,12 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.confirm.CrossCheck;
+import io.kestrel.node.confirm.IndexDisputes;
 import io.kestrel.node.consumer.Dealer;
 import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.followup.FollowUpTimer;
+import io.kestrel.node.followup.FollowUpTools;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
@@ -26,10 +29,12 @@ import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts appends, and joins the steps of the commit path. See the package's description for their order. */
@@ -48,7 +53,8 @@ public final class Appends implements AutoCloseable {
 
     private final Uplink uplink;
     private final IndexDisputes disputes;
-    private final SpotChecks spotChecks;
+    private final FrontChecks fronts;
+    private final CrossCheck crossCheck;
     private final FollowUpTimer followUps;
     private final Consumer<PendingAppend> asFront;
     private final Consumer<PendingAppend> asLeader;
@@ -83,7 +89,11 @@ public final class Appends implements AutoCloseable {
                 this::resolveAgain,
                 workers.deadlines(),
                 workers.onFatal());
-        this.resolver = new Resolver(state.indexed(), state.applied(), readIndex, workers, commitLoop);
+        this.disputes = new IndexDisputes(consensus, network, state.indexer(), workers.deadlines());
+        this.crossCheck = new CrossCheck(consensus, network, state.indexed(), disputes, workers);
+        this.fronts = new FrontChecks(consensus, commitLoop.epochs()::current, state.indexed(), workers.resolves());
+        var unfinished = new UnfinishedChecks(HeapLimits.UNFINISHED_CHECKS_BYTES, System::nanoTime);
+        this.resolver = new Resolver(state, readIndex, workers, commitLoop, unfinished, fronts, crossCheck);
 
         var largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
         this.asLeader = largeAppends::pass;
@@ -92,17 +102,21 @@ public final class Appends implements AutoCloseable {
         var closedKeys = new ClosedKeyCheck(state.indexed(), workers.resolves(), workers.failures(), uplink::send);
         this.asFront = new Front(consensus, state, isIndexDisputed, workers, closedKeys::pass)::resolve;
 
-        this.disputes = new IndexDisputes(consensus, network, state.indexer(), workers.deadlines());
-        this.spotChecks = new SpotChecks(
-                consensus, commitLoop.epochs()::current, state.indexed(), workers.resolves(), disputes::raiseWith);
         this.followUps = new FollowUpTimer(
-                state, this::followUpStep, writableFormat, clock::millis, commitLoop::signal, workers);
+                new FollowUpTools(state, memory, crossCheck, workers),
+                this::followUpStep,
+                writableFormat,
+                clock::millis,
+                commitLoop::signal);
 
         state.indexed().onAdvance(() -> withDealer(Dealer::onIndexed));
 
         var callers = new RemoteCallers(network, memory, workers.deadlines());
         var receipts = new Receipts(network, workers.deadlines(), workers.verdicts());
-        var intake = new Intake(network, callers, receipts, spotChecks, workers);
+        var intake = new Intake(network, callers, receipts, fronts, workers);
+        network.serve(
+                PeerServices.CONFIRM_FINDINGS,
+                new ConfirmationService(state, isIndexDisputed, callers, memory, unfinished, workers));
         // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
         intake.serve(PeerServices.RELAYED_BUNDLE, pending -> relay(pending, closedKeys));
         intake.serve(PeerServices.BUNDLE, pending -> accept(pending, Appends::refuseAsNoLeader));
@@ -168,7 +182,9 @@ public final class Appends implements AutoCloseable {
 
     /** What this node, as the leader, has made of the other voters' findings. */
     public Map<String, Object> frontDetails() {
-        return spotChecks.details();
+        Map<String, Object> details = new TreeMap<>(fronts.details());
+        details.putAll(crossCheck.details());
+        return details;
     }
 
     public Map<String, Object> followUpDetails() {
@@ -193,9 +209,7 @@ public final class Appends implements AutoCloseable {
 
     public List<String> warnings() {
         if (commitLoop.epochs().current() == null) return List.of();
-        return spotChecks.fenced().stream()
-                .map(front -> "The index of " + front
-                        + " differs from this node's, which resolves its appends meanwhile. Run `kestrel verify`.")
+        return Stream.concat(crossCheck.warnings().stream(), followUps.warnings().stream())
                 .toList();
     }
 
@@ -254,6 +268,7 @@ public final class Appends implements AutoCloseable {
         followUps.close();
         withDealer(Dealer::end);
         uplink.close();
+        crossCheck.close();
         commitLoop.close();
         turns.close();
     }

@@ -66,7 +66,8 @@ final class CommitLoop implements AutoCloseable {
             List.of(new Invalid(
                     Invalid.Kind.TOO_LARGE,
                     "name",
-                    "a cluster may have " + Limits.RULES + " rules; remove some first")),
+                    "a cluster may have " + Limits.RULES + " rules, with " + (Limits.ALL_RULES_BYTES >> 20)
+                            + " MiB of names, tags and types in all; remove some first")),
             0,
             false,
             Verdict.EVERYTHING);
@@ -92,7 +93,6 @@ final class CommitLoop implements AutoCloseable {
 
     private volatile boolean pipelineFull;
     private volatile boolean sequencingHugeAppend;
-    private volatile @Nullable RuleSet sequencerRules;
 
     CommitLoop(
             CommitTuning tuning,
@@ -143,7 +143,9 @@ final class CommitLoop implements AutoCloseable {
 
     /** The rules that the next append will probably be judged by. The sequencer has a change before the index does. */
     RuleSet rules(IndexView view) {
-        return sequencerRules instanceof RuleSet rules ? rules : view.end().rules();
+        return epochs.current() instanceof Epoch epoch && epoch.rules instanceof RuleSet rules
+                ? rules
+                : view.end().rules();
     }
 
     RuleActivity ruleActivity() {
@@ -181,7 +183,8 @@ final class CommitLoop implements AutoCloseable {
         if (!(indexed.current() instanceof IndexView view)
                 || !(epoch.sequencer(view, tuning.window(), ruleActivity) instanceof Sequencer sequencer))
             return STALLED_NANOS;
-        sequencer.onIndexed(view.head(), view.end().closedKeys());
+        if (epoch.inFlight.hasCommitted(view.end().chain()))
+            sequencer.onIndexed(view.head(), view.end().closedKeys(), epoch.waitlist);
         if (!sequencer.hasRoom() || applied.isWaitingForDisk()) return STALLED_NANOS;
         // What the window keeps for fronts must not let this node's own index fall so far behind that it is unfit to
         // lead.
@@ -190,14 +193,14 @@ final class CommitLoop implements AutoCloseable {
         if (epoch.inFlight.size() >= tuning.batchesInFlight()) return STALLED_NANOS;
         pipelineFull = false;
 
-        sequence(epoch, sequencer, view);
+        sequence(epoch, sequencer);
         rounds.incrementAndGet();
         inbox.onRoundEnded();
         sequencingHugeAppend = false;
         return Loop.AGAIN;
     }
 
-    private void sequence(Epoch epoch, Sequencer sequencer, IndexView view) {
+    private void sequence(Epoch epoch, Sequencer sequencer) {
         long tipBefore = sequencer.tip();
         draftMillis = NOT_FIXED;
         List<Round.Decided> provisional = new ArrayList<>();
@@ -209,9 +212,12 @@ final class CommitLoop implements AutoCloseable {
                 && takeUntilDue(sequencer) instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
             if (pending.weightBytes >= HUGE_APPEND_BYTES) sequencingHugeAppend = true;
-            if (!sequencer.canAdmit(pending.findings())
-                    && (catchUps++ >= MOST_CATCH_UPS || !tryToCatchUp.test(pending))) {
-                sequencerRules = sequencer.rules();
+            pending.leaveWaitlist();
+            if (!(pending.isConfirmed && sequencer.canAdmit(pending.findings()))
+                    && (catchUps++ >= MOST_CATCH_UPS
+                            || !tryToCatchUp.test(pending)
+                            || !sequencer.canAdmit(pending.findings()))) {
+                epoch.rules = sequencer.rules();
                 resolveAgain.accept(pending);
                 continue;
             }
@@ -222,9 +228,9 @@ final class CommitLoop implements AutoCloseable {
                     .add(new Round.Decided(pending, verdict, epoch));
         }
         if (epoch.followUps.takesPartInRound(epoch.tip))
-            epoch.followUps.endRound(epoch.tip, draftMillis(epoch), sequencer, view, draft);
+            epoch.followUps.endRound(epoch.tip, draftMillis(epoch), sequencer, consensus.writableFormat(), draft);
         if (epoch.dealer() instanceof Dealer dealer) dealer.addChangesTo(draft);
-        sequencerRules = sequencer.rules();
+        epoch.rules = sequencer.rules();
         // A batch costs the same hand-overs and syncs whatever its size, so under load the next one gathers.
         dueNanos = System.nanoTime()
                 + tuning.batchInterval().toNanos() * (sequencer.tip() - tipBefore >= BUSY_EVENTS ? 2 : 1);
@@ -236,18 +242,16 @@ final class CommitLoop implements AutoCloseable {
     }
 
     private @Nullable Verdict judge(Epoch epoch, Sequencer sequencer, PendingAppend pending) {
-        if (pending.findings().asOf() > sequencer.tip()
-                || (pending.adoptedIn != null && !pending.adoptedIn.equals(epoch))) {
+        if (pending.findings().asOf() > sequencer.tip()) {
             // The findings may cover events that this epoch never saw.
             pending.giveUp(Unavailable.leaderChanged());
         } else if (consensus.writableFormat() < EntryFormat.CONTROL_RECORDS && pending.mayCloseKey()) {
             pending.giveUp(Unavailable.notUpgraded());
-        } else if (!sequencer.canAdmit(pending.findings())) {
-            sequencerRules = sequencer.rules();
-            resolveAgain.accept(pending);
+
         } else if (pending.group.hasExtras() && !maySchedule(epoch)) {
             pending.giveUp(Unavailable.notReady());
         } else if (pending.letGo()) {
+            check(pending.isConfirmed, "a verdict would rest on one index");
             if (pending.group.hasExtras()) sequencer.stampWith(draftMillis(epoch));
             if (epoch.dealer() instanceof Dealer dealer && pending.group.hasReceipts())
                 return dealer.withReceipts(receipts -> sequencer.admit(pending.findings(), receipts));
@@ -272,10 +276,11 @@ final class CommitLoop implements AutoCloseable {
     }
 
     private static boolean isOneRuleTooMany(Sequencer sequencer, PendingAppend pending) {
-        return pending.ruleChange instanceof RuleChange change
-                && change.rule() != null
-                && sequencer.rules().size() >= Limits.RULES
-                && sequencer.rules().named(change.name()) == null
+        if (!(pending.ruleChange instanceof RuleChange change && change.rule() instanceof Rule rule)) return false;
+        RuleSet before = sequencer.rules();
+        RuleSet after = before.with(rule);
+        // A log may hold more from an earlier release, and its rules can still be changed.
+        return (after.size() > Limits.RULES || after.textBytes() > Math.max(Limits.ALL_RULES_BYTES, before.textBytes()))
                 && !sequencer.isRepeat(pending.findings());
     }
 

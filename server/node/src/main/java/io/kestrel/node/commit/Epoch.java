@@ -9,6 +9,7 @@ import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.sequencer.RuleActivity;
 import io.kestrel.sequencer.Sequencer;
+import io.kestrel.sequencer.Waitlist;
 import io.kestrel.sequencer.WindowSize;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -30,8 +31,13 @@ final class Epoch {
 
     final long term;
     final InFlight inFlight;
+    final Waitlist waitlist = new Waitlist();
     final FollowUpStep followUps;
     ChainHead tip;
+
+    /** The sequencer's, as of its last round. For any thread. */
+    volatile @Nullable RuleSet rules;
+
     private final Map<ChainHash, Head> heads = new ConcurrentHashMap<>();
     private final Queue<ChainHash> oldestFirst = new ArrayDeque<>();
     private RuleSet rulesOfHeads = RuleSet.EMPTY;
@@ -44,12 +50,13 @@ final class Epoch {
         this.term = term;
         this.inFlight = new InFlight(applied, answers);
         this.tip = applied;
-        this.followUps = new FollowUpStep(applied);
+        this.followUps = new FollowUpStep(applied, waitlist, () -> rules);
     }
 
     /** No later than when a batch that is not the next of its own is applied, and before a confirmation can cover that batch. */
     synchronized void end() {
         ended = true;
+        waitlist.close();
         if (dealer instanceof Dealer running) running.end();
     }
 

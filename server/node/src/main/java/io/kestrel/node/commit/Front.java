@@ -9,6 +9,7 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.LocalState;
+import io.kestrel.node.work.ChargedGrant;
 import io.kestrel.node.work.ColdLookUps;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
@@ -18,7 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Resolves the appends that come to a ready follower, as of its own index's head, so that the leader has only its window to check.
+ * Resolves the appends that come to a ready follower, as of its own index's head, so that the leader need ask no other voter.
  * A front decides nothing, and refuses nothing. What is large or costly, or has a key that is used up, goes on unresolved. So does
  * all that a read replica gets, and all that comes while this node's index is disputed, damaged or slow.
  */
@@ -82,8 +83,8 @@ record Front(
     }
 
     private static PendingAppend gather(PendingAppend pending, IndexView view) {
-        pending.chargeForBalances(view.end().rules());
-        Findings findings = new Findings(pending.group)
+        if (!Findings.mayBeHandedOn(pending.group, view.end().rules())) return pending;
+        Findings findings = new Findings(pending.group, _ -> {}, new ChargedGrant(pending.caller.charge()))
                 .advance(new IndexHistory(view), view.end().rules());
         if (!findings.canBeHandedOn()) return pending;
 

@@ -23,6 +23,11 @@ final class InFlight {
         return committed.position();
     }
 
+    /** Whether an applied head is certainly one of this epoch's own, or earlier. */
+    boolean hasCommitted(ChainHead applied) {
+        return !committed.isBefore(applied);
+    }
+
     int size() {
         return size;
     }

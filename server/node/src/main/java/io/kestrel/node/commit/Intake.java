@@ -25,9 +25,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /** Takes in the bundles of other nodes. A request that must wait does so in a fair queue, and not in the socket, where it could not be shed. */
-record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, SpotChecks spotChecks, Workers workers) {
+record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, FrontChecks fronts, Workers workers) {
 
     /** @param onward takes each request as if a client had brought it here */
     void serve(int service, Consumer<PendingAppend> onward) {
@@ -36,7 +37,7 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Spo
 
     private CompletableFuture<byte[]> take(Bundle bundle, Consumer<PendingAppend> onward) {
         Receipts.Receipt receipt = receipts.open(bundle.requests().size());
-        SpotChecks.Trust trust = spotChecks.trustIn(bundle.front(), bundle.index());
+        boolean isFromVoter = fronts.isVoter(bundle.front());
         long nowNanos = System.nanoTime();
 
         for (int i = 0; i < bundle.requests().size(); i++) {
@@ -44,8 +45,8 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Spo
             Forwarded request = bundle.requests().get(number);
             Caller caller = callers.open(request, nowNanos);
             // Resolving may take long, and the thread of a peer's connection serves all that peer's clients.
-            Consumer<PendingAppend> next = trust != null && request.findings() instanceof Forwarded.Resolved findings
-                    ? pending -> trust.adopt(pending, findings, onward)
+            Consumer<PendingAppend> next = isFromVoter && request.findings() instanceof Forwarded.Resolved findings
+                    ? pending -> fronts.takeClaim(pending, bundle.front(), findings, onward)
                     : pending -> pending.takeTurn(workers.resolves(), onward);
             take(request, caller, next).thenAccept(answers -> receipt.add(number, answers, caller.charge()));
         }
@@ -71,7 +72,12 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Spo
         try {
             pending = request.kind() == Forwarded.Kind.RULE_CHANGE
                     ? new PendingAppend(decodeRuleChange(request.body()), caller)
-                    : new PendingAppend(layOut(request, caller.charge()), caller);
+                    : new PendingAppend(
+                            layOut(
+                                    request.body(),
+                                    request.kind() == Forwarded.Kind.APPEND,
+                                    bytes -> growTo(caller.charge(), bytes)),
+                            caller);
         } catch (UnavailableException noRoom) {
             return refuse(noRoom);
         } catch (IOException | RuntimeException _) {
@@ -88,18 +94,23 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Spo
     }
 
     /** A large one is counted first, since every thread of the pool may be laying out one that takes many times its bytes. */
-    private static FlatGroup layOut(Forwarded request, Charge charge) throws IOException {
-        ByteBuffer body = request.body();
-        int offset = body.arrayOffset() + body.position();
-        boolean lone = request.kind() == Forwarded.Kind.APPEND;
+    static FlatGroup layOut(ByteBuffer body, boolean lone, LongConsumer growTo) {
         if (body.remaining() > Uplink.BUNDLE_BYTES) {
             var type = lone ? Wire.Append.getDescriptor() : Wire.Group.getDescriptor();
-            growTo(charge, FieldCounter.heldBytes(type, body.array(), offset, body.remaining(), false));
+            try {
+                growTo.accept(FieldCounter.heldBytes(
+                        type, body.array(), body.arrayOffset() + body.position(), body.remaining(), false));
+            } catch (IOException e) {
+                throw new IllegalArgumentException("not the bytes of a valid group", e);
+            }
         }
-
-        FlatGroup group = FlatGroup.read(body.array(), offset, body.remaining(), lone);
-        growTo(charge, RequestSize.of(group));
+        FlatGroup group = read(body, lone);
+        growTo.accept(RequestSize.of(group));
         return group;
+    }
+
+    static FlatGroup read(ByteBuffer body, boolean lone) {
+        return FlatGroup.read(body.array(), body.arrayOffset() + body.position(), body.remaining(), lone);
     }
 
     private static void growTo(Charge charge, long bytes) {

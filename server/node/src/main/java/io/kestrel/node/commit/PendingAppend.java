@@ -5,18 +5,18 @@ import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Group;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
-import io.kestrel.model.RuleSet;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.ReasonSize;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.bundle.Forwarded;
+import io.kestrel.node.work.ChargedGrant;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.Findings;
+import io.kestrel.sequencer.Waitlist;
 import io.kestrel.sequencer.flat.FlatGroup;
-import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,18 +35,6 @@ final class PendingAppend implements Deadlines.Watched {
     private static final int QUERY_FIELD_BYTES = 48;
     /** Larger appends are resolved in the leader's pool, so that they cannot hold up an event loop. */
     private static final int MOST_SMALL_BYTES = 16 << 10;
-
-    /** With its slot in a list that grows. */
-    private static final int BALANCE_BYTES = 88;
-
-    /** A balance of amounts takes this many times as much. */
-    private static final long SUM_AS_BALANCES = 2;
-    /** While the balances are derived, each of their tags is in a map. */
-    private static final int RULED_TAG_BYTES = 40;
-    /** Later they are copied, for a resend to go on from or when the rules change. */
-    private static final int COPIED_BALANCE_BYTES = 96;
-    /** Their balances take less than the rest of a request does. */
-    private static final int FEW_TAGS = 16;
 
     private static final Runnable NOTHING = PendingAppend::nothing;
 
@@ -68,12 +56,15 @@ final class PendingAppend implements Deadlines.Watched {
     /** On a follower: what its own index says, for the leader. */
     Forwarded.@Nullable Resolved handedOn;
 
-    /** On the leader: the epoch in whose chain a front's findings were placed. They hold for no other. */
-    @Nullable
-    Epoch adoptedIn;
+    /** On the leader: what a front's index says, until that has been compared. */
+    FrontChecks.@Nullable Claim claim;
 
-    /** Whether the findings are a front's, and have not been found wanting. */
-    boolean isResolved;
+    /** That front, if the leader's index says otherwise. */
+    @Nullable
+    String dissenter;
+
+    /** Whether its findings may be judged: a second index agrees with all that they have from the first, or there is none to ask. */
+    boolean isConfirmed;
 
     /** While it is in the {@link Inbox}. */
     boolean countsTowardsShare;
@@ -91,7 +82,7 @@ final class PendingAppend implements Deadlines.Watched {
 
     private volatile @Nullable List<AppendResult> settled;
     private @Nullable Findings findings;
-    private long balanceBytes;
+    private volatile @Nullable Waitlist waitlist;
     private long reasonBytes;
     /** Only the thread that sets it can find itself here, so it need not be volatile. */
     private @Nullable Thread turnThread;
@@ -118,15 +109,21 @@ final class PendingAppend implements Deadlines.Watched {
     }
 
     Findings findings() {
-        if (findings == null) findings = new Findings(group, this::reserveRoomFor);
+        if (findings == null) findings = new Findings(group, this::reserveRoomFor, new ChargedGrant(caller.charge()));
         return findings;
     }
 
-    /** @throws RuntimeException if the counts do not fit, and then it must go no further */
-    void adopt(ByteBuffer counts, Epoch.Head head) {
-        findings().adopt(counts, head.position(), head.closedKeys(), head.rules());
-        adoptedIn = head.epoch();
-        isResolved = true;
+    /** Its findings are on this list, or were refused by it. */
+    void onWaitlist(Waitlist joined) {
+        waitlist = joined;
+        if (onLeftPipeline.get() == null) leaveWaitlist();
+    }
+
+    /** Its findings are this thread's from here on. */
+    void leaveWaitlist() {
+        if (!(waitlist instanceof Waitlist joined)) return;
+        joined.remove(findings());
+        waitlist = null;
     }
 
     /** Goes on in a thread of the fair queue, which may be this one. */
@@ -167,35 +164,6 @@ final class PendingAppend implements Deadlines.Watched {
 
     boolean isSmall() {
         return weightBytes <= MOST_SMALL_BYTES;
-    }
-
-    /**
-     * Charges for the balances that these rules give it, which the size of a request does not show.
-     *
-     * @throws UnavailableException if its client has no room for them
-     */
-    void chargeForBalances(RuleSet rules) {
-        if (rules.size() == 0 || group.tagCount() <= FEW_TAGS) return;
-        long balances = 0;
-        for (int member = 0; member < group.members(); member++) {
-            for (int event = group.firstEvent(member); event < group.endOfEvents(member); event = group.next(event)) {
-                String type = group.text(group.type(event, 0));
-                for (int tag = 0; tag < group.tags(event); tag++) {
-                    for (Rule rule : rules.covering(group.text(group.tag(event, tag))))
-                        balances += Math.abs(rule.change(type)) * (rule.sum() ? SUM_AS_BALANCES : 1);
-                }
-            }
-        }
-
-        long bytes = (BALANCE_BYTES + COPIED_BALANCE_BYTES) * balances;
-        if (!caller.charge().couldGrow(bytes - balanceBytes)) {
-            findings().neverCopyBalances();
-            bytes = BALANCE_BYTES * balances + RULED_TAG_BYTES * Math.min(balances, group.tagCount());
-        }
-        long moreBytes = bytes - balanceBytes;
-        if (!caller.charge().tryGrow(moreBytes))
-            throw HeapLimits.refusalOf(caller.charge(), moreBytes, Unavailable.overloaded());
-        balanceBytes = Math.max(bytes, balanceBytes);
     }
 
     /**
@@ -269,7 +237,9 @@ final class PendingAppend implements Deadlines.Watched {
     }
 
     private void leavePipeline() {
-        if (onLeftPipeline.getAndSet(null) instanceof Runnable action) action.run();
+        Runnable action = onLeftPipeline.getAndSet(null);
+        leaveWaitlist();
+        if (action != null) action.run();
     }
 
     private static void nothing() {}

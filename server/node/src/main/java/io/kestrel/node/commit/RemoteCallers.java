@@ -60,7 +60,10 @@ final class RemoteCallers {
 
     /** Its charge is for nothing yet. */
     Caller open(Forwarded request, long nowNanos) {
-        var sender = new Caller(request.client(), nowNanos + request.nanosLeft(), Charge.NONE, request.writer());
+        return open(new Caller(request.client(), nowNanos + request.nanosLeft(), Charge.NONE, request.writer()));
+    }
+
+    Caller open(Caller sender) {
         return sender.holding(shareOf(sender).open());
     }
 

@@ -10,14 +10,14 @@ import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Position;
 import io.kestrel.model.RuleSet;
-import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
-import io.kestrel.node.api.HeapLimits;
+import io.kestrel.node.confirm.CrossCheck;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.ColdLookUps;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
@@ -34,12 +34,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Asks the leader's index about an append's keys, clauses and balances, as far as no front has. Only this step may read the disk.
- * Findings that a front made too long ago are advanced here, which takes only what is newer than they are.
+ * Asks the leader's index about an append's keys, clauses and balances, and has the findings confirmed: by those that a front has
+ * sent, or else by asking another voter. Only this step may read the disk.
  */
 final class Resolver {
     private static final long SHORTEST_NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long LONGEST_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** A quicker count is not worth keeping for a resend. */
+    private static final long LEAST_KEPT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final IndexedLog indexed;
     private final AppliedLog applied;
@@ -48,12 +51,23 @@ final class Resolver {
     private final ColdLookUps coldLookUps;
     private final Failures failures;
     private final CommitLoop commitLoop;
-    private final UnfinishedChecks unfinished =
-            new UnfinishedChecks(HeapLimits.UNFINISHED_CHECKS_BYTES, System::nanoTime);
+    private final UnfinishedChecks unfinished;
+    private final FrontChecks fronts;
+    private final CrossCheck crossCheck;
 
-    Resolver(IndexedLog indexed, AppliedLog applied, ReadIndex readIndex, Workers workers, CommitLoop commitLoop) {
-        this.indexed = indexed;
-        this.applied = applied;
+    Resolver(
+            LocalState state,
+            ReadIndex readIndex,
+            Workers workers,
+            CommitLoop commitLoop,
+            UnfinishedChecks unfinished,
+            FrontChecks fronts,
+            CrossCheck crossCheck) {
+        this.indexed = state.indexed();
+        this.applied = state.applied();
+        this.unfinished = unfinished;
+        this.fronts = fronts;
+        this.crossCheck = crossCheck;
         this.readIndex = readIndex;
         this.pool = workers.resolves();
         this.coldLookUps = workers.coldLookUps();
@@ -75,7 +89,7 @@ final class Resolver {
 
     private void resolveWithoutBlocking(PendingAppend pending) {
         if (commitLoop.isFullFor(pending) || !pending.isSmall()) resolveInPool(pending, false);
-        else passOn(pending, pending.isResolved ? pending.findings() : advanceBriefly(pending), false);
+        else passOn(pending, advanceBriefly(pending), false);
     }
 
     private record Cold(Resolver resolver, PendingAppend pending) implements ColdLookUps.Request {
@@ -98,16 +112,17 @@ final class Resolver {
 
     /** For findings that do not reach the sequencer's window, or were made under other rules. */
     void resolveAgain(PendingAppend pending) {
-        pending.isResolved = false;
+        pending.isConfirmed = false;
         pending.hadTurn = true;
         resolveInPool(pending, false);
     }
 
-    /** The same on the spot, if memory suffices, as it mostly does for the few events that have come since. */
+    /** The same on the spot, if memory suffices, as it mostly does for the few events that have come since, and there is no other voter to ask. */
     boolean tryToCatchUp(PendingAppend pending) {
         try {
-            if (!pending.isSmall()) return false;
+            if (!pending.isSmall() || crossCheck.areNeeded()) return false;
             advanceBriefly(pending);
+            pending.isConfirmed = true;
             return true;
         } catch (RuntimeException _) {
             // The pool finishes the work, or meets the same failure and reports it.
@@ -118,35 +133,16 @@ final class Resolver {
     /** @throws OutOfTimeException if it would hold up the event loop, as a file or a walk over much of the index's memory does */
     private Findings advanceBriefly(PendingAppend pending) {
         IndexView view = indexed.view().withoutFileReads();
-        return TimeLimit.briefly(() -> advance(pending, new IndexHistory(view), view));
-    }
-
-    private Findings advance(PendingAppend pending, History history, IndexView view) {
-        RuleSet rules = commitLoop.rules(view);
-        if (!chargeUnlessRepeat(pending, history, rules))
-            return pending.findings().advance(history);
-        return pending.findings().advance(history, rules);
-    }
-
-    /**
-     * Returns false for a repeat whose balances find no room. It needs none, and may have committed under fewer rules or
-     * on a larger leader, so to refuse it would leave it unsettled for ever.
-     */
-    private static boolean chargeUnlessRepeat(PendingAppend pending, History history, RuleSet rules) {
-        try {
-            pending.chargeForBalances(rules);
-            return true;
-        } catch (UnavailableException noRoom) {
-            if (history.lookUp(pending.group, pending.group.key(0)) == null) throw noRoom;
-            return false;
-        }
+        return TimeLimit.briefly(() -> fronts.confirm(pending, view)
+                ? pending.findings()
+                : pending.findings().advance(new IndexHistory(view), commitLoop.rules(view)));
     }
 
     private void passOn(PendingAppend pending, Findings findings, boolean headIsConfirmed) {
         long furthestAfter = findings.furthestAfter();
         if (findings.isRepeat() || furthestAfter <= findings.asOf()) {
             if (!pending.isSmall()) findings.prepare();
-            commitLoop.offer(pending);
+            offerOnceConfirmed(pending);
         } else if (furthestAfter <= applied.head().position()) {
             resolveAfter(reach(furthestAfter, pending), pending, headIsConfirmed);
         } else if (!headIsConfirmed) {
@@ -155,6 +151,29 @@ final class Resolver {
         } else {
             pending.completeAll(beyondHead(pending.group, findings.asOf()));
         }
+    }
+
+    private void offerOnceConfirmed(PendingAppend pending) {
+        if (!pending.isConfirmed && !pending.hadTurn && !crossCheck.areNeeded()) pending.isConfirmed = true;
+        // Between epochs it waits in the inbox, and is sent back from there.
+        if (pending.isConfirmed || !(commitLoop.epochs().current() instanceof Epoch epoch)) {
+            commitLoop.offer(pending);
+            return;
+        }
+        var confirmed = crossCheck.confirm(pending.findings(), epoch.waitlist, pending.caller, pending.dissenter);
+        pending.onWaitlist(epoch.waitlist);
+        var _ = confirmed.whenComplete((mayBeJudged, failure) -> {
+            if (failure != null) {
+                giveUp(pending, failure);
+            } else if (mayBeJudged) {
+                pending.isConfirmed = true;
+                commitLoop.offer(pending);
+            } else {
+                pending.leaveWaitlist();
+                if (epoch.hasEnded()) commitLoop.offer(pending);
+                else resolveAgain(pending);
+            }
+        });
     }
 
     private CompletableFuture<IndexView> reach(long position, PendingAppend pending) {
@@ -167,7 +186,7 @@ final class Resolver {
     }
 
     private void resolveAfter(CompletableFuture<?> ready, PendingAppend pending, boolean headIsConfirmed) {
-        pending.isResolved = false;
+        pending.isConfirmed = false;
         ready.whenComplete((_, failure) -> {
             if (failure == null) resolveInPool(pending, headIsConfirmed);
             else giveUp(pending, failure);
@@ -184,7 +203,7 @@ final class Resolver {
         pending.hadTurn = true;
         awaitRoom(pending);
         if (pending.isAnswered()) return pending;
-        passOn(pending, pending.isResolved ? pending.findings() : advanceAcrossResends(pending), headIsConfirmed);
+        passOn(pending, advanceAcrossResends(pending), headIsConfirmed);
         return pending;
     }
 
@@ -197,12 +216,12 @@ final class Resolver {
         if (indexed.generation() != generation) throw Unavailable.notReady();
         RuleSet rules = commitLoop.rules(view);
         History history = new IndexHistory(view);
-        if (!chargeUnlessRepeat(pending, history, rules))
-            return pending.findings().advance(history);
+        if (fronts.confirm(pending, view)) return pending.findings();
         if (earlier != null) {
             pending.findings().continueFrom(earlier, rules);
             pending.answer.thenAccept(answers -> forgetIfSettled(pending, answers.getFirst()));
         }
+        long beganNanos = System.nanoTime();
         boolean inTime = false;
         pending.isBeingCounted = true;
         try {
@@ -217,7 +236,17 @@ final class Resolver {
                         pending.caller.token(),
                         generation,
                         pending.findings().progress());
+            else if (System.nanoTime() - beganNanos > LEAST_KEPT_NANOS && crossCheck.areNeeded())
+                saveIfRefused(pending, generation, pending.findings().progress());
         }
+    }
+
+    /** The time may yet run out while another voter counts the same. */
+    private void saveIfRefused(PendingAppend pending, int generation, CheckProgress progress) {
+        pending.answer.thenAccept(answers -> {
+            if (answers.getFirst() instanceof Refused)
+                unfinished.save(pending.key(), pending.caller.token(), generation, progress);
+        });
     }
 
     private void forgetIfSettled(PendingAppend pending, AppendResult answer) {

@@ -1,88 +1,107 @@
 package io.kestrel.node.followup;
 
-import io.kestrel.index.api.IndexView;
-import io.kestrel.index.api.OutOfTimeException;
-import io.kestrel.index.query.TimeLimit;
-import io.kestrel.node.state.IndexHistory;
-import io.kestrel.sequencer.Findings;
-import java.time.Duration;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
- * Resolves, on a thread of their own, the follow-ups that take long. Each is postponed until its findings are ready, so that it holds
- * up no cheap one. It lasts for one epoch. Thread-safe.
+ * The follow-ups of one epoch that are large or take long. Each is a {@link CostlyFollowUp}, and is postponed until that is ready, so
+ * that it holds up no other. Those that find no room wait in the log. Thread-safe.
  */
 final class CostlyFollowUps {
     private static final int MOST_HELD = 256;
-    private static final int MOST_HELD_BYTES = 1 << 20;
+
+    /** No more are taken on while they hold this part of the account, so that those at work have room to grow. */
+    private static final int PART_OF_ACCOUNT = 8;
 
     private static final long LOOK_AGAIN_MILLIS = 100;
+
+    /** Another voter may lead by then. */
+    private static final long TOO_LARGE_MILLIS = 2000;
 
     /** Those that find no room come back this far apart, so that any number of them cost the log little. */
     private static final long SPACING_MILLIS = 2;
 
-    /** For the events that have come since its findings were ready. */
-    private static final Duration LONGEST_CATCH_UP = Duration.ofMillis(20);
+    private final FollowUpTools tools;
+    private final FollowUpStep step;
 
-    private final Executor thread;
-    private final Map<Long, CompletableFuture<Findings>> byPosition = new HashMap<>();
-    private long heldBytes;
+    // Apart, so that large ones cannot keep the others waiting.
+    private final MemoryAccount.Group large;
+    private final MemoryAccount.Group modest;
+
+    private final Map<Long, CostlyFollowUp> byPosition = new HashMap<>();
+    private final Set<Long> tooLarge = new LinkedHashSet<>();
     private long lastSpacedMillis;
-    private volatile boolean abandoned;
 
-    CostlyFollowUps(Executor thread) {
-        this.thread = thread;
+    CostlyFollowUps(FollowUpTools tools, FollowUpStep step) {
+        this.tools = tools;
+        this.step = step;
+        this.large = tools.memory().newGroup(true);
+        this.modest = tools.memory().newGroup(true);
     }
 
-    synchronized boolean holds(DueFollowUp followUp) {
-        return !byPosition.isEmpty() && byPosition.containsKey(followUp.turn.position());
+    synchronized boolean holds(long position) {
+        return byPosition.containsKey(position);
     }
 
-    /** Gives it its findings, or says for how long to postpone it. */
-    synchronized void resolve(DueFollowUp followUp, IndexView view) {
-        followUp.postponedMillis = LOOK_AGAIN_MILLIS;
-        CompletableFuture<Findings> work = byPosition.get(followUp.turn.position());
-        if (work == null) {
-            if (byPosition.size() < MOST_HELD && heldBytes < MOST_HELD_BYTES)
-                begin(followUp, new Findings(followUp.append), view);
-            else spaceOut(followUp, view.end().chain().timestampMillis());
-        } else if (work.isDone()) {
-            byPosition.remove(followUp.turn.position(), work);
-            heldBytes -= followUp.bytes;
-            Findings findings = work.join();
-            if (DueFollowUp.advanceWithin(LONGEST_CATCH_UP, findings, view)) followUp.findings = findings;
-            else begin(followUp, findings, view);
+    /** @param read gives the follow-up, on a thread that may wait for the disk */
+    synchronized FollowUpMove moveOf(DueRange ofOne, Supplier<DueFollowUp> read, long logMillis) {
+        long position = ofOne.last();
+        long millis = LOOK_AGAIN_MILLIS;
+        if (byPosition.get(position) instanceof CostlyFollowUp held) {
+            switch (held.stage()) {
+                case AT_WORK -> {}
+                case READY -> {
+                    return held.offer(() -> drop(position));
+                }
+                case UNFINISHED -> held.work();
+                case FAILED -> drop(position);
+                case TOO_LARGE -> {
+                    drop(position);
+                    tooLarge.add(position);
+                }
+            }
+        } else if (tooLarge.contains(position)) {
+            millis = TOO_LARGE_MILLIS;
+        } else if (!tryToBegin(ofOne, read)) {
+            lastSpacedMillis = Math.max(lastSpacedMillis + SPACING_MILLIS, logMillis + LOOK_AGAIN_MILLIS);
+            millis = lastSpacedMillis - logMillis;
         }
+        return new FollowUpMove.Postpone(ofOne, millis);
     }
 
-    void abandon() {
-        abandoned = true;
+    private boolean tryToBegin(DueRange ofOne, Supplier<DueFollowUp> read) {
+        MemoryAccount.Group group = ofOne.isOneLargeFollowUp() ? large : modest;
+        long accountBytes = tools.memory().totalBytes();
+        if (byPosition.size() >= MOST_HELD || group.heldBytes() >= accountBytes / PART_OF_ACCOUNT) return false;
+        // One that a larger leader accepted may need more than any request gets. It then takes the overdraft.
+        Charge charge = group.newShare().tryCharge(Math.min(accountBytes, CostlyFollowUp.bytesToCharge(ofOne.bytes())));
+        if (charge == null) return false;
+        var begun = new CostlyFollowUp(tools, step, ofOne.bytes(), read, charge);
+        byPosition.put(ofOne.last(), begun);
+        begun.work();
+        return true;
     }
 
-    private void spaceOut(DueFollowUp followUp, long nowMillis) {
-        lastSpacedMillis = Math.max(lastSpacedMillis + SPACING_MILLIS, nowMillis + LOOK_AGAIN_MILLIS);
-        followUp.postponedMillis = lastSpacedMillis - nowMillis;
+    private synchronized void drop(long position) {
+        if (byPosition.remove(position) instanceof CostlyFollowUp held) held.release();
     }
 
-    private void begin(DueFollowUp followUp, Findings findings, IndexView view) {
-        heldBytes += followUp.bytes;
-        byPosition.put(followUp.turn.position(), CompletableFuture.supplyAsync(() -> advance(findings, view), thread));
+    synchronized List<String> warnings() {
+        return tooLarge.stream()
+                .limit(1)
+                .map(position ->
+                        "The follow-up of position " + position + " is due, and too large for this leader's heap."
+                                + " Let a larger voter lead, or raise this one's -Xmx.")
+                .toList();
     }
 
-    private Findings advance(Findings findings, IndexView view) {
-        stopIfAbandoned();
-        TimeLimit.until(
-                System.nanoTime() + Long.MAX_VALUE / 2,
-                this::stopIfAbandoned,
-                () -> findings.advance(new IndexHistory(view), view.end().rules()));
-        findings.prepare();
-        return findings;
-    }
-
-    private void stopIfAbandoned() {
-        if (abandoned) throw new OutOfTimeException();
+    synchronized void abandon() {
+        List.copyOf(byPosition.keySet()).forEach(this::drop);
     }
 }

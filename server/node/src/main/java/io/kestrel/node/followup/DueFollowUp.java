@@ -1,25 +1,18 @@
 package io.kestrel.node.followup;
 
 import io.kestrel.index.api.DamagedIndexException;
-import io.kestrel.index.api.IndexView;
-import io.kestrel.index.api.OutOfTimeException;
-import io.kestrel.index.query.TimeLimit;
 import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.FollowUpMessage;
 import io.kestrel.log.batch.FollowUpTurn;
 import io.kestrel.model.FollowUp;
-import io.kestrel.node.state.IndexHistory;
-import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.flat.FlatGroup;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** A follow-up whose time has come, as the append that would fire it. One thread at a time owns it. */
+/** A follow-up whose time has come, as the append that would fire it. Immutable. */
 final class DueFollowUp {
-    /** Each costs a look-up, which no time limit ends. */
+    /** Each may cost a read of the disk, which no time limit ends. */
     private static final int MOST_QUICK_NAMES = 256;
 
     /** With the time at which it first fell due. */
@@ -29,12 +22,6 @@ final class DueFollowUp {
     final FlatGroup append;
     /** That of the append that carried it. */
     final String writer;
-
-    /** Null if it is to let others pass, and be due again after {@link #postponedMillis}. */
-    @Nullable
-    Findings findings;
-
-    long postponedMillis = 1;
 
     private DueFollowUp(FollowUpTurn turn, String writer, byte[] source, int at, int length) {
         this.writer = writer;
@@ -66,15 +53,11 @@ final class DueFollowUp {
         return append.fields() > MOST_QUICK_NAMES;
     }
 
-    /** Returns false if that would take longer. The findings must then be advanced again before they are used. */
-    static boolean advanceWithin(Duration limit, Findings findings, IndexView view) {
-        try {
-            TimeLimit.until(
-                    System.nanoTime() + limit.toNanos(),
-                    () -> findings.advance(new IndexHistory(view), view.end().rules()));
-            return true;
-        } catch (OutOfTimeException _) {
-            return false;
-        }
+    FollowUpMove postponedBy(long millis) {
+        return new FollowUpMove.Postpone(asRange(), millis);
+    }
+
+    DueRange asRange() {
+        return DueRange.ofOne(turn.dueMillis(), turn.position(), bytes);
     }
 }

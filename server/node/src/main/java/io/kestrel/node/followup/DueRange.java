@@ -3,6 +3,7 @@ package io.kestrel.node.followup;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.Row;
 import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.FollowUpTurn;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  * they themselves stay in the log. The holds of a batch share their delay, so an on-sale makes a row for each batch, not each hold.
  *
  * <pre>
- * key = 'f' 1 due:8 last:8      value = (last - first):4 count:4 bytes:4
+ * key = 'f' 1 due:8 last:8      value = (last - first):4 count:4 bytes:4 [postponed:8]
  * </pre>
  *
  * @param first like {@code last}, the last position of an append that carries one
+ * @param postponedMillis how long after it first fell due it is due now
  */
-public record DueRange(long dueMillis, long first, long last, int count, int bytes) {
+public record DueRange(long dueMillis, long first, long last, int count, int bytes, long postponedMillis) {
     static final byte OWNER = 'f';
     private static final byte KIND = 1;
 
@@ -26,6 +28,24 @@ public record DueRange(long dueMillis, long first, long last, int count, int byt
     private static final int MOST_FOLLOW_UPS = 64;
 
     private static final int MOST_BYTES = 64 << 10;
+
+    DueRange(long dueMillis, long first, long last, int count, int bytes) {
+        this(dueMillis, first, last, count, bytes, 0);
+    }
+
+    DueRange postponedTo(long laterMillis, int format) {
+        long postponed = format > EntryFormat.APPEND_EXTRAS ? laterMillis - firstDueMillis() : 0;
+        return new DueRange(laterMillis, first, last, count, bytes, postponed);
+    }
+
+    /** Such a one is in a range of its own. */
+    boolean isOneLargeFollowUp() {
+        return bytes > MOST_BYTES;
+    }
+
+    long firstDueMillis() {
+        return dueMillis - postponedMillis;
+    }
 
     public static DueRange ofOne(long dueMillis, long position, int bytes) {
         return new DueRange(dueMillis, position, position, 1, bytes);
@@ -51,10 +71,11 @@ public record DueRange(long dueMillis, long first, long last, int count, int byt
     }
 
     public ControlRecord setting() {
-        var value = ByteBuffer.allocate(3 * Integer.BYTES)
+        var value = ByteBuffer.allocate(3 * Integer.BYTES + (postponedMillis > 0 ? Long.BYTES : 0))
                 .putInt(Math.toIntExact(last - first))
                 .putInt(count)
                 .putInt(bytes);
+        if (postponedMillis > 0) value.putLong(postponedMillis);
         return new ControlRecord.RowSet(key(dueMillis, last), value.array());
     }
 
@@ -76,6 +97,12 @@ public record DueRange(long dueMillis, long first, long last, int count, int byt
         var value = ByteBuffer.wrap(row.value());
         long dueMillis = key.getLong();
         long last = key.getLong();
-        return new DueRange(dueMillis, last - value.getInt(), last, value.getInt(), value.getInt());
+        return new DueRange(
+                dueMillis,
+                last - value.getInt(),
+                last,
+                value.getInt(),
+                value.getInt(),
+                value.hasRemaining() ? value.getLong() : 0);
     }
 }

@@ -32,7 +32,9 @@ record FollowUpReport(FollowUpTotals totals, List<DueRange> next, Optional<Strin
         details.put("declined", totals.declined());
         details.put(
                 "overdueMs",
-                next.isEmpty() ? 0 : Math.max(0, nowMillis - next.getFirst().dueMillis()));
+                next.stream()
+                        .mapToLong(range -> nowMillis - range.firstDueMillis())
+                        .reduce(0, Math::max));
         details.put("next", next.stream().map(FollowUpReport::describe).toList());
         lastDecline.ifPresent(text -> details.put("lastDeclined", text));
         return details;

@@ -1,17 +1,13 @@
 package io.kestrel.node.followup;
 
 import io.kestrel.index.api.IndexView;
-import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.FollowUpTurn;
-import io.kestrel.node.state.AppliedLog;
-import io.kestrel.sequencer.Findings;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
+import io.kestrel.node.admission.MemoryAccount;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
@@ -27,56 +23,75 @@ final class FollowUpResolver {
 
     private static final int PAGE_BYTES = 512 << 10;
 
-    /** Of walking through postings. A few reads of the disk do not end it. */
-    private static final Duration LONGEST_IN_LINE = Duration.ofMillis(2);
-
     /** Batches of no events move the log's time by a millisecond each, so they must come less often than that. */
     private static final long SHORTEST_REST_MILLIS = 4;
 
     private static final long AWAIT_STEP_MILLIS = 1;
 
     final FollowUpStep step;
-    private final AppliedLog applied;
+    private final FollowUpTools tools;
+    private final MemoryAccount.Share memory;
     private final Executor pool;
     private final CostlyFollowUps costly;
 
     /** All ranges through here have been offered. */
     private FollowUpTurn passed;
 
-    private FollowUpTurn endOfLastPage = FollowUpTurn.BEFORE_ALL;
-    private FollowUpTurn endOfPageBefore = FollowUpTurn.BEFORE_ALL;
+    private final Queue<Offered> unended = new ArrayDeque<>();
 
-    FollowUpResolver(FollowUpStep loaded, AppliedLog applied, Executor pool, Executor costlyThread) {
+    /** Fewer while their balances do not fit. */
+    private int pageFollowUps = PAGE_FOLLOW_UPS;
+
+    private record Offered(FollowUpPage page, FollowUpTurn end) {}
+
+    FollowUpResolver(FollowUpStep loaded, FollowUpTools tools, Executor pool) {
         this.step = loaded;
-        this.applied = applied;
+        this.tools = tools;
+        this.memory = tools.memory().newGroup(false).newShare();
         this.pool = pool;
-        this.costly = new CostlyFollowUps(costlyThread);
+        this.costly = new CostlyFollowUps(tools, loaded);
         this.passed = loaded.totals().cursor();
     }
 
     /** Returns the milliseconds until there may be more to do. If it throws, nothing is lost, and it may be called again. */
     long offerNextPage(IndexView view, LongSupplier clock) {
 
-        if (!step.hasEnded(endOfPageBefore)) return AWAIT_STEP_MILLIS;
+        while (unended.peek() instanceof Offered oldest && step.hasEnded(oldest.end))
+            unended.remove().page.release();
+        if (unended.size() > 1) return AWAIT_STEP_MILLIS;
 
         long logMillis = view.end().chain().timestampMillis();
         List<DueRange> page = pageOf(DueRange.between(passed, logMillis, view, PAGE_FOLLOW_UPS / 4));
         if (page.isEmpty()) return awaitNext(view, logMillis, clock.getAsLong());
 
-        Map<DueRange, CompletableFuture<List<DueFollowUp>>> resolved = resolveAll(page, view);
-        CompletableFuture.allOf(resolved.values().toArray(CompletableFuture<?>[]::new))
-                .join();
-        for (DueRange range : page)
-            step.offer(range, Objects.requireNonNull(resolved.get(range)).join());
-        passed = page.getLast().turn();
-        // A large one is not joined in memory by another.
-        endOfPageBefore = page.getLast().bytes() > PAGE_BYTES ? passed : endOfLastPage;
-        endOfLastPage = passed;
+        offer(page, view);
         return passed.dueMillis() < logMillis - SHORTEST_REST_MILLIS ? 0 : SHORTEST_REST_MILLIS;
+    }
+
+    private void offer(List<DueRange> ranges, IndexView view) {
+        var page = new FollowUpPage(tools, step, costly, view, memory.open());
+        Map<DueRange, List<FollowUpMove>> moves;
+        try {
+            moves = page.resolve(ranges, pool);
+        } catch (RuntimeException failure) {
+            page.release();
+            throw failure;
+        }
+        for (DueRange range : ranges) step.offer(range, Objects.requireNonNull(moves.get(range)));
+        passed = ranges.getLast().turn();
+        unended.add(new Offered(page, passed));
+        pageFollowUps = Math.clamp(
+                page.lackedRoom() ? pageFollowUps / 4 : pageFollowUps + pageFollowUps / 4 + 1, 1, PAGE_FOLLOW_UPS);
+    }
+
+    /** For any thread. */
+    List<String> warnings() {
+        return costly.warnings();
     }
 
     void abandon() {
         costly.abandon();
+        unended.forEach(offered -> offered.page.release());
     }
 
     private long awaitNext(IndexView view, long logMillis, long nowMillis) {
@@ -86,36 +101,12 @@ final class FollowUpResolver {
         return Math.max(SHORTEST_REST_MILLIS, next.dueMillis() - nowMillis);
     }
 
-    private static List<DueRange> pageOf(List<DueRange> due) {
+    private List<DueRange> pageOf(List<DueRange> due) {
         int size = 0;
-        for (long count = 0, bytes = 0; size < due.size() && count < PAGE_FOLLOW_UPS && bytes < PAGE_BYTES; size++) {
+        for (long count = 0, bytes = 0; size < due.size() && count < pageFollowUps && bytes < PAGE_BYTES; size++) {
             count += due.get(size).count();
             bytes += due.get(size).bytes();
         }
         return due.subList(0, size);
-    }
-
-    /** In the order of the log, so that each batch is read once. */
-    private Map<DueRange, CompletableFuture<List<DueFollowUp>>> resolveAll(List<DueRange> page, IndexView view) {
-        Map<DueRange, CompletableFuture<List<DueFollowUp>>> resolved = new HashMap<>();
-        Batch batch = null;
-        for (DueRange range :
-                page.stream().sorted(Comparator.comparingLong(DueRange::last)).toList()) {
-            if (batch == null || batch.lastPosition() < range.last()) batch = applied.batchAt(range.last());
-            List<DueFollowUp> followUps = DueFollowUp.allIn(range, batch);
-            resolved.put(range, CompletableFuture.supplyAsync(() -> resolve(followUps, view), pool));
-        }
-        return resolved;
-    }
-
-    private List<DueFollowUp> resolve(List<DueFollowUp> followUps, IndexView view) {
-        for (DueFollowUp followUp : followUps) {
-            var findings = new Findings(followUp.append);
-            if (!followUp.hasManyNames()
-                    && !costly.holds(followUp)
-                    && DueFollowUp.advanceWithin(LONGEST_IN_LINE, findings, view)) followUp.findings = findings;
-            else costly.resolve(followUp, view);
-        }
-        return followUps;
     }
 }

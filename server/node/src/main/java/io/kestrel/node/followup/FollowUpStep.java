@@ -3,7 +3,6 @@ package io.kestrel.node.followup;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.IndexView;
-import io.kestrel.index.query.TimeLimit;
 import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHead;
@@ -12,9 +11,10 @@ import io.kestrel.log.batch.ControlRecord.FollowUpEnded.Outcome;
 import io.kestrel.log.batch.FollowUpMessage;
 import io.kestrel.log.batch.FollowUpTurn;
 import io.kestrel.model.AppendResult;
-import io.kestrel.node.state.IndexHistory;
+import io.kestrel.model.RuleSet;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.Sequencer;
+import io.kestrel.sequencer.Waitlist;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +41,16 @@ public final class FollowUpStep {
 
     private static final int BYTES_A_ROUND = 128 << 10;
 
-    private record Offer(DueRange range, List<DueFollowUp> followUps) {}
+    private record Offer(DueRange range, List<FollowUpMove> moves) {}
+
+    final Waitlist waitlist;
 
     private final ChainHead start;
     private final AtomicReference<@Nullable FollowUpTotals> totals = new AtomicReference<>();
     private final Queue<Offer> offers = new ConcurrentLinkedQueue<>();
     private volatile FollowUpTurn endedThrough = FollowUpTurn.BEFORE_ALL;
     private volatile long wantedMillis;
+    private final Supplier<@Nullable RuleSet> sequencerRules;
 
     /** This round's. Their times count from its timestamp, which is not known until it ends. */
     private final List<DueRange> scheduled = new ArrayList<>();
@@ -59,7 +63,9 @@ public final class FollowUpStep {
     private int openBytes;
 
     /** @param start the end of the log when the epoch began */
-    public FollowUpStep(ChainHead start) {
+    public FollowUpStep(ChainHead start, Waitlist waitlist, Supplier<@Nullable RuleSet> sequencerRules) {
+        this.sequencerRules = sequencerRules;
+        this.waitlist = waitlist;
         this.start = start;
     }
 
@@ -81,8 +87,15 @@ public final class FollowUpStep {
         return Objects.requireNonNull(totals.get());
     }
 
-    void offer(DueRange range, List<DueFollowUp> resolved) {
+    void offer(DueRange range, List<FollowUpMove> resolved) {
         offers.add(new Offer(range, resolved));
+    }
+
+    /** The sequencer's own set, since the serial step may have no time to compare another with it. */
+    RuleSet rules(IndexView view) {
+        return sequencerRules.get() instanceof RuleSet rules
+                ? rules
+                : view.end().rules();
     }
 
     boolean hasEnded(FollowUpTurn offered) {
@@ -126,7 +139,7 @@ public final class FollowUpStep {
     }
 
     /** After the round's appends. The draft must be sealed with this timestamp. */
-    public void endRound(ChainHead tip, long timestampMillis, Sequencer sequencer, IndexView view, BatchWriter draft) {
+    public void endRound(ChainHead tip, long timestampMillis, Sequencer sequencer, int format, BatchWriter draft) {
         closeRange();
         for (DueRange range : scheduled)
             draft.add(new DueRange(
@@ -140,23 +153,23 @@ public final class FollowUpStep {
 
         long mostCommitted = sum.committed() + Math.max(FIRED_A_ROUND, scheduledCount);
         long mostBytes = (long) draft.sizeBytes() + Math.max(BYTES_A_ROUND, draft.sizeBytes());
-        while (offers.peek() instanceof Offer(DueRange range, List<DueFollowUp> followUps)) {
+        while (offers.peek() instanceof Offer(DueRange range, List<FollowUpMove> moves)) {
             // Only another leader's batches can have made it due, and then this epoch is about to end.
             if (range.dueMillis() > tip.timestampMillis()) break;
             offers.remove();
             check(range.turn().isAfter(sum.cursor()), "a follow-up would end out of turn");
 
-            for (DueFollowUp followUp : followUps) {
-                if (followUp.findings instanceof Findings findings && reachWindow(findings, sequencer, view))
-                    sum = sum.withEnded(end(followUp, findings, sequencer, draft));
-                else
-                    // A batch of no events may get one millisecond more, and the new turn must lie beyond the log's
-                    // time.
-                    draft.add(DueRange.ofOne(
-                                    timestampMillis + 1 + followUp.postponedMillis,
-                                    followUp.turn.position(),
-                                    followUp.bytes)
-                            .setting());
+            for (FollowUpMove move : moves) {
+                switch (asThingsStand(move, sequencer)) {
+                    case FollowUpMove.Judge(DueFollowUp followUp, Findings findings, Runnable onEnded) -> {
+                        sum = sum.withEnded(end(followUp, findings, sequencer, draft));
+                        onEnded.run();
+                    }
+                    // A batch of no events may get one millisecond more, and the new turn must lie beyond that.
+                    case FollowUpMove.Postpone(DueRange later, long millis) ->
+                        draft.add(later.postponedTo(timestampMillis + 1 + millis, format)
+                                .setting());
+                }
             }
             draft.add(range.removal());
             sum = sum.withCursor(range.turn());
@@ -172,17 +185,15 @@ public final class FollowUpStep {
         wantedMillis = 0;
     }
 
-    /** Advances findings that the window has outrun, or that a new rule has, if memory suffices. */
-    private static boolean reachWindow(Findings findings, Sequencer sequencer, IndexView view) {
-        try {
-            if (!findings.isDoomed() && !sequencer.canAdmit(findings) && view.head() >= findings.asOf())
-                TimeLimit.briefly(() -> findings.advance(new IndexHistory(view.withoutFileReads()), sequencer.rules()));
-        } catch (RuntimeException _) {
-            // Its next turn finishes the work, or meets the same failure and reports it.
-            return false;
-        }
+    /** Findings that a new rule has overtaken are made again at its next turn. */
+    private FollowUpMove asThingsStand(FollowUpMove move, Sequencer sequencer) {
+        if (!(move instanceof FollowUpMove.Judge judge)) return move;
+        Findings findings = judge.findings();
+        waitlist.remove(findings);
         // Beyond the tip lies another leader's log, and then this epoch's batches will not commit.
-        return findings.asOf() <= sequencer.tip() && (findings.isDoomed() || sequencer.canAdmit(findings));
+        return findings.asOf() <= sequencer.tip() && (findings.isDoomed() || sequencer.canAdmit(findings))
+                ? move
+                : judge.followUp().postponedBy(1);
     }
 
     private static Outcome end(DueFollowUp followUp, Findings findings, Sequencer sequencer, BatchWriter draft) {
@@ -205,8 +216,7 @@ public final class FollowUpStep {
         } else if (answer instanceof AppendResult.Declined declined) {
             outcome = Outcome.DECLINED;
             reason = describe(declined.reason());
-            draft.add(FollowUpTotals.lastDecline(
-                    "The follow-up of position " + followUp.turn.position() + ": " + reason));
+            draft.add(FollowUpTotals.lastDecline(followUp.turn.position(), reason));
         }
         draft.add(new FollowUpEnded(followUp.turn, outcome, reason));
         return outcome;

@@ -6,7 +6,7 @@ import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Loop;
-import io.kestrel.node.work.Workers;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -26,6 +26,7 @@ public final class FollowUpTimer implements AutoCloseable {
     /** Each cold tag costs a read of the disk. Threads start only when there is work. */
     private static final int RESOLVING_THREADS = 4;
 
+    private final FollowUpTools tools;
     private final LocalState state;
     private final Supplier<@Nullable FollowUpStep> leading;
     private final IntSupplier writableFormat;
@@ -33,29 +34,29 @@ public final class FollowUpTimer implements AutoCloseable {
     private final Runnable wakeCommitLoop;
     private final Failures failures;
     private final ExecutorService pool = newPool("follow-ups", RESOLVING_THREADS);
-    private final ExecutorService costlyThread = newPool("costly-follow-ups", 1);
+
     private final Loop loop;
 
-    private @Nullable FollowUpResolver resolver;
+    private volatile @Nullable FollowUpResolver resolver;
     private ChainHead reportedAt = ChainHead.EMPTY;
     private long reportedNanos = System.nanoTime() - BETWEEN_REPORTS_NANOS;
     private volatile FollowUpReport report = FollowUpReport.NONE;
 
     /** @param leading gives the step of the current epoch, if this node has one */
     public FollowUpTimer(
-            LocalState state,
+            FollowUpTools tools,
             Supplier<@Nullable FollowUpStep> leading,
             IntSupplier writableFormat,
             LongSupplier clock,
-            Runnable wakeCommitLoop,
-            Workers workers) {
-        this.state = state;
+            Runnable wakeCommitLoop) {
+        this.tools = tools;
+        this.state = tools.state();
         this.leading = leading;
         this.writableFormat = writableFormat;
         this.clock = clock;
         this.wakeCommitLoop = wakeCommitLoop;
-        this.failures = workers.failures();
-        this.loop = new Loop("follow-up-timer", this::turn, workers.onFatal());
+        this.failures = tools.workers().failures();
+        this.loop = new Loop("follow-up-timer", this::turn, tools.workers().onFatal());
         loop.start();
     }
 
@@ -66,6 +67,10 @@ public final class FollowUpTimer implements AutoCloseable {
     /** A moment old. It never waits for the disk. */
     public Map<String, Object> details() {
         return report.details(Math.max(clock.getAsLong(), state.applied().head().timestampMillis()));
+    }
+
+    public List<String> warnings() {
+        return resolver instanceof FollowUpResolver current ? current.warnings() : List.of();
     }
 
     private long turn() {
@@ -96,7 +101,7 @@ public final class FollowUpTimer implements AutoCloseable {
         if (step.totals().scheduled() == 0 || writableFormat.getAsInt() < EntryFormat.APPEND_EXTRAS)
             return LONGEST_REST_MILLIS;
 
-        if (resolver == null) resolver = new FollowUpResolver(step, state.applied(), pool, costlyThread);
+        if (resolver == null) resolver = new FollowUpResolver(step, tools, pool);
         long restMillis = resolver.offerNextPage(view, clock);
         if (step.hasWork(view.end().chain())) wakeCommitLoop.run();
         return restMillis;
@@ -120,6 +125,5 @@ public final class FollowUpTimer implements AutoCloseable {
     public void close() {
         loop.close();
         pool.shutdown();
-        costlyThread.shutdown();
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.node.followup;
 
+import io.kestrel.index.query.TimeLimit;
 import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.model.FollowUp;
@@ -12,6 +13,9 @@ import java.util.function.Supplier;
 
 /** Compares the follow-ups of a resent group with those in the log. It reads a batch once for all the members that are in it. */
 public final class LoggedFollowUps {
+    /** Reading counts as a walk does, so that much of it takes turns with others, and ends at the deadline. */
+    private static final int BYTES_A_STEP = 64;
+
     private final AppliedLog applied;
     private final boolean logHasAny;
     private final Map<Long, Supplier<FollowUp>> ofBatch = new HashMap<>();
@@ -33,6 +37,7 @@ public final class LoggedFollowUps {
     }
 
     private void read(Batch batch) {
+        TimeLimit.spend(batch.heapBytes() / BYTES_A_STEP);
         first = batch.firstPosition();
         last = batch.lastPosition();
         ofBatch.clear();

@@ -1,10 +1,14 @@
 package io.kestrel.node.state;
 
+import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
 import io.kestrel.index.api.KeyState;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.api.TagSummary;
+import io.kestrel.index.query.TimeLimit;
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.Int128;
@@ -13,6 +17,7 @@ import io.kestrel.model.Query;
 import io.kestrel.sequencer.History;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The index, as the sequencer's {@link History}. */
@@ -21,6 +26,13 @@ public record IndexHistory(IndexView view, long head) implements History {
 
     public IndexHistory(IndexView view) {
         this(view, view.head());
+    }
+
+    /** Unlike {@link #through}, it may be asked about keys, and is as quick as the view. The position must be the end of a batch. */
+    public static IndexHistory asOf(IndexView view, long position, long closedKeys) {
+        var chain = new ChainHead(position, ChainHash.ZERO, 0);
+        return new IndexHistory(
+                view.asOf(new IndexHead(chain, closedKeys, view.end().rules(), OptionalLong.empty())));
     }
 
     @Override
@@ -90,6 +102,21 @@ public record IndexHistory(IndexView view, long head) implements History {
                 balance -= summary.count(row);
         }
         return balance;
+    }
+
+    @Override
+    public boolean mayHaveTag(FlatGroup group, int tag, long after) {
+        TagSummary summary = SUMMARIES.get();
+        return isFilled(
+                        view.summarizeAfter(after, group.bytes(), group.offset(tag), group.length(tag), summary),
+                        summary)
+                ? summary.size() > 0
+                : History.super.mayHaveTag(group, tag, after);
+    }
+
+    @Override
+    public void spend(int steps) {
+        TimeLimit.spend(steps);
     }
 
     private static boolean isFilled(TagSummary.Outcome outcome, TagSummary summary) {

@@ -48,6 +48,10 @@ public final class IndexedLog {
         return head.position();
     }
 
+    public ChainHead end() {
+        return head;
+    }
+
     /** Null while the index is being opened or rebuilt. */
     public @Nullable IndexView current() {
         return view;

@@ -57,7 +57,7 @@ public final class Unavailable {
     }
 
     public static UnavailableException indexesDiffer() {
-        return new UnavailableException("this node's index and the leader's differ, and both are being checked", SOON);
+        return new UnavailableException("the leader's index and another voter's differ, and are being checked", SOON);
     }
 
     public static UnavailableException garbled() {

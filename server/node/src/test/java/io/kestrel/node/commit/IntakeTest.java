@@ -55,8 +55,8 @@ class IntakeTest {
     void serve() {
         var callers = new RemoteCallers(leader, memory, workers.deadlines());
         var receipts = new Receipts(leader, workers.deadlines(), workers.verdicts());
-        var spotChecks = new SpotChecks(following(), () -> null, indexed, workers.resolves(), _ -> {});
-        new Intake(leader, callers, receipts, spotChecks, workers).serve(PeerServices.BUNDLE, arrived::add);
+        var fronts = new FrontChecks(following(), () -> null, indexed, workers.resolves());
+        new Intake(leader, callers, receipts, fronts, workers).serve(PeerServices.BUNDLE, arrived::add);
     }
 
     @AfterEach

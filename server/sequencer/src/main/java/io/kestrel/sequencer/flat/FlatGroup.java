@@ -382,7 +382,7 @@ public final class FlatGroup {
         return new String(bytes, offset(name), length(name), StandardCharsets.UTF_8);
     }
 
-    boolean isSame(int name, int other) {
+    public boolean isSame(int name, int other) {
         int from = offset(name);
         int otherFrom = offset(other);
         return hash(name) == hash(other)

@@ -104,13 +104,11 @@ enum Bug {
             // Without this a node may notice as it starts, and rebuild its index.
             new Gutted("index.BatchCheck", "disagreement"),
             Gutted.KEEPS_NO_FLUSHED_MEMTABLE),
-    /** It takes findings of any head for ones of its tip. */
-    LEADER_SKIPS_THE_CHECK_OF_A_FRONTS_HEAD(
-            Fault.FRONT_LAGS,
-            Promise.CONDITIONAL,
-            new Delegated("node.commit.Epoch", "headAt", "headAtTheTip"),
-            // Without this the first sample would fence the front. So only findings that are taken on trust show it.
-            new Gutted("node.commit.SpotChecks$Trust", "fence")),
+    /** The leader's own findings are judged, so no answer is wrong. */
+    WRONG_INDEX_IS_LEFT_ALONE(
+            Fault.FRONT_HAS_A_WRONG_INDEX,
+            Promise.DAMAGE_IS_REPAIRED,
+            new Gutted("node.confirm.IndexDisputes", "accuse")),
     /** It forgets what this node's index has, as if no findings could be older than that. */
     WINDOW_FORGETS_TOO_SOON(Fault.FRONT_LAGS, Promise.CONDITIONAL, new Gutted("sequencer.Window", "meets", 1)),
     /** The leader is asked, but nobody waits to reach the head that it names. */
@@ -152,9 +150,6 @@ enum Bug {
 
     /** It returns what a static method of {@link BugPlanter} does. */
     record Replaced(String type, String method, String by) implements Change {}
-
-    /** The same, but that method is given its object. */
-    record Delegated(String type, String method, String to) implements Change {}
 
     /** It does nothing but return this number, or null. */
     record Gutted(String type, String method, long result) implements Change {

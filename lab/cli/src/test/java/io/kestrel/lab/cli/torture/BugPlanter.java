@@ -2,7 +2,6 @@ package io.kestrel.lab.cli.torture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.read.FreshHead;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
@@ -18,13 +17,11 @@ import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
-import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -107,17 +104,6 @@ public final class BugPlanter implements ClassFileTransformer {
                                                 replaced.by(),
                                                 MethodTypeDesc.of(result))
                                         .areturn());
-                    case Bug.Delegated delegated ->
-                        rewrite(
-                                type,
-                                change,
-                                (code, result) -> code.aload(0)
-                                        .invokestatic(
-                                                ClassDesc.of(BugPlanter.class.getName()),
-                                                delegated.to(),
-                                                MethodTypeDesc.of(ConstantDescs.CD_Object, ConstantDescs.CD_Object))
-                                        .checkcast(result)
-                                        .areturn());
                     case Bug.Preceded preceded ->
                         precede(
                                 type,
@@ -141,16 +127,6 @@ public final class BugPlanter implements ClassFileTransformer {
 
     public static CompletableFuture<FreshHead> anyHeadWillDo() {
         return CompletableFuture.completedFuture(new FreshHead(0, 0));
-    }
-
-    public static @Nullable Object headAtTheTip(Object epoch) throws ReflectiveOperationException {
-        return ((Map<?, ?>) fieldOf(epoch, "heads")).get(((ChainHead) fieldOf(epoch, "tip")).hash());
-    }
-
-    private static Object fieldOf(Object owner, String name) throws ReflectiveOperationException {
-        Field field = owner.getClass().getDeclaredField(name);
-        field.setAccessible(true);
-        return field.get(owner);
     }
 
     @SuppressWarnings("DoNotCallSuggester")

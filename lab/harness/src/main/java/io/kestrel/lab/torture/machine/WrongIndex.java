@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a node's index find no event for some tags when it checks a condition, as after a fault in memory that no checksum sees.
- * The load's own tags are spared, since only a sample of a busy front's findings is resolved again.
+ * The load's own tags are spared, since no second index checks a read.
  */
 public final class WrongIndex implements ClassFileTransformer, CodeTransform {
     public static final String TAG_PREFIX = "overlooked:";

@@ -1,0 +1,51 @@
+# WRONG8. One voter's wrong index sold a seat twice
+
+**Found by** an independent check of the known issues, with `known-followers-wrong-index-sells-a-seat-twice`.
+
+**How it showed.** One tag was taken out of a follower's index, with right checksums. Under load, a second sale of that
+seat through that follower committed.
+
+**Cause.** The leader resolved only 100 of a front's appends a second again. Nobody checked the leader's own findings.
+
+## Fix
+
+Only the leader's own findings are ever judged, and only once a second index agrees with them. `CommitLoop` checks that.
+
+- A front's findings are compared with the leader's as of the same head, every one (`FrontChecks`).
+- For all others, follow-ups included, `CrossCheck` sends the group to another voter. That resolves it as of the same
+  position, and answers with a digest of keys, clauses, rules and balances.
+- If they differ, the other voters are asked, and only the index that is outvoted is audited. With no third, both are.
+- Findings that the window had outrun were advanced through the leader's index within the serial step, which was a
+  second path around the check. Findings now take in each slice that the window forgets while they wait (`Waitlist`).
+  The window is built from the appends, not from an index.
+- A closed key and a rule take no position, so two sound indexes can differ on those at one position. That is no
+  dispute. The findings are made again, and nothing commits until they agree.
+- If enough voters for a majority answer that they cannot check, the leader goes on alone after a second, and warns.
+  Silence is not enough, or two paused followers would commit what neither had checked.
+
+## Options that lost
+
+- Only the leader repeating each finding. That leaves its own index.
+- Followers checking as they store a batch. Conditions are not in the log, and a costly one would hold up every batch.
+- Confirming each advance of outrun findings. The window can outrun that too, for ever.
+
+## Tests
+
+`DisputedIndexTest` forges the index of a leader and of a front, for a condition, narrow and wide balances and a
+follow-up, with and without a third voter.
+
+The planted bug `LEADER_SKIPS_THE_CHECK_OF_A_FRONTS_HEAD` can give no wrong answer any more, since a front's counts are
+only compared. `WRONG_INDEX_IS_LEFT_ALONE` takes its place.
+
+## Cost
+
+The leader resolves every append, so fronts no longer take that work off it. An append that comes to the leader, or
+without findings, takes a round trip more, and crosses the network once more. A costly condition is counted twice, one
+count after the other. There is one new peer call, in protocol 5.
+
+## What stays open
+
+- Reads are answered from one index. A decision that reads a seat as free there, and guards only what follows its
+  read's head, can still sell it twice, unless a rule or a condition from position 0 covers the seat.
+- One index decides on a sole voter, beside voters of the previous release, while no other voter has an index, and for
+  an append that is too large for every other voter's heap.

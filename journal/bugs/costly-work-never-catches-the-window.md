@@ -1,0 +1,21 @@
+# HANG5. Costly work never ended while others appended
+
+**Found by** independent checks of follow-ups and the commit path, with `followup-costly-one-never-ends-under-load` and
+`commit-wide-append-never-catches-the-window`.
+
+**How it showed.** Under steady appends, a follow-up with a costly `unless` never ended, while `overdueMs` stayed near 0.
+An append with 600,000 tags under a rule never settled.
+
+**Cause.** By the time that their findings reached the serial step, the window had moved past them. Catching up took as
+long again. A postponed follow-up's row kept only its new time. By reading, a follow-up whose batch could not be read also
+stopped all behind it.
+
+**Fix.** Once findings meet the window they join the `Waitlist`, and take in each slice that it forgets, so they are
+never outrun again. Until then a costly follow-up is advanced without a pause, and a wide append asks only whether each
+tag has moved. From format 5, a postponed row says when it first fell due. A range whose batch cannot be read is postponed.
+
+**Tests.** `RuledTagsTest.aHotTagKeepsNoneFromBeingJudgedHoweverLongItWaits`, and `CostlyWorkTest`.
+
+**Cost.** The serial step checks each waiting append against each slice, where it checked it once against those that were left.
+
+**Open.** `CheckProgressTest.itNeedsFewMoreAttemptsThanTheWholeCountTakesTimeouts` is still expected to fail.

@@ -1,0 +1,158 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.query.TimeLimit;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.node.admission.ReasonSize;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.HeapLimits;
+import io.kestrel.node.confirm.ConfirmRequest;
+import io.kestrel.node.confirm.Opinion;
+import io.kestrel.node.state.IndexHistory;
+import io.kestrel.node.state.LocalState;
+import io.kestrel.node.work.ChargedGrant;
+import io.kestrel.node.work.Workers;
+import io.kestrel.sequencer.CheckProgress;
+import io.kestrel.sequencer.Findings;
+import io.kestrel.sequencer.MemoryGrant;
+import io.kestrel.sequencer.flat.FlatGroup;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * Tells the leader what this voter's index finds for a group, as of the position of the leader's own findings. The work has the
+ * bounds of that client's requests.
+ */
+final class ConfirmationService implements PeerNetwork.Handler {
+    private static final long LONGEST_WAIT_FOR_INDEX_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Longer than the largest batch takes to index. */
+    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final Duration PROGRESS_OUTLIVES_ANSWER = Duration.ofSeconds(10);
+
+    private final LocalState state;
+    private final BooleanSupplier isIndexDisputed;
+    private final RemoteCallers callers;
+    private final MemoryAccount.Share bundles;
+    private final Workers workers;
+    private final UnfinishedChecks unfinished;
+    private ChainHead behindAt = ChainHead.EMPTY;
+    private long behindSinceNanos = System.nanoTime();
+
+    ConfirmationService(
+            LocalState state,
+            BooleanSupplier isIndexDisputed,
+            RemoteCallers callers,
+            MemoryAccount memory,
+            UnfinishedChecks unfinished,
+            Workers workers) {
+        this.state = state;
+        this.isIndexDisputed = isIndexDisputed;
+        this.callers = callers;
+        this.bundles = memory.newGroup(false).newShare();
+        this.unfinished = unfinished;
+        this.workers = workers;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> handleInPlace(ByteBuffer request) {
+        return HeapLimits.hasRoomFor(request.remaining())
+                ? PeerNetwork.Handler.super.handleInPlace(request)
+                : say(Opinion.None.UNABLE);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> handle(byte[] bytes) {
+        ConfirmRequest request = ConfirmRequest.decode(bytes);
+        if (request.parts().isEmpty()) return CompletableFuture.completedFuture(new byte[0]);
+        if (state.indexed().current() == null || isIndexDisputed.getAsBoolean() || !HeapLimits.hasRoomFor(bytes.length))
+            return say(Opinion.None.UNABLE);
+        ConfirmRequest.Part first = request.parts().getFirst();
+        var sender = new Caller(first.client(), System.nanoTime() + first.nanosLeft());
+        Caller caller = request.isQuick() ? sender.holding(bundles.open()) : callers.open(sender);
+        if (!caller.charge().tryGrow(bytes.length)) return say(Opinion.None.BUSY);
+        return state.indexed()
+                .reach(request.position(), request.timestampMillis(), System.nanoTime() + LONGEST_WAIT_FOR_INDEX_NANOS)
+                .handle((view, behind) -> {
+                    if (behind != null) return say(isStuck() ? Opinion.None.UNABLE : Opinion.None.BUSY);
+                    if (!request.isQuick()) return findInPool(first, caller);
+                    IndexView inMemory = view.withoutFileReads();
+                    return CompletableFuture.completedFuture(Opinion.encode(request.parts().stream()
+                            .map(part -> findBriefly(part, inMemory))
+                            .toList()));
+                })
+                .thenCompose(Function.identity())
+                .whenComplete((_, _) -> caller.charge().release());
+    }
+
+    /** For an index that is behind. The leader waits for one that is ready and moves. */
+    private synchronized boolean isStuck() {
+        if (!state.indexed().end().equals(behindAt)) behindSinceNanos = System.nanoTime();
+        behindAt = state.indexed().end();
+        return !state.readiness().isReady() || System.nanoTime() - behindSinceNanos > STUCK_NANOS;
+    }
+
+    /** The time limit bounds its memory too. */
+    private Opinion findBriefly(ConfirmRequest.Part part, IndexView view) {
+        try {
+            return TimeLimit.briefly(() -> find(new Findings(Intake.read(part.body(), part.isLone())), part, view));
+        } catch (OutOfTimeException _) {
+            return Opinion.None.NEEDS_TIME;
+        } catch (RuntimeException failure) {
+            workers.failures().explain(failure);
+            return Opinion.None.BUSY;
+        }
+    }
+
+    private CompletableFuture<byte[]> findInPool(ConfirmRequest.Part part, Caller caller) {
+        if (state.readiness().diskFault() != null) return say(Opinion.None.UNABLE);
+        var grant = new ChargedGrant(caller.charge());
+        return workers.resolves()
+                .submit(caller, () -> findAcrossAttempts(part, caller, grant))
+                .exceptionally(_ -> grant.hasRefusedForGood() ? Opinion.None.UNABLE : Opinion.None.BUSY)
+                .thenCompose(ConfirmationService::say);
+    }
+
+    private Opinion findAcrossAttempts(ConfirmRequest.Part part, Caller caller, MemoryGrant grant) {
+        FlatGroup group = Intake.layOut(
+                part.body(),
+                part.isLone(),
+                bytes -> grant.take(Math.max(0, bytes - caller.charge().bytes())));
+        String key = group.text(group.key(0));
+        int generation = state.indexed().generation();
+        IndexView view = state.indexed().view();
+        var findings = new Findings(group, earlier -> grant.take(ReasonSize.of(earlier)), grant);
+        CheckProgress earlier = unfinished.get(key, generation);
+        if (earlier != null && earlier.reach() <= part.asOf())
+            findings.continueFrom(earlier, view.end().rules());
+        try {
+            Opinion opinion = find(findings, part, view);
+            if (earlier != null) workers.deadlines().after(PROGRESS_OUTLIVES_ANSWER, () -> unfinished.forget(key));
+            return opinion;
+        } catch (OutOfTimeException | UnavailableException unfinishedCheck) {
+            unfinished.save(key, caller.token(), generation, findings.progress());
+            throw unfinishedCheck;
+        }
+    }
+
+    private static Opinion find(Findings findings, ConfirmRequest.Part part, IndexView view) {
+        findings.advance(
+                IndexHistory.asOf(view, part.asOf(), view.end().closedKeys()),
+                view.end().rules());
+        return new Opinion.Found(findings.digest());
+    }
+
+    private static CompletableFuture<byte[]> say(Opinion ofAll) {
+        return CompletableFuture.completedFuture(Opinion.encode(List.of(ofAll)));
+    }
+}

@@ -1,0 +1,53 @@
+package io.kestrel.node.confirm;
+
+import io.kestrel.node.bundle.Forwarded;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Asks a voter what its index finds for some groups. The answer is an {@link Opinion} of each. With none, it asks for a sign of life.
+ *
+ * <pre>
+ * isQuick:1 position:8 timestamp:8 (client:8 nanosLeft:8 asOf:8 isLone:1 length:4 body)*
+ * </pre>
+ *
+ * @param isQuick whether the voter is to answer from memory alone. If not, there is one group.
+ * @param position with the timestamp, where the leader's index ends. The voter waits until its own does.
+ */
+public record ConfirmRequest(boolean isQuick, long position, long timestampMillis, List<Part> parts) {
+    private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
+    private static final int PART_HEADER_BYTES = 3 * Long.BYTES + 1 + Integer.BYTES;
+
+    public record Part(long client, long nanosLeft, long asOf, boolean isLone, ByteBuffer body) {}
+
+    byte[] encode() {
+        int bytes = HEADER_BYTES;
+        for (Part part : parts) bytes += PART_HEADER_BYTES + (isQuick ? part.body.remaining() : 0);
+        ByteBuffer out = ByteBuffer.allocate(bytes)
+                .put((byte) (isQuick ? 1 : 0))
+                .putLong(position)
+                .putLong(timestampMillis);
+        for (Part part : parts) {
+            out.putLong(part.client).putLong(part.nanosLeft).putLong(part.asOf);
+            out.put((byte) (part.isLone ? 1 : 0)).putInt(part.body.remaining());
+            if (isQuick) out.put(part.body.duplicate());
+        }
+        return out.array();
+    }
+
+    /** What follows {@link #encode}: a group that may be too large to copy. */
+    List<ByteBuffer> tail() {
+        return isQuick ? List.of() : List.of(parts.getFirst().body.slice());
+    }
+
+    /** @throws RuntimeException if the bytes are no such request */
+    public static ConfirmRequest decode(byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        var request = new ConfirmRequest(in.get() != 0, in.getLong(), in.getLong(), new ArrayList<>());
+        while (in.hasRemaining())
+            request.parts.add(
+                    new Part(in.getLong(), in.getLong(), in.getLong(), in.get() != 0, Forwarded.readPart(in)));
+        return request;
+    }
+}

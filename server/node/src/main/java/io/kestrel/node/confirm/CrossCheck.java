@@ -1,0 +1,240 @@
+package io.kestrel.node.confirm;
+
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.model.Member;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.node.work.Workers;
+import io.kestrel.sequencer.Findings;
+import io.kestrel.sequencer.Waitlist;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On the leader, has each group's findings confirmed by another voter's index before they are judged. It asks the voter that last
+ * confirmed one, and all of them if that one is slow or does not agree. A {@link Poll} decides.
+ *
+ * <p>If no other voter of its majority has an index to ask, the leader's own has to do. It then says so in its status.
+ */
+public final class CrossCheck implements AutoCloseable {
+    private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** Now and then all are asked, so that the nearest comes to be preferred. */
+    private static final long BETWEEN_RACES_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A voter that has just started has its index a moment later, which is worth waiting for. */
+    private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Consensus consensus;
+    private final PeerNetwork network;
+    private final IndexedLog indexed;
+    private final IndexDisputes disputes;
+    private final Deadlines deadlines;
+    private final Loop loop;
+
+    /** The memory account bounds both. */
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    private final List<OpenQuestion> open = new ArrayList<>();
+    private final LongAdder confirmed = new LongAdder();
+    private final LongAdder unconfirmed = new LongAdder();
+
+    private List<Confirmer> voters = List.of();
+    private String preferred = "";
+    private long racedNanos = System.nanoTime();
+    private boolean isSweepDue;
+    private long lackedIndexSinceNanos;
+    private long lackedIndexNanos = System.nanoTime() - REMEMBERED_NANOS;
+    private volatile long wentAloneNanos = System.nanoTime() - REMEMBERED_NANOS;
+
+    public CrossCheck(
+            Consensus consensus, PeerNetwork network, IndexedLog indexed, IndexDisputes disputes, Workers workers) {
+        this.consensus = consensus;
+        this.network = network;
+        this.indexed = indexed;
+        this.disputes = disputes;
+        this.deadlines = workers.deadlines();
+        this.loop = new Loop("confirm", this::turn, workers.onFatal());
+        loop.start();
+    }
+
+    /** False on a sole voter. */
+    public boolean areNeeded() {
+        return consensus.members().size() > 1;
+    }
+
+    /**
+     * Gives true once the findings may be judged, and false if they must be advanced first. It fails if they are refuted, or the
+     * deadline passes. Whatever happens, the caller takes them off the waitlist before it touches them again.
+     *
+     * @param dissenter a voter whose index is already known to differ on them
+     */
+    public CompletableFuture<Boolean> confirm(
+            Findings findings, Waitlist waitlist, Caller caller, @Nullable String dissenter) {
+        if (!areNeeded()) return CompletableFuture.completedFuture(waitlist.add(findings));
+        var question = new OpenQuestion(findings, waitlist, caller);
+        if (!waitlist.add(findings)) return CompletableFuture.completedFuture(false);
+        if (dissenter != null) question.stances.put(dissenter, OpenQuestion.Stance.DIFFERS);
+        post(() -> begin(question));
+        return question.confirmed;
+    }
+
+    public Map<String, Object> details() {
+        return Map.of("confirmed", confirmed.sum(), "unconfirmed", unconfirmed.sum(), "fenced", disputes.fenced());
+    }
+
+    public List<String> warnings() {
+        if (System.nanoTime() - wentAloneNanos >= REMEMBERED_NANOS) return List.of();
+        return List.of("No other voter can check appends against its index, so they rest on this node's alone."
+                + " Bring the others back, and give them as much heap as this one.");
+    }
+
+    private void post(Runnable task) {
+        tasks.add(task);
+        loop.signal();
+    }
+
+    private long turn() {
+        if (tasks.isEmpty()) return Loop.UNTIL_SIGNALLED;
+        voters = consensus.members().stream()
+                .filter(member -> !member.id().equals(network.self().id()))
+                .map(this::confirmerOf)
+                .toList();
+        for (int left = tasks.size(); left > 0; left--) tasks.remove().run();
+        for (Confirmer voter : voters) voter.send(indexed.end());
+        if (!isSweepDue && !open.isEmpty()) {
+            isSweepDue = true;
+            deadlines.after(Duration.ofNanos(SWEEP_NANOS), () -> post(this::sweep));
+        }
+        return Loop.AGAIN;
+    }
+
+    private Confirmer confirmerOf(Member member) {
+        for (Confirmer known : voters) {
+            if (known.id().equals(member.id()) && known.member.peerAddress().equals(member.peerAddress())) return known;
+        }
+        return new Confirmer(member, network, this::post, this::onOpinion);
+    }
+
+    private void begin(OpenQuestion question) {
+        open.add(question);
+        if (question.openedNanos - racedNanos > BETWEEN_RACES_NANOS) {
+            racedNanos = question.openedNanos;
+            preferred = "";
+        }
+        question.isForAll = true;
+        for (Confirmer voter : voters) {
+            if (!voter.id().equals(preferred) || !question.stances.isEmpty()) continue;
+            question.isForAll = false;
+            voter.ask(question);
+        }
+        if (question.isForAll) askAll(question, System.nanoTime());
+    }
+
+    /** A voter that was busy is asked again only in the next sweep. */
+    private void onOpinion(OpenQuestion question, Confirmer voter, Opinion opinion) {
+        boolean wasForAll = question.isForAll;
+        question.hear(voter.id(), opinion);
+        if (question.confirmed.isDone()) {
+            if (question.stances.containsValue(OpenQuestion.Stance.AGREES))
+                dissenters(question).forEach(disputes::accuse);
+            return;
+        }
+        if (question.stances.get(voter.id()) == OpenQuestion.Stance.AGREES) preferred = voter.id();
+        long nowNanos = System.nanoTime();
+        if (decide(question, nowNanos, false)) return;
+        if (opinion == Opinion.None.NEEDS_TIME) voter.ask(question);
+        else if (!wasForAll) askAll(question, nowNanos);
+    }
+
+    private void sweep() {
+        isSweepDue = false;
+        long nowNanos = System.nanoTime();
+        for (OpenQuestion question : open) {
+            if (question.confirmed.isDone()) continue;
+            if (question.caller.deadlineNanos() - nowNanos <= 0
+                    || question.caller.charge().isAbandoned())
+                question.confirmed.completeExceptionally(Unavailable.timedOut());
+            else if (question.waitlist.isClosed()) question.confirmed.complete(false);
+            else if (!decide(question, nowNanos, true) && (question.isForAll || question.isOverdue(nowNanos)))
+                askAll(question, nowNanos);
+        }
+        open.removeIf(question -> question.confirmed.isDone());
+    }
+
+    private void askAll(OpenQuestion question, long nowNanos) {
+        if (!question.mayBeSentAgain(nowNanos)) return;
+        for (Confirmer voter : voters) {
+            voter.ask(question);
+            voter.probe(nowNanos);
+        }
+    }
+
+    /** Returns whether it is over. What is unclear waits for a sweep, or it would be asked again without a pause. */
+    private boolean decide(OpenQuestion question, long nowNanos, boolean inSweep) {
+        switch (question.poll(voters, nowNanos).result()) {
+            case OPEN -> {}
+            case CONFIRMED -> {
+                if (question.stances.size() > 1) dissenters(question).forEach(disputes::accuse);
+                lackedIndexNanos = nowNanos - REMEMBERED_NANOS;
+                confirmed.increment();
+                question.confirmed.complete(true);
+            }
+            case LEADER_IS_WRONG -> {
+                disputes.accuseThisNode();
+                question.confirmed.completeExceptionally(Unavailable.indexesDiffer());
+            }
+            case EITHER_IS_WRONG -> {
+                dissenters(question).forEach(disputes::raiseWith);
+                question.confirmed.completeExceptionally(Unavailable.indexesDiffer());
+            }
+            case UNCLEAR -> {
+                if (inSweep) question.confirmed.complete(false);
+            }
+            case NO_SECOND_INDEX -> goAloneAfterGrace(question, nowNanos);
+        }
+        return question.confirmed.isDone();
+    }
+
+    private void goAloneAfterGrace(OpenQuestion question, long nowNanos) {
+        if (nowNanos - lackedIndexNanos >= REMEMBERED_NANOS) lackedIndexSinceNanos = nowNanos;
+        lackedIndexNanos = nowNanos;
+        if (indexed.current() == null) {
+            question.confirmed.completeExceptionally(Unavailable.notReady());
+            return;
+        }
+        // Neither a rolling upgrade nor a sole voter has anything to wait for, or to put right.
+        if (!voters.isEmpty() && voters.stream().noneMatch(Confirmer::isOfEarlierRelease)) {
+            if (nowNanos - lackedIndexSinceNanos < GRACE_NANOS && nowNanos - question.openedNanos < GRACE_NANOS) return;
+            wentAloneNanos = nowNanos;
+        }
+        unconfirmed.increment();
+        question.confirmed.complete(true);
+    }
+
+    private List<Member> dissenters(OpenQuestion question) {
+        return voters.stream()
+                .filter(voter -> question.stances.get(voter.id()) == OpenQuestion.Stance.DIFFERS)
+                .map(voter -> voter.member)
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}

@@ -1,0 +1,120 @@
+package io.kestrel.node.confirm;
+
+import io.kestrel.node.api.Caller;
+import io.kestrel.sequencer.Findings;
+import io.kestrel.sequencer.FindingsDigest;
+import io.kestrel.sequencer.Waitlist;
+import io.kestrel.sequencer.flat.FlatGroup;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One group's findings, while the other voters are asked about them. It belongs to the thread of {@link CrossCheck}. */
+final class OpenQuestion {
+    /** A larger group is not laid out on the thread of a connection. */
+    private static final int MOST_QUICK_BYTES = 16 << 10;
+
+    /** Until the others are asked too. Many round trips, and little beside a client's timeout. */
+    private static final long QUICK_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    private static final long SLOW_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private static final long LONGEST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** A voter does not learn that the caller has gone, so it gets this long, or as long again as the question has taken. */
+    private static final long LEAST_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Where one voter stands. It has no stance until it is asked, nor after it was busy. */
+    enum Stance {
+        ASKED,
+        AGREES,
+        DIFFERS,
+        UNCLEAR,
+        UNABLE
+    }
+
+    final CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
+    final Caller caller;
+    final Waitlist waitlist;
+    final long openedNanos = System.nanoTime();
+    final Map<String, Stance> stances = HashMap.newHashMap(2);
+    boolean isQuick;
+
+    /** Whether the first voter's answer has left it open. */
+    boolean isForAll;
+
+    private final FlatGroup group;
+    private final long asOf;
+    private final FindingsDigest digest;
+    private long resendNanos = openedNanos;
+
+    OpenQuestion(Findings findings, Waitlist waitlist, Caller caller) {
+        this.waitlist = waitlist;
+        this.group = findings.group();
+        this.asOf = findings.asOf();
+        this.digest = findings.digest();
+        this.caller = caller;
+        this.isQuick = group.length() <= MOST_QUICK_BYTES;
+    }
+
+    int bytes() {
+        return group.length();
+    }
+
+    ConfirmRequest.Part toPart(long nowNanos) {
+        long nanosLeft =
+                Math.min(caller.deadlineNanos() - nowNanos, Math.max(LEAST_ATTEMPT_NANOS, nowNanos - openedNanos));
+        ByteBuffer body = ByteBuffer.wrap(group.bytes(), group.offset(), group.length());
+        return new ConfirmRequest.Part(caller.client(), nanosLeft, asOf, group.isLone(), body);
+    }
+
+    boolean isOverdue(long nowNanos) {
+        return nowNanos - openedNanos > (isQuick ? QUICK_PATIENCE_NANOS : SLOW_PATIENCE_NANOS);
+    }
+
+    /** The pauses grow with its age, so that voters who are busy or gone are not sent it a hundred times a second. */
+    boolean mayBeSentAgain(long nowNanos) {
+        if (nowNanos - resendNanos < 0) return false;
+        resendNanos = nowNanos + Math.min(nowNanos - openedNanos, LONGEST_PAUSE_NANOS);
+        return true;
+    }
+
+    void hear(String voter, Opinion opinion) {
+        switch (opinion) {
+            case Opinion.Found(FindingsDigest other) ->
+                stances.put(
+                        voter,
+                        switch (digest.compareWith(other)) {
+                            case SAME -> Stance.AGREES;
+                            case DIFFERENT -> Stance.DIFFERS;
+                            case UNCLEAR -> Stance.UNCLEAR;
+                        });
+            case Opinion.None.UNABLE -> stances.put(voter, Stance.UNABLE);
+            case Opinion.None.BUSY, Opinion.None.NEEDS_TIME -> stances.remove(voter);
+        }
+        if (opinion == Opinion.None.NEEDS_TIME) isQuick = false;
+        else isForAll = true;
+    }
+
+    Poll poll(List<Confirmer> voters, long nowNanos) {
+        int agree = 0;
+        int differ = 0;
+        int unclear = 0;
+        int unable = 0;
+        int silent = 0;
+        for (Confirmer voter : voters) {
+            switch (stances.getOrDefault(voter.id(), Stance.ASKED)) {
+                case AGREES -> agree++;
+                case DIFFERS -> differ++;
+                case UNCLEAR -> unclear++;
+                case UNABLE -> unable++;
+                case ASKED -> silent += voter.isSilent(nowNanos) ? 1 : 0;
+            }
+        }
+        return new Poll(
+                agree, differ, unclear, unable, silent, voters.size() - agree - differ - unclear - unable - silent);
+    }
+}

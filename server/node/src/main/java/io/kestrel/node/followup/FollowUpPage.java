@@ -1,0 +1,148 @@
+package io.kestrel.node.followup;
+
+import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.query.TimeLimit;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.io.LargeEntryLock;
+import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.RequestSize;
+import io.kestrel.node.api.Caller;
+import io.kestrel.node.state.AppliedLog;
+import io.kestrel.node.state.IndexHistory;
+import io.kestrel.node.work.ChargedGrant;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.Findings;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Some ranges that are resolved together, and the memory that they hold until they have ended. */
+final class FollowUpPage {
+    /** Of walking through postings and rules. A few reads of the disk do not end it. */
+    private static final Duration LONGEST_IN_LINE = Duration.ofMillis(2);
+
+    /** The whole page waits for this. */
+    private static final Duration LONGEST_CONFIRMATION = Duration.ofMillis(250);
+
+    private static final long AWAIT_REPAIR_MILLIS = 500;
+
+    private final FollowUpTools tools;
+    private final FollowUpStep step;
+    private final CostlyFollowUps costly;
+    private final IndexView view;
+    private final Charge charge;
+    private final Queue<Findings> made = new ConcurrentLinkedQueue<>();
+    private volatile boolean lackedRoom;
+
+    FollowUpPage(FollowUpTools tools, FollowUpStep step, CostlyFollowUps costly, IndexView view, Charge charge) {
+        this.tools = tools;
+        this.step = step;
+        this.costly = costly;
+        this.view = view;
+        this.charge = charge;
+    }
+
+    /** In the order of the log, so that each batch is read once. Nothing is under way once it returns or throws. */
+    Map<DueRange, List<FollowUpMove>> resolve(List<DueRange> ranges, Executor pool) {
+        Map<DueRange, CompletableFuture<List<CompletableFuture<FollowUpMove>>>> begun = new HashMap<>();
+        Batch batch = null;
+        for (DueRange range :
+                ranges.stream().sorted(Comparator.comparingLong(DueRange::last)).toList()) {
+            if (range.count() == 1 && (range.isOneLargeFollowUp() || costly.holds(range.last()))) {
+                AppliedLog applied = tools.state().applied();
+                FollowUpMove move = costly.moveOf(range, () -> readAlone(range, applied), logMillis());
+                begun.put(range, decided(move));
+                continue;
+            }
+            try (var _ = LargeEntryLock.forEntryOf(Long.MAX_VALUE)) {
+                if (batch != null && batch.lastPosition() < range.last()) batch = null;
+                if (batch == null) batch = tools.state().applied().batchAt(range.last());
+                List<DueFollowUp> followUps = DueFollowUp.allIn(range, batch);
+                if (batch.heapBytes() > LargeEntryLock.SMALL_ENTRY_BYTES) batch = null;
+                begun.put(
+                        range,
+                        CompletableFuture.supplyAsync(
+                                () -> followUps.stream().map(this::moveOf).toList(), pool));
+            } catch (DamagedLogException unreadable) {
+                tools.workers().failures().explain(unreadable);
+                begun.put(range, decided(new FollowUpMove.Postpone(range, AWAIT_REPAIR_MILLIS)));
+            } catch (RuntimeException failure) {
+                begun.put(range, CompletableFuture.failedFuture(failure));
+                break;
+            }
+        }
+        CompletableFuture.allOf(begun.values().toArray(CompletableFuture<?>[]::new))
+                .join();
+        Map<DueRange, List<FollowUpMove>> moves = new HashMap<>();
+        begun.forEach((range, ofRange) -> moves.put(
+                range, ofRange.join().stream().map(CompletableFuture::join).toList()));
+        return moves;
+    }
+
+    private static CompletableFuture<List<CompletableFuture<FollowUpMove>>> decided(FollowUpMove move) {
+        return CompletableFuture.completedFuture(List.of(CompletableFuture.completedFuture(move)));
+    }
+
+    private static DueFollowUp readAlone(DueRange ofOne, AppliedLog applied) {
+        return LargeEntryLock.holding(
+                () -> DueFollowUp.allIn(ofOne, applied.batchAt(ofOne.last())).getFirst());
+    }
+
+    private CompletableFuture<FollowUpMove> moveOf(DueFollowUp followUp) {
+        if (followUp.hasManyNames() || !(findQuickly(followUp) instanceof Findings findings))
+            return CompletableFuture.completedFuture(asCostly(followUp));
+        made.add(findings);
+        Caller caller = FollowUpTools.callerWithin(LONGEST_CONFIRMATION, charge);
+        var confirmed = tools.crossCheck().confirm(findings, step.waitlist, caller, null);
+        return tools.workers()
+                .deadlines()
+                .limit(confirmed, caller.deadlineNanos(), Unavailable::timedOut)
+                .handle((mayBeJudged, failure) -> {
+                    if (failure != null) return asCostly(followUp);
+                    return mayBeJudged ? new FollowUpMove.Judge(followUp, findings, () -> {}) : followUp.postponedBy(1);
+                });
+    }
+
+    /** Null if they take too much time or memory. */
+    private @Nullable Findings findQuickly(DueFollowUp followUp) {
+        if (costly.holds(followUp.turn.position())) return null;
+        var grant = new ChargedGrant(charge);
+        try {
+            grant.take(RequestSize.of(followUp.append));
+            var findings = new Findings(followUp.append, _ -> {}, grant);
+            return TimeLimit.until(
+                    System.nanoTime() + LONGEST_IN_LINE.toNanos(),
+                    () -> findings.advance(new IndexHistory(view), step.rules(view)));
+        } catch (OutOfTimeException | UnavailableException _) {
+            if (grant.hasRefused()) lackedRoom = true;
+            return null;
+        }
+    }
+
+    private FollowUpMove asCostly(DueFollowUp followUp) {
+        return costly.moveOf(followUp.asRange(), () -> followUp, logMillis());
+    }
+
+    private long logMillis() {
+        return view.end().chain().timestampMillis();
+    }
+
+    boolean lackedRoom() {
+        return lackedRoom;
+    }
+
+    void release() {
+        made.forEach(step.waitlist::remove);
+        charge.release();
+    }
+}
