@@ -2,6 +2,7 @@ package io.kestrel.axon;
 
 import io.kestrel.client.AsyncClient;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.client.Subscription;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -79,7 +80,14 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     public MessageStream<EventMessage> stream(StreamingCondition condition, @Nullable ProcessingContext context) {
         Query query = Translation.query(condition.criteria());
         return PagedStream.of(new LiveEvents(
-                positionOf(condition.position()).thenApply(after -> client.subscribe(query, after)), translation));
+                positionOf(condition.position()).thenApply(after -> subscribe(query, after)), translation));
+    }
+
+    /** A token that names a history has been found valid in the client's present one. */
+    private Subscription subscribe(Query query, Position after) {
+        return client.history()
+                .map(history -> client.subscribe(query, after, history))
+                .orElseGet(() -> client.subscribe(query, after));
     }
 
     @Override
