@@ -16,11 +16,14 @@ A message's keys go side by side, with one record under way for each, and no lin
 own key, and the handler throws once the others are done. Sending one key's records together would be quicker, but a
 later one could then pass one that the broker rejects.
 
+So an append on a single key can still outlast its delivery. A relay remembers what Kafka has confirmed of its last 64
+large messages, and a later attempt leaves that out.
+
 ## Test
 
-`KafkaRelayTest.anAppendsKeysGoSideBySideAndARejectedRecordStopsOnlyItsOwn`.
+`KafkaRelayTest.anAppendsKeysGoSideBySideAndARejectedRecordStopsOnlyItsOwn` and
+`aLargeAppendThatOutlastsItsDeliveryIsNotSentAgainFromTheStart`.
 
 ## Cost
 
-None. Still open: one append's records on a single key take a round trip each, and are sent again from the first if that
-outlasts `ackWithinMillis`.
+The positions of those messages, in memory. Each relay that gets such an append sends it at least once.

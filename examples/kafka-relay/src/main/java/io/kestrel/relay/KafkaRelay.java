@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -28,15 +29,28 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 
 /** Copies a strict consumer's events to a Kafka topic: at least once, and in order for each key. */
-public record KafkaRelay(KestrelClient kestrel, Producer<String, byte[]> kafka, String topic, String keyPrefix)
-        implements ConsumerWorker.Handler {
+public final class KafkaRelay implements ConsumerWorker.Handler {
     /** Each thread has one message under way, and the producer batches those of all. */
     private static final int CONCURRENCY = 128;
 
     /** Handlers wait for as long as Kafka is down. A message that is left unacknowledged is delivered again. */
     private static final Duration LONGEST_STOP = Duration.ofSeconds(20);
+
+    private final KestrelClient kestrel;
+    private final Producer<String, byte[]> kafka;
+    private final String topic;
+    private final String keyPrefix;
+    private final SentRecords sentRecords = new SentRecords();
+
+    public KafkaRelay(KestrelClient kestrel, Producer<String, byte[]> kafka, String topic, String keyPrefix) {
+        this.kestrel = kestrel;
+        this.kafka = kafka;
+        this.topic = topic;
+        this.keyPrefix = keyPrefix;
+    }
 
     public static void main(String[] arguments) {
         if (arguments.length != 4) exit("Usage: KafkaRelay KESTREL-ADDRESSES CONSUMER KAFKA-ADDRESSES TOPIC");
@@ -87,14 +101,15 @@ public record KafkaRelay(KestrelClient kestrel, Producer<String, byte[]> kafka, 
     /** Keys go side by side, but each has one record under way: if Kafka rejects that, no later one may have passed it. */
     @Override
     public void handle(ConsumerMessage message) throws ExecutionException, InterruptedException {
+        Set<Position> sent = sentRecords.of(message);
         Queue<Sending> underWay = new ArrayDeque<>();
-        for (var records : byKey(message)) underWay.add(new Sending(kafka.send(records.remove()), records));
+        for (Queue<StoredEvent> events : unsentByKey(message, sent)) underWay.add(sendFirstOf(events));
         ExecutionException rejected = null;
-        for (Sending sent = underWay.poll(); sent != null; sent = underWay.poll()) {
+        for (Sending next = underWay.poll(); next != null; next = underWay.poll()) {
             try {
-                sent.answer().get();
-                if (!sent.rest().isEmpty())
-                    underWay.add(new Sending(kafka.send(sent.rest().remove()), sent.rest()));
+                next.answer().get();
+                sent.add(next.events().remove().position());
+                if (!next.events().isEmpty()) underWay.add(sendFirstOf(next.events()));
             } catch (ExecutionException failure) {
                 rejected = failure;
             }
@@ -102,17 +117,30 @@ public record KafkaRelay(KestrelClient kestrel, Producer<String, byte[]> kafka, 
         if (rejected != null) throw rejected;
     }
 
-    private record Sending(Future<?> answer, Queue<ProducerRecord<String, byte[]>> rest) {}
+    /** One key's events, and Kafka's answer for the first. */
+    private record Sending(Queue<StoredEvent> events, Future<?> answer) {}
 
-    private Collection<Queue<ProducerRecord<String, byte[]>>> byKey(ConsumerMessage message) {
-        Map<Object, Queue<ProducerRecord<String, byte[]>>> queues = new LinkedHashMap<>();
+    private Sending sendFirstOf(Queue<StoredEvent> events) {
+        return new Sending(events, kafka.send(recordOf(events.element())));
+    }
+
+    private Collection<Queue<StoredEvent>> unsentByKey(ConsumerMessage message, Set<Position> sent) {
+        Map<Object, Queue<StoredEvent>> queues = new LinkedHashMap<>();
         for (StoredEvent stored : message.events()) {
-            var record = recordOf(stored);
+            if (sent.contains(stored.position())) continue;
+            String key = keyOf(stored.event());
             // One with no key waits for no other.
-            Object queue = record.key() == null ? stored.position() : record.key();
-            queues.computeIfAbsent(queue, _ -> new ArrayDeque<>()).add(record);
+            queues.computeIfAbsent(key == null ? stored.position() : key, _ -> new ArrayDeque<>())
+                    .add(stored);
         }
         return queues.values();
+    }
+
+    private @Nullable String keyOf(Event event) {
+        return event.tags().stream()
+                .filter(tag -> tag.startsWith(keyPrefix))
+                .findFirst()
+                .orElse(null);
     }
 
     /** The earliest history that is known to have this event, so that a repeat is still known as one after a vouch or a restore. */
@@ -126,11 +154,7 @@ public record KafkaRelay(KestrelClient kestrel, Producer<String, byte[]> kafka, 
 
     private ProducerRecord<String, byte[]> recordOf(StoredEvent stored) {
         Event event = stored.event();
-        String key = event.tags().stream()
-                .filter(tag -> tag.startsWith(keyPrefix))
-                .findFirst()
-                .orElse(null);
-        var record = new ProducerRecord<>(topic, key, event.data().sharedArray());
+        var record = new ProducerRecord<>(topic, keyOf(event), event.data().sharedArray());
         record.headers()
                 .add("kestrel-history", utf8(historyOf(stored.position()).toString()))
                 .add("kestrel-position", utf8(Long.toString(stored.position().value())))

@@ -199,6 +199,26 @@ class KafkaRelayTest {
         }
     }
 
+    @Test
+    void aLargeAppendThatOutlastsItsDeliveryIsNotSentAgainFromTheStart() throws Exception {
+        var kafka = new MockProducer<>(true, null, new StringSerializer(), new ByteArraySerializer());
+        try (LocalCluster cluster = startOneNode("kestrel");
+                KestrelClient kestrel = clientOf(cluster)) {
+            kestrel.consumers().put(DEFINITION.ackWithin(Duration.ofSeconds(1)));
+            sell(
+                    kestrel,
+                    IntStream.range(0, 1000).mapToObj(_ -> sale("fan:ada")).toArray(Event[]::new));
+            var relay = new KafkaRelay(kestrel, kafka, TOPIC, "fan:");
+
+            for (int delivery = 0; delivery < 2; delivery++)
+                relay.handle(kestrel.consumers()
+                        .receive(CONSUMER, 1, Duration.ofMinutes(1))
+                        .getFirst());
+
+            assertThat(kafka.history().size()).isEqualTo(1000);
+        }
+    }
+
     private void relayOneMoreSale(LocalCluster cluster, KestrelClient kestrel) throws IOException {
         Position last = sell(kestrel, sale("fan:ada"));
         Process relay = startRelay(cluster);
