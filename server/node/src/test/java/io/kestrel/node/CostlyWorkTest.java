@@ -41,7 +41,7 @@ class CostlyWorkTest {
 
     @BeforeEach
     void start(@TempDir Path folder) {
-        node = new ScriptedNode(folder, NodeSize.of(512 * MIB, 2).withRecentBytes(MIB)).committingAtOnce();
+        node = new ScriptedNode(folder, NodeSize.of(512L * MIB, 2).withRecentBytes(MIB)).committingAtOnce();
     }
 
     @AfterEach
@@ -101,7 +101,7 @@ class CostlyWorkTest {
                     .followedBy(FollowUp.after(left, Event.of("Released")).unless(unless)));
         }
 
-        await(() -> node.node.state().applied().head().position() == 2 * count);
+        await(() -> node.node.state().applied().head().position() == 2L * count);
 
         Thread timer = Thread.getAllStackTraces().keySet().stream()
                 .filter(thread -> thread.getName().equals("kestrel-follow-up-timer"))

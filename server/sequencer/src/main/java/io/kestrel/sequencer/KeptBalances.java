@@ -46,6 +46,7 @@ final class KeptBalances {
     }
 
     /** For a tag that has moved, in place of what it had. */
+    @SuppressWarnings("ReferenceEquality") // An equal array that is not the shared one has room of its own.
     long @Nullable [] keepNext(long @Nullable [] before, long[] values) {
         boolean hasItsOwnRoom = before != null && shared.get(LongBuffer.wrap(before)) != before;
         if (hasItsOwnRoom) return values;

@@ -82,8 +82,12 @@ class RuledTagsTest {
         long indexed = 0;
         int judged = 0;
         for (int step = 0; step < 300; step++) {
-            if (random.nextInt(30) == 0) sequencer.changeRules(rules = rules.with(anyRule(random)));
-            if (random.nextInt(3) == 0) sequencer.onIndexed(indexed = log.head(), log.closedKeys(), waitlist);
+            if (random.nextInt(30) == 0) rules = rules.with(anyRule(random));
+            sequencer.changeRules(rules);
+            if (random.nextInt(3) == 0) {
+                indexed = log.head();
+                sequencer.onIndexed(indexed, log.closedKeys(), waitlist);
+            }
             Group made = anyGroup(random);
             waiting.add(Map.entry(made, find(made, indexed)));
             waitlist.add(waiting.getLast().getValue());

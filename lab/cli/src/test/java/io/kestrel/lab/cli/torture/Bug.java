@@ -119,7 +119,7 @@ enum Bug {
             Fault.DELAY, Promise.SUBSCRIPTIONS_ARE_SEAMLESS, new Gutted("node.read.Subscriptions", "deliver")),
     /** A client's own deadline would hide this over gRPC, and the longer timeout of an append with no key would too. */
     ANSWERS_HTTP_LATE(Fault.DELAY, Promise.ANSWERED_IN_TIME, new Stalled("gateway.http.StoreRoutes", "group")),
-    /** So long that only a crowded machine can excuse it, and yet soon enough for promise 10. */
+    /** Only the backstop of JRaft elects then, after 1.8 to 5.4 s. That is mostly too late, and yet soon enough for promise 10. */
     ELECTS_LATE(
             Fault.LEADER_ISOLATED,
             Promise.HEALTHY_MAJORITY_SERVES,
