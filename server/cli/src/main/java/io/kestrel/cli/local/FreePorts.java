@@ -24,6 +24,9 @@ public final class FreePorts {
     private static final int FIRST = Math.max(LOWEST, END - COUNT);
     private static final Map<Integer, DatagramSocket> CLAIMS = new ConcurrentHashMap<>();
 
+    /** The claims that last for as long as a folder does. */
+    private static final Map<Integer, Path> OF_FOLDERS = new ConcurrentHashMap<>();
+
     private FreePorts() {}
 
     /** A port that is ours until {@link #release} or the end of this process. */
@@ -33,6 +36,9 @@ public final class FreePorts {
 
     /** Returns the first. Each is released by itself. */
     public static int claimConsecutive(int count) {
+        OF_FOLDERS.forEach((port, folder) -> {
+            if (!Files.exists(folder) && OF_FOLDERS.remove(port, folder)) release(port);
+        });
         int offset = ThreadLocalRandom.current().nextInt(END - FIRST);
         for (int i = 0; i < END - FIRST; i++) {
             int port = FIRST + (offset + i) % (END - FIRST);
@@ -41,7 +47,17 @@ public final class FreePorts {
         throw new ClusterException("No port between " + FIRST + " and " + END + " is free.");
     }
 
+    /** A stopped cluster's folder names its ports, and may be started on them again. */
+    static void releaseOnceGone(int port, Path folder) {
+        if (isClaimedHere(port)) OF_FOLDERS.putIfAbsent(port, folder);
+    }
+
+    static boolean isClaimedHere(int port) {
+        return CLAIMS.containsKey(port);
+    }
+
     public static void release(int port) {
+        OF_FOLDERS.remove(port);
         DatagramSocket claim = CLAIMS.remove(port);
         if (claim != null) claim.close();
     }

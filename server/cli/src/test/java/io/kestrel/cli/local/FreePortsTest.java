@@ -22,6 +22,20 @@ class FreePortsTest {
     }
 
     @Test
+    void aFoldersPortStaysClaimedUntilTheFolderIsGone(@TempDir Path dir) throws IOException {
+        Path folder = Files.createDirectory(dir.resolve("cluster"));
+        int port = FreePorts.claim();
+        FreePorts.releaseOnceGone(port, folder);
+
+        FreePorts.release(FreePorts.claim());
+        assertThat(FreePorts.tryClaim(port)).as("a second claim").isFalse();
+
+        Files.delete(folder);
+        FreePorts.release(FreePorts.claim());
+        assertThat(FreePorts.isClaimedHere(port)).isFalse();
+    }
+
+    @Test
     void portsLieBelowThoseThatThisMachineGivesToOutgoingConnections(@TempDir Path dir) throws IOException {
         Path range = dir.resolve("range");
 
