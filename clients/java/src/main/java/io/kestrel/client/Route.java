@@ -136,10 +136,6 @@ abstract class Route implements Task.Owner {
     /** @param term the answer's {@code applied_term} */
     void see(long position, long term) {}
 
-    final void see(long position) {
-        see(position, 0);
-    }
-
     /** One line for all of a client's subscriptions, which may be thousands. */
     final void warnOfStuckSubscription(String why) {
         if (loop.ticks() < warnAtTick) return;
