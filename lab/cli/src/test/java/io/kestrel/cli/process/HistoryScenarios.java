@@ -205,7 +205,7 @@ abstract class HistoryScenarios extends ClientScenarioFixture {
             List<DrivenClient> witnesses = witnessesOf(own, 1);
             own.killAllAndLoseSeals();
             // Or the base might have had time to note that the sale committed.
-            for (String file : List.of("checkpoint-a", "checkpoint-b"))
+            for (String file : List.of("checkpoint-a", "checkpoint-b", "log/synced"))
                 Folders.delete(base.dataDir().resolve(file));
 
             vouchFor(List.of(base, laggard), own);
