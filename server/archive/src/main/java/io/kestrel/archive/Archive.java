@@ -2,6 +2,7 @@ package io.kestrel.archive;
 
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.compress.DamagedBlockException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -149,17 +150,23 @@ public final class Archive {
      * @throws ArchiveException unless it may be taken for all that its writer had
      */
     public void requireFinished() throws IOException {
+        requireFinished("restore", 0);
+    }
+
+    /** The same for that command, which has the events through that position by itself. */
+    public void requireFinished(String command, long heldPosition) throws IOException {
         Fingerprint last = log.end().lastListed();
         if (log.isMarked() && (kind == Kind.CLUSTER || last.index() <= log.markedEnd())) return;
         if (last.index() == 0) throw new ArchiveException("It holds none of the log. Use another copy.");
         throw new ArchiveException(
                 ("It is unfinished: its writer was interrupted or is still at work, or this is a part of a copy. %s "
-                                + "Otherwise use another copy, or give up all later events with 'kestrel restore --through %d'.")
+                                + "Otherwise use another copy, or give up all later events with 'kestrel %s --through %d'.")
                         .formatted(
                                 kind == Kind.BACKUP
                                         ? "If the cluster still runs, run the backup again."
                                         : "If the cluster still runs, wait until its archive is current.",
-                                last.chain().position()));
+                                command,
+                                Math.max(heldPosition, last.chain().position())));
     }
 
     /** The latest that has written it. */
@@ -170,6 +177,29 @@ public final class Archive {
     /** That of {@link #history}, as it was given to {@link #carriedOnBy}. Null if none was. */
     public byte @Nullable [] lineage() throws IOException {
         return lineages.isEmpty() ? null : historiesIn(objects).lineageOf(lineages.getLast());
+    }
+
+    /** @throws ArchiveException if {@link #lineage} cannot be read */
+    public void checkLineage() throws IOException {
+        if (!hasDamagedLineage()) return;
+        throw new ArchiveException(
+                ("The events are sound, but histories/%s is damaged, so a restored cluster would have another id. Leave it there, "
+                                + "and restart a voter, or run the backup again: either stores it anew.")
+                        .formatted(lineages.getLast().name()));
+    }
+
+    /** Stores that of {@link #history} again, if it is damaged. */
+    public void mendLineage(byte[] lineage) throws IOException {
+        if (hasDamagedLineage()) historiesIn(objects).put(lineages.getLast(), lineage);
+    }
+
+    private boolean hasDamagedLineage() throws IOException {
+        try {
+            lineage();
+            return false;
+        } catch (DamagedBlockException _) {
+            return true;
+        }
     }
 
     /**

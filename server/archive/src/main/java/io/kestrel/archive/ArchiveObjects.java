@@ -15,9 +15,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -36,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 record ArchiveObjects(ObjectStore store, String root, Duration patience, boolean mayBeMistyped) {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveObjects.class);
-    /** Bytes that are damaged so often in a row were not damaged on their way. */
+    /** Bytes that have the same damage so often in a row were not damaged on their way. */
     private static final int MOST_DAMAGED_READS = 10;
 
     private static final int LEAST_TRIES = 2;
@@ -46,6 +45,10 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience, boolean
 
     private interface Call<T> {
         T run() throws IOException;
+    }
+
+    private interface Reading<T> {
+        T from(ByteSource stored) throws IOException;
     }
 
     ArchiveObjects(ObjectStore store, String root, Duration patience) {
@@ -79,46 +82,57 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience, boolean
     /** The content of that object, for any number of threads. */
     ByteSource open(String name) throws IOException {
         ByteSource stored = (offset, length) -> store.read(root + name, offset, length);
-        CompressedFile header = headerOf(name, stored);
-        return (offset, length) -> read(header, stored, offset, length);
+        try {
+            CompressedFile header = read(stored, CompressedFile::open, () -> true);
+            return contentOf(header, stored, () -> header.equals(CompressedFile.openIfCompressed(stored)));
+        } catch (DamagedBlockException damage) {
+            return contentOf(recoverHeader(name, stored, damage), stored, () -> true);
+        }
     }
 
-    /** A damaged object gives the same bytes each time. If they keep changing, it is the store or the way there that fails. */
-    private byte[] read(CompressedFile header, ByteSource stored, long offset, int length) throws IOException {
-        Set<Long> damagedAnswers = new HashSet<>();
+    private ByteSource contentOf(CompressedFile header, ByteSource stored, Call<Boolean> isTheWaySound) {
+        return (offset, length) -> read(stored, bytes -> header.contentIn(bytes).read(offset, length), isTheWaySound);
+    }
+
+    /**
+     * A damaged object gives the same bytes each time. If they change, it is the store or the way there that fails.
+     *
+     * @param isTheWaySound asked after a damaged answer, since a proxy may garble all of them alike
+     */
+    private <T> T read(ByteSource stored, Reading<T> reading, Call<Boolean> isTheWaySound) throws IOException {
+        var lastDamaged = new AtomicLong(-1);
         return retrying(() -> {
             var answer = new CRC32C();
-            ByteSource watched = (from, count) -> {
-                byte[] bytes = stored.read(from, count);
-                answer.update(bytes);
-                return bytes;
-            };
             try {
-                return header.contentIn(watched).read(offset, length);
+                return reading.from((from, count) -> {
+                    byte[] bytes = stored.read(from, count);
+                    answer.update(bytes);
+                    return bytes;
+                });
             } catch (DamagedBlockException damage) {
-                boolean keepsChanging =
-                        damagedAnswers.add(answer.getValue()) && damagedAnswers.size() > MOST_DAMAGED_READS / 2;
-                if (keepsChanging && patience.isPositive())
+                long before = lastDamaged.getAndSet(answer.getValue());
+                boolean hasChanged = before >= 0 && before != answer.getValue();
+                if (patience.isPositive() && (hasChanged || !isTheWaySound.run()))
                     throw new IOException("its answers are damaged on their way", damage);
                 throw damage;
             }
         });
     }
 
-    private CompressedFile headerOf(String name, ByteSource stored) throws IOException {
-        try {
-            return retrying(() -> CompressedFile.open(stored));
-        } catch (DamagedBlockException damage) {
-            CompressedFile recovered = retrying(() -> {
-                if (HeaderRecovery.byItsTable(stored) instanceof CompressedFile file) return file;
-                throw damage;
-            });
+    /** If nothing of an object makes sense, only time can tell that from a bad moment of the store. */
+    private CompressedFile recoverHeader(String name, ByteSource stored, DamagedBlockException damage)
+            throws IOException {
+        long believedFromNanos = System.nanoTime() + Math.min(BRIEFLY.toNanos(), patience.toNanos() / 4);
+        Reading<CompressedFile> recovery = bytes -> {
+            if (CompressedFile.openIfCompressed(bytes) instanceof CompressedFile soundAfterAll) return soundAfterAll;
+            if (!(HeaderRecovery.byItsTable(bytes) instanceof CompressedFile recovered)) throw damage;
             LOG.warn(
                     "The header of {}{} is damaged, and was worked out from the rest. Check the disk or bucket.",
                     root,
                     name);
             return recovered;
-        }
+        };
+        return read(stored, recovery, () -> System.nanoTime() - believedFromNanos >= 0);
     }
 
     void delete(String name) throws IOException {
@@ -167,9 +181,14 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience, boolean
      * stranger's only if two listings in a row have it.
      */
     private ObjectStore.Page page(String after, Function<String, ? extends @Nullable Object> parse) throws IOException {
+        return retrying(() -> steadyPage(after, parse));
+    }
+
+    private ObjectStore.Page steadyPage(String after, Function<String, ? extends @Nullable Object> parse)
+            throws IOException {
         List<String> strangers = List.of();
         for (int tries = 0; tries < 2 * MOST_DAMAGED_READS; tries++) {
-            ObjectStore.Page page = retrying(() -> store.list(root, after));
+            ObjectStore.Page page = store.list(root, after);
             List<String> strange = page.names().stream()
                     .filter(name -> parse.apply(name) == null)
                     .toList();
@@ -196,6 +215,7 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience, boolean
             } catch (DamagedBlockException damage) {
                 if (++damaged >= MOST_DAMAGED_READS) throw damage;
             } catch (IOException failure) {
+                damaged = 0;
                 Duration waited = Duration.ofNanos(System.nanoTime() - beganNanos);
                 if (++failed >= LEAST_TRIES && waited.compareTo(patience) >= 0) throw failure;
                 if (failed >= LEAST_TRIES && !warned && waited.compareTo(BRIEFLY) >= 0) {

@@ -36,8 +36,10 @@ public final class ArchivedLog {
 
     private final ArchiveObjects segments;
     private final ArchiveObjects ends;
-    /** Listings of marks begin here, since a bucket with versions would first walk through every one that was ever deleted. */
-    private volatile long knownMark;
+    /** Listings of marks begin at these, since a bucket with versions would first walk through every one that was ever deleted. */
+    private volatile long highestMark;
+
+    private volatile long lowestMark;
 
     ArchivedLog(ArchiveObjects segments, ArchiveObjects ends) {
         this.segments = segments;
@@ -131,11 +133,15 @@ public final class ArchivedLog {
      * Notes that the log has reached this entry, so that a copy which lacks its last segments is not taken for whole. Only lower
      * marks are deleted, so the highest outlives any number of writers.
      */
-    void markEnd(long index) throws IOException {
+    void markEnd(long index, Deletions deletions) throws IOException {
         ends.put(nameOfMark(index), ByteSource.of(new byte[0]), 0);
-        for (long mark : marks()) {
-            if (mark < index) ends.delete(nameOfMark(mark));
-        }
+        deletions.submit("lower marks", () -> {
+            List<Long> marks = marksFrom(lowestMark);
+            lowestMark = marks.isEmpty() ? 0 : marks.getFirst();
+            for (long mark : marks) {
+                if (mark < index) deletions.submit(nameOfMark(mark), () -> ends.delete(nameOfMark(mark)));
+            }
+        });
     }
 
     /** 0 if no end has been marked. */
@@ -149,11 +155,15 @@ public final class ArchivedLog {
     }
 
     private List<Long> marks() throws IOException {
-        long known = knownMark;
-        List<Long> marks = known == 0 ? List.of() : marksAfter(CheckedName.padded(known));
-        if (marks.isEmpty()) marks = marksAfter("");
-        knownMark = marks.isEmpty() ? 0 : marks.getFirst();
+        List<Long> marks = marksFrom(highestMark);
+        highestMark = marks.isEmpty() ? 0 : marks.getLast();
         return marks;
+    }
+
+    /** All of them, if none is that high. */
+    private List<Long> marksFrom(long known) throws IOException {
+        List<Long> marks = known == 0 ? List.of() : marksAfter(CheckedName.padded(known));
+        return marks.isEmpty() ? marksAfter("") : marks;
     }
 
     private List<Long> marksAfter(String name) throws IOException {

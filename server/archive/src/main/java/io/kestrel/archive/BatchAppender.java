@@ -74,7 +74,7 @@ public final class BatchAppender {
     public void finish() throws IOException {
         if (saved.index() + unsaved.size() < lastStored.index()) throw diverged();
         if (!unsaved.isEmpty()) save();
-        log.markEnd(saved.index());
+        log.markEnd(saved.index(), Deletions.AT_ONCE);
     }
 
     private void save() throws IOException {

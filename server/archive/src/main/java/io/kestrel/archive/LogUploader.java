@@ -26,6 +26,7 @@ public final class LogUploader {
     private final CommittedEntries log;
     private final LogComparison comparison;
     private final long segmentBytes;
+    private final Deletions deletions;
     private final List<ArchivedSegment> partial = new ArrayList<>();
     private final List<ArchivedSegment> superseded = new ArrayList<>();
     /** Listings begin with the last full segment, so that it is noticed if the archive has been emptied. */
@@ -36,6 +37,11 @@ public final class LogUploader {
     private List<ArchivedSegment> listed = List.of();
 
     public LogUploader(ArchivedLog archived, CommittedEntries log, long segmentBytes) {
+        this(archived, log, segmentBytes, Deletions.AT_ONCE);
+    }
+
+    public LogUploader(ArchivedLog archived, CommittedEntries log, long segmentBytes, Deletions deletions) {
+        this.deletions = deletions;
         this.archived = archived;
         this.log = log;
         this.segmentBytes = segmentBytes;
@@ -91,13 +97,16 @@ public final class LogUploader {
         ArchivedSegment next = nextSegment(throughIndex);
         archived.put(next, log::entry);
         partial.stream().filter(next::supersedes).filter(own::contains).forEach(superseded::add);
-        while (!superseded.isEmpty()) archived.delete(superseded.removeLast());
+        while (!superseded.isEmpty()) {
+            ArchivedSegment needless = superseded.removeLast();
+            deletions.submit(needless.name(), () -> archived.delete(needless));
+        }
         return next;
     }
 
     /** Marks what {@link #findEnd} has just found as the archive's end. */
     public void markEnd() throws IOException {
-        archived.markEnd(end().index());
+        archived.markEnd(end().index(), deletions);
     }
 
     private void extend(ArchivedSegment segment) {

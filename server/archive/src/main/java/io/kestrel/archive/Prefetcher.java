@@ -34,6 +34,14 @@ final class Prefetcher implements ByteSource {
         this.bytes = bytes;
     }
 
+    /** From that offset on. It reads no block that lies wholly before it. */
+    static InputStream streamFrom(long offset, ByteSource source, long bytes) throws IOException {
+        long start = offset - offset % CompressedFileWriter.BLOCK_BYTES;
+        InputStream in = stream((at, length) -> source.read(start + at, length), bytes - start);
+        in.skipNBytes(offset - start);
+        return in;
+    }
+
     static InputStream stream(ByteSource source, long bytes) {
         return new ByteSourceStream(new Prefetcher(source, bytes), bytes, CompressedFileWriter.BLOCK_BYTES);
     }

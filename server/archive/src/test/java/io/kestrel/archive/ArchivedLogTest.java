@@ -143,10 +143,10 @@ class ArchivedLogTest {
 
     @Test
     void onlyTheHighestMarkOfTheEndIsKept() throws IOException {
-        for (long index : new long[] {7, 12, 9, 10}) archived().markEnd(index);
+        for (long index : new long[] {7, 12, 9, 10}) archived().markEnd(index, Deletions.AT_ONCE);
         assertThat(archived().markedEnd()).isEqualTo(12);
 
-        archived().markEnd(13);
+        archived().markEnd(13, Deletions.AT_ONCE);
         assertThat(store.keysWith("/ends/")).hasSize(1);
     }
 

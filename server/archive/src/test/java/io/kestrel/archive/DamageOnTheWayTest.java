@@ -10,9 +10,14 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DamageOnTheWayTest {
     private static final int BYTES = 1_000;
@@ -31,13 +36,32 @@ class DamageOnTheWayTest {
         assertThat(answers).isEqualTo(10);
     }
 
+    /** As from a proxy that gives one and the same page in place of every object. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aBurstOfLikeAnswersIsWaitedOutAtTheHeaderOrAtABlock(int soundAnswersBefore) throws IOException {
+        var firstNanos = new AtomicLong();
+        byte[] read = readThrough(bytes -> {
+            if (answers++ < soundAnswersBefore) return;
+            firstNanos.compareAndSet(0, System.nanoTime());
+            if (System.nanoTime() - firstNanos.get() < 500_000_000) Arrays.fill(bytes, (byte) '<');
+        });
+
+        assertThat(read).isEqualTo(content);
+    }
+
     private byte[] readFlipping(IntUnaryOperator bitsOfAnswer) throws IOException {
+        return readThrough(block -> {
+            if (block.length >= BYTES) block[BYTES / 2] ^= (byte) bitsOfAnswer.applyAsInt(answers++);
+        });
+    }
+
+    private byte[] readThrough(Consumer<byte[]> way) throws IOException {
         new Random(1).nextBytes(content);
         var sound = new MemoryStore();
         InvocationHandler damaging = (_, method, arguments) -> {
             Object result = method.invoke(sound, arguments);
-            if (result instanceof byte[] block && block.length >= BYTES)
-                block[BYTES / 2] ^= (byte) bitsOfAnswer.applyAsInt(answers++);
+            if (result instanceof byte[] bytes) way.accept(bytes);
             return result;
         };
         Class<?>[] types = {ObjectStore.class};

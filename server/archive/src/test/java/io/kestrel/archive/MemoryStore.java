@@ -15,6 +15,7 @@ final class MemoryStore implements ObjectStore {
 
     final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
     Disk.Action between = () -> {};
+    volatile Disk.Action beforeDelete = () -> {};
     boolean damagesNextPage;
     long bytesPut;
 
@@ -50,6 +51,7 @@ final class MemoryStore implements ObjectStore {
     @Override
     public void delete(String key) throws IOException {
         between.run();
+        beforeDelete.run();
         objects.remove(key);
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import io.kestrel.consensus.core.PeerStatus;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Identity.Stage;
 import io.kestrel.consensus.folder.ImportMark;
@@ -25,6 +26,7 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.InvalidRequestException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +64,9 @@ final class Bootstrap {
         LEAD,
         PLEDGE,
         CATCH_UP,
-        GIVE_TAIL
+        GIVE_TAIL,
+        /** Since protocol 5. A cluster is founded by one release. */
+        GIVE_LINEAGE
     }
 
     private final VoterContext context;
@@ -121,9 +126,18 @@ final class Bootstrap {
         restoreRecord.serve();
         context.network().serve(ConsensusServices.BOOTSTRAP, request -> {
             var in = new Decoder(request);
-            return in.choice(Step.values()) == Step.GIVE_TAIL
-                    ? CompletableFuture.supplyAsync(() -> tailFor(in.text(), in.fingerprint()), context.pool())
-                    : AdminReply.of(() -> onRequest(new Decoder(request)), context.pool());
+            return switch (in.choice(Step.values())) {
+                case GIVE_TAIL ->
+                    CompletableFuture.supplyAsync(() -> tailFor(in.text(), in.fingerprint()), context.pool());
+                case GIVE_LINEAGE ->
+                    CompletableFuture.supplyAsync(
+                            () -> restoreMark
+                                    .parentsLineage()
+                                    .map(Lineage::toBytes)
+                                    .orElse(new byte[0]),
+                            context.pool());
+                case LEAD, PLEDGE, CATCH_UP -> AdminReply.of(() -> onRequest(new Decoder(request)), context.pool());
+            };
         });
     }
 
@@ -136,6 +150,13 @@ final class Bootstrap {
             if (!voters().containsKey(context.id())) {
                 throw InvalidRequestException.malformed(
                         "voters", context.id() + " is not among its own --voters; run init on one that is");
+            }
+            if (restored && !context.options().votersAreNamed()) {
+                throw InvalidRequestException.malformed(
+                        "voters",
+                        ("%s has no --voters, so it would found a cluster of its own, beside any other that starts from the same events. "
+                                        + "Start every node with the same --voters, which names them all. A sole voter must name itself.")
+                                .formatted(context.id()));
             }
             if (ClusterSize.objectionToFounding(voters().size()) instanceof String objection)
                 throw InvalidRequestException.malformed("voters", objection);
@@ -298,7 +319,7 @@ final class Bootstrap {
         switch (step) {
             case LEAD -> lead();
             case CATCH_UP -> catchUp();
-            case GIVE_TAIL -> throw new IllegalStateException("that step has an answer of its own");
+            case GIVE_TAIL, GIVE_LINEAGE -> throw new IllegalStateException("that step has an answer of its own");
             case PLEDGE -> pledge(in.uuid(), in.text(), in.number(), in.hasMore() ? in.text() : "");
         }
     }
@@ -315,25 +336,37 @@ final class Bootstrap {
     private synchronized void catchUp() {
         requireEmpty();
         if (!promoted) return;
-        voters().forEach((voter, address) -> {
-            for (boolean more = !voter.equals(context.id());
-                    more && !context.self().isStopped(); ) more = takeTailFrom(voter, address);
-        });
+        List<RuntimeException> failures = new ArrayList<>();
+        // What is damaged at one voter may come from another, and the first may then have more.
+        for (long reached = -1; reached < log.lastIndex(); ) {
+            reached = log.lastIndex();
+            failures.clear();
+            voters().forEach((voter, address) -> {
+                for (boolean more = !voter.equals(context.id());
+                        more && !context.self().isStopped(); ) more = takeTailFrom(voter, address, failures::add);
+            });
+        }
+        if (!failures.isEmpty()) throw failures.getFirst();
     }
 
     /** Returns whether there was any. Raft has not started, so the entries are applied here. */
-    private boolean takeTailFrom(String voter, String address) {
+    private boolean takeTailFrom(String voter, String address, Consumer<RuntimeException> onNoAnswer) {
         Fingerprint last = log.fingerprintAt(log.lastIndex());
-        byte[] request = new Encoder()
-                .choice(Step.GIVE_TAIL)
-                .text(parent())
-                .fingerprint(last)
-                .toBytes();
-        byte[] answer = AdminReply.bytesOf(
-                "Every voter must be running, but " + voter,
-                context.network().call(address, Lane.BULK, ConsensusServices.BOOTSTRAP, request, STEP_LIMIT));
+        Fork own = restoreMark.lineageOf(proposal).orElseThrow().fork();
+        Lineage later = null;
+        byte[] answer;
+        try {
+            answer = askForTail(voter, address, parent(), last);
+            if (answer.length == 0) later = laterParentAt(address, own.parent());
+            if (later != null) answer = askForTail(voter, address, describe(later.history(), own.parentDead()), last);
+        } catch (RuntimeException failure) {
+            onNoAnswer.accept(failure);
+            return false;
+        }
         List<LogEntry> entries = PromotedTail.parse(answer, last);
         if (entries.isEmpty()) return false;
+        // First, or a crash could leave that history's events under the name of the earlier one.
+        if (later != null) restoreMark.changeParentTo(later, log);
         entries.forEach(entry -> context.format().raiseTo(AgreedFormat.of(entry)));
         context.format().save();
         log.append(entries);
@@ -343,6 +376,31 @@ final class Bootstrap {
         startFromRestoredLog();
         applier.onDurable();
         return true;
+    }
+
+    private byte[] askForTail(String voter, String address, String parent, Fingerprint last) {
+        byte[] request = new Encoder()
+                .choice(Step.GIVE_TAIL)
+                .text(parent)
+                .fingerprint(last)
+                .toBytes();
+        return AdminReply.bytesOf(
+                "Every voter must be running, but " + voter,
+                context.network().call(address, Lane.BULK, ConsensusServices.BOOTSTRAP, request, STEP_LIMIT));
+    }
+
+    /** Null unless that node was promoted from a history that took this one's log over, as by a vouch that this node missed. */
+    private @Nullable Lineage laterParentAt(String address, UUID ownParent) {
+        byte[] request = new Encoder().choice(Step.GIVE_LINEAGE).toBytes();
+        byte[] answer = context.network()
+                .call(address, Lane.CALLS, ConsensusServices.BOOTSTRAP, request, STEP_LIMIT)
+                .exceptionally(_ -> new byte[0])
+                .join();
+        if (answer.length == 0) return null;
+        Lineage theirs = Lineage.parse(answer);
+        return theirs.forkOfTheLogFrom(ownParent) instanceof Fork fork && (fork.keepsTheLog() || fork.parentDead())
+                ? theirs
+                : null;
     }
 
     private byte[] tailFor(String askersParent, Fingerprint last) {
@@ -411,9 +469,12 @@ final class Bootstrap {
                 .lineageOf(proposal)
                 .filter(_ -> restored)
                 .map(Lineage::fork)
-                .map(fork ->
-                        "history %s %s --parent-dead".formatted(fork.parent(), fork.parentDead() ? "with" : "without"))
+                .map(fork -> describe(fork.parent(), fork.parentDead()))
                 .orElse("");
+    }
+
+    private static String describe(UUID parent, boolean isDead) {
+        return "history %s %s --parent-dead".formatted(parent, isDead ? "with" : "without");
     }
 
     private Map<String, String> voters() {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
  * @param diskStallLimit how long a leader's write may take before it hands over
  * @param checkpointInterval bounds how much is applied again after a restart
  * @param seals where this machine keeps the proof that a restarted process has its own disk
+ * @param votersAreNamed false if the voters are only a default, as for a node that was added to its cluster
  */
 public record ConsensusOptions(
         Path directory,
@@ -25,7 +26,8 @@ public record ConsensusOptions(
         Duration electionTimeout,
         Duration diskStallLimit,
         Duration checkpointInterval,
-        SealDirectory seals) {
+        SealDirectory seals,
+        boolean votersAreNamed) {
     public ConsensusOptions {
         voters = Collections.unmodifiableMap(new TreeMap<>(voters));
     }
@@ -38,31 +40,72 @@ public record ConsensusOptions(
                 Duration.ofMillis(600),
                 Duration.ofSeconds(2),
                 Duration.ofSeconds(1),
-                SealDirectory.usual());
+                SealDirectory.usual(),
+                true);
     }
 
     public ConsensusOptions withRollbackTolerance(int disks) {
         return new ConsensusOptions(
-                directory, voters, OptionalInt.of(disks), electionTimeout, diskStallLimit, checkpointInterval, seals);
+                directory,
+                voters,
+                OptionalInt.of(disks),
+                electionTimeout,
+                diskStallLimit,
+                checkpointInterval,
+                seals,
+                votersAreNamed);
     }
 
     public ConsensusOptions withElectionTimeout(Duration timeout) {
         return new ConsensusOptions(
-                directory, voters, rollbackTolerance, timeout, diskStallLimit, checkpointInterval, seals);
+                directory,
+                voters,
+                rollbackTolerance,
+                timeout,
+                diskStallLimit,
+                checkpointInterval,
+                seals,
+                votersAreNamed);
     }
 
     public ConsensusOptions withDiskStallLimit(Duration limit) {
         return new ConsensusOptions(
-                directory, voters, rollbackTolerance, electionTimeout, limit, checkpointInterval, seals);
+                directory,
+                voters,
+                rollbackTolerance,
+                electionTimeout,
+                limit,
+                checkpointInterval,
+                seals,
+                votersAreNamed);
     }
 
     public ConsensusOptions withCheckpointInterval(Duration interval) {
         return new ConsensusOptions(
-                directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, interval, seals);
+                directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, interval, seals, votersAreNamed);
     }
 
     public ConsensusOptions withSeals(SealDirectory place) {
         return new ConsensusOptions(
-                directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, checkpointInterval, place);
+                directory,
+                voters,
+                rollbackTolerance,
+                electionTimeout,
+                diskStallLimit,
+                checkpointInterval,
+                place,
+                votersAreNamed);
+    }
+
+    public ConsensusOptions withVotersNamed(boolean named) {
+        return new ConsensusOptions(
+                directory,
+                voters,
+                rollbackTolerance,
+                electionTimeout,
+                diskStallLimit,
+                checkpointInterval,
+                seals,
+                named);
     }
 }

@@ -7,6 +7,7 @@ import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.segment.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,18 +21,38 @@ final class PromotedTail {
 
     private PromotedTail() {}
 
-    /** Blocks. It has no entries unless this log passes through that one. */
+    /**
+     * Blocks. It has no entries unless this log passes through that one, and ends before a damaged one.
+     *
+     * @throws DamagedLogException if that is the very first
+     */
     static byte[] after(Fingerprint last, SegmentLog log) {
         var out = new Encoder();
-        if (last.index() > log.lastIndex() || !log.fingerprintAt(last.index()).equals(last)) return out.toBytes();
+        if (last.index() >= log.lastIndex() || !passesThrough(last, log)) return out.toBytes();
         long bytes = 0;
-        for (long index = last.index() + 1; index <= log.lastIndex(); index++) {
-            LogEntry entry = log.provenEntry(index);
-            if (bytes > 0 && bytes + entry.payload().length > BYTES_PER_ANSWER) break;
-            out.fingerprint(log.fingerprintAt(index)).choice(entry.kind()).bytes(entry.payload());
-            bytes += Fingerprint.MOST_BYTES + entry.payload().length;
+        try {
+            for (long index = last.index() + 1; index <= log.lastIndex(); index++) {
+                LogEntry entry = log.provenEntry(index);
+                if (bytes > 0 && bytes + entry.payload().length > BYTES_PER_ANSWER) break;
+                out.fingerprint(log.fingerprintAt(index)).choice(entry.kind()).bytes(entry.payload());
+                bytes += Fingerprint.MOST_BYTES + entry.payload().length;
+            }
+        } catch (DamagedLogException damage) {
+            if (bytes == 0) throw damage;
         }
         return out.toBytes();
+    }
+
+    /** The asker has that entry, so damage to it here must not matter. */
+    private static boolean passesThrough(Fingerprint last, SegmentLog log) {
+        long next = last.index() + 1;
+        return log.repair()
+                .readableFingerprint(last.index())
+                .map(last::equals)
+                .orElseGet(() -> LogRecord.following(last, log.provenEntry(next), 0)
+                        .header()
+                        .fingerprint()
+                        .equals(log.fingerprintAt(next)));
     }
 
     static List<LogEntry> parse(byte[] answer, Fingerprint last) {

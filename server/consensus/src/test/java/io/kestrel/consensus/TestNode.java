@@ -283,6 +283,7 @@ final class TestNode {
                 usual.electionTimeout(),
                 usual.diskStallLimit(),
                 usual.checkpointInterval(),
-                usual.seals());
+                usual.seals(),
+                usual.votersAreNamed());
     }
 }

@@ -6,12 +6,15 @@ import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -24,10 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class BackupRestorer implements AutoCloseable {
 
     private static final Set<String> HARMLESS = Set.of("lock", "lost+found");
+    /** Few enough for a small batch, even of the largest rules. */
+    private static final int RECORDS_PER_BATCH = 32;
 
     private final FolderLock lock;
     private final RestoreMark mark;
     private final LogFiller filler;
+    private @Nullable ChainHead endOfBackup;
 
     private BackupRestorer(FolderLock lock, RestoreMark mark, LogFiller filler) {
         this.lock = lock;
@@ -66,23 +72,36 @@ public final class BackupRestorer implements AutoCloseable {
         new RestoreMark(folder).remove();
     }
 
+    /** Adds records that the backup lacks, after all of its batches. Every voter makes the same bytes of them. */
+    public void addOwn(List<ControlRecord> records) {
+        ChainHead head = filler.written().head();
+        if (endOfBackup == null) endOfBackup = head;
+        for (int from = 0; from < records.size(); from += RECORDS_PER_BATCH) {
+            List<ControlRecord> some = records.subList(from, Math.min(records.size(), from + RECORDS_PER_BATCH));
+            Batch batch = Batch.seal(head, RestoreMark.TERM, head.timestampMillis() + 1, List.of(), some);
+            add(batch);
+            head = batch.head();
+        }
+    }
+
     /**
-     * Returns the end of the restored log, which is where the new history leaves the one that was backed up.
+     * Returns the end of what was restored, which is where the new history leaves the one that was backed up.
      *
      * @param parents the lineage of that one, if it is known to have one
      * @param parentDead the operator's word that it will never serve again
      */
     public ChainHead finish(UUID parent, @Nullable Lineage parents, boolean parentDead) {
         SegmentLog log = filler.written();
-        mark.finish(log, Fork.restoring(parent, log.head(), parentDead), parents);
-        return log.head();
+        ChainHead fork = Objects.requireNonNullElse(endOfBackup, log.head());
+        mark.finish(log, Fork.restoring(parent, fork, parentDead), parents);
+        return fork;
     }
 
     /** The same for batches whose history is not known. */
     public ChainHead finish() {
         SegmentLog log = filler.written();
         mark.finish(log);
-        return log.head();
+        return Objects.requireNonNullElse(endOfBackup, log.head());
     }
 
     @Override

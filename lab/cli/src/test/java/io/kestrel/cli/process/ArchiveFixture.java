@@ -57,6 +57,12 @@ abstract class ArchiveFixture extends RealProcessTest {
         }
     }
 
+    static void spoil(Path file, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[offset] ^= 0x10;
+        Files.write(file, bytes);
+    }
+
     void fill(int events) {
         KestrelClient client = client();
         for (int done = 0; done < events; done += 100) {

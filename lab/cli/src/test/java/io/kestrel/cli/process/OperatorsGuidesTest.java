@@ -149,16 +149,36 @@ class OperatorsGuidesTest extends RealProcessTest {
     }
 
     private void restore() throws IOException {
+        ask("kestrel rule set one-a-seat --tag-prefix seat: --at-most 1 --taken SeatSold");
+        ask(operations.take("kestrel rule list --json"));
         stopVoters(1, 3);
         terminal.run(onMachine("n1", healing.take("kestrel verify --data")));
         Folders.delete(dir.resolve("var"));
         for (int number : FOUNDERS) terminal.run(onMachine("n" + number, operations.take("kestrel restore")));
+        aVoterThatWasAddedFoundsNoClusterOfItsOwn();
         startVoters(FOUNDERS);
 
         init(operations.take("kestrel init"));
 
         voters.values().forEach(voter -> voter.awaitSaying(READY));
         assertThat(ask("kestrel read")).contains("seat:A1").doesNotContain("seat:A2");
+        terminal.start("kestrel append SeatSold --tag seat:A1" + PATIENTLY)
+                .awaitEnd()
+                .endedWith(ExitCode.DECLINED);
+        ask(operations.take("kestrel rule check"));
+    }
+
+    private void aVoterThatWasAddedFoundsNoClusterOfItsOwn() throws IOException {
+        terminal.run(onMachine("n5", operations.take("kestrel restore")));
+        Path settings = dir.resolve("n5.conf");
+        Files.writeString(settings, Files.readString(settings).replaceAll("(?m)^ *voters .*\n", ""));
+        Job added = terminal.start("kestrel node --config n5.conf").awaitSaying("is up");
+
+        CommandRun init = terminal.start("kestrel init --connect 10.0.0.5:50051" + PATIENTLY)
+                .awaitEnd();
+
+        assertThat(init.endedWith(ExitCode.INVALID).err()).contains("has no --voters");
+        added.stop();
     }
 
     private String ask(String command) {

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.cli.common.ExitCode;
-import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.Processes;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.consensus.folder.RestoreMark;
-import io.kestrel.log.segment.Segment;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -28,21 +26,18 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code kestrel promote}, on the folders of real read replicas. */
-class PromoteTest extends ArchiveFixture {
-    private static final String STOPPED = "--old-voters-stopped";
-
+class PromoteTest extends PromotionFixture {
     @Test
     void replicasThatEndApartFoundOnTheLongestLogWithAllThatItHolds() throws IOException {
         start(options(3).replicas(3));
@@ -262,20 +257,40 @@ class PromoteTest extends ArchiveFixture {
         fill(100);
         LocalNode replica = cluster.node("r4");
         stopCurrent(replica);
-        cluster.killAllAndLoseSeals();
-        List<LocalNode> left = cluster.voters().subList(0, 2);
-        left.forEach(LocalNode::start);
-        left.forEach(voter -> voter.await(
-                "advice", status -> String.valueOf(status.waitingFor()).contains("--all")));
-        kestrel("member", "vouch", "--all", "--timeout", "120").succeeded();
-        fill(100);
-        UUID second = cluster.leader().awaitReady().history();
+        UUID second = vouchAndGoOn();
         loseTheRegion();
 
         JsonNode outcome = withArchive(replica.dataDir(), "--json").succeeded().json();
 
         assertThat(outcome.path("head").asLong()).isEqualTo(200);
         assertThat(outcome.path("parent").asText()).isEqualTo(String.valueOf(second));
+    }
+
+    @Test
+    void aReplicaThatMissedAVouchFoundsTogetherWithThoseThatDidNot() throws IOException {
+        start(options(3).replicas(2));
+        fill(100);
+        LocalNode laggard = cluster.node("r4");
+        LocalNode current = cluster.node("r5");
+        stopCurrent(laggard);
+        UUID second = vouchAndGoOn();
+        current.start();
+        current.await("it to follow", status -> status.head().value() == 200);
+        current.stop();
+        cluster.killAll();
+
+        LocalCluster next = newRegion(3);
+        promote(move(laggard, next.node("n1")), STOPPED).succeeded();
+        promote(move(current, next.node("n2")), STOPPED).succeeded();
+        Folders.copy(next.node("n2").dataDir(), next.node("n3").dataDir());
+        found(next);
+
+        assertThat(logOfEveryNode()).hasSize(200);
+        for (LocalNode voter : next.nodes())
+            assertThat(voter.awaitReady().ancestors())
+                    .map(Ancestor::history)
+                    .hasSize(2)
+                    .startsWith(second);
     }
 
     @Test
@@ -302,6 +317,18 @@ class PromoteTest extends ArchiveFixture {
         assertThat(promote(data, STOPPED).err()).contains("belongs to a voter");
     }
 
+    /** Returns the new history. */
+    private UUID vouchAndGoOn() {
+        cluster.killAllAndLoseSeals();
+        List<LocalNode> left = cluster.voters().subList(0, 2);
+        left.forEach(LocalNode::start);
+        left.forEach(voter -> voter.await(
+                "advice", status -> String.valueOf(status.waitingFor()).contains("--all")));
+        kestrel("member", "vouch", "--all", "--timeout", "120").succeeded();
+        fill(100);
+        return Objects.requireNonNull(cluster.leader().awaitReady().history());
+    }
+
     private static double lagSecondsOf(LocalNode replica) {
         try (var metrics = URI.create("http://" + replica.spec().http() + "/metrics")
                 .toURL()
@@ -326,68 +353,5 @@ class PromoteTest extends ArchiveFixture {
         List<ConsumerMessage> messages = new ArrayList<>();
         await("a message", () -> messages.addAll(client.consumers().receive("mail", 1, BRIEFLY)));
         return messages.getFirst();
-    }
-
-    private void stopCurrent(LocalNode replica) {
-        replica.awaitReady();
-        at(replica).wholeLog();
-        replica.stop();
-    }
-
-    private List<StoredEvent> loseTheRegion() {
-        List<StoredEvent> log = logOfEveryNode();
-        LocalNode leader = cluster.leader();
-        await("the archive to have it all", () -> archiveAt(leader, "position").equals(Integer.toString(log.size())));
-        cluster.killAll();
-        return log;
-    }
-
-    /** Under the old cluster's name, as in the guide. */
-    private LocalCluster newRegion(int voters) throws IOException {
-        ClusterOptions options =
-                ClusterOptions.in(dir.resolve("next")).nodes(voters).light();
-        LocalCluster planned = LocalCluster.prepare(options);
-        planned.save();
-        Path file = dir.resolve("next/cluster.json");
-        Files.writeString(file, Files.readString(file).replace(planned.name(), cluster.name()));
-        return closedAfterwards(LocalCluster.prepare(options));
-    }
-
-    private void found(LocalCluster next) {
-        cluster = next;
-        next.startAll();
-        next.found();
-        next.awaitReady();
-    }
-
-    private static Path move(LocalNode replica, LocalNode voter) throws IOException {
-        return Files.move(replica.dataDir(), voter.dataDir());
-    }
-
-    private CommandRun withArchive(Path data, String... more) {
-        return promote(
-                data,
-                Stream.concat(Stream.of(STOPPED, "--archive", archiveFolder().toString()), Stream.of(more))
-                        .toArray(String[]::new));
-    }
-
-    private static CommandRun promote(Path data, String... options) {
-        return CommandRun.of(Stream.concat(Stream.of("promote", "--data", data.toString()), Stream.of(options))
-                .toArray(String[]::new));
-    }
-
-    private List<Path> archivedSegments() {
-        return filesIn(archiveFolder(), ".full.").stream().sorted().toList();
-    }
-
-    private static List<Path> segmentsOf(Path data) {
-        return filesIn(data.resolve("log"), "").stream()
-                .filter(file -> Segment.named(file).isPresent())
-                .sorted()
-                .toList();
-    }
-
-    private static Object identityOf(Path file) throws IOException {
-        return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
     }
 }

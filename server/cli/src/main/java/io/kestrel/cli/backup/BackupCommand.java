@@ -112,6 +112,7 @@ public final class BackupCommand implements Runnable {
     private void checkOnly(Archive archive) throws IOException {
         archive.requireFinished();
         ChainHead head = checkLog(archive, ArchiveReader.START);
+        archive.checkLineage();
         job.again("checking the newest index checkpoint");
         archive.indexes().checkNewest();
         report(archive.history(), head, 0, true);
@@ -138,8 +139,9 @@ public final class BackupCommand implements Runnable {
             archive = Archive.toExtend(history, Archive.Kind.BACKUP, store, TIMEOUT);
             earlier = ArchiveReader.endOf(archive.log());
             appender = new BatchAppender(archive.log(), earlier, SEGMENT_BYTES);
-            fetch(source, appender, target);
+            // First, since the cluster's id depends on it, and even an unfinished backup can be restored.
             if (lineage != null) store(lineage, archive);
+            fetch(source, appender, target);
         }
         ChainHead head = checkLog(archive, quick ? earlier : ArchiveReader.START);
         if (head.isBefore(appender.head()))
@@ -158,7 +160,8 @@ public final class BackupCommand implements Runnable {
     }
 
     private static void store(Lineage lineage, Archive archive) throws IOException {
-        archive.carriedOnBy(lineage.history(), lineage.forks().size(), lineage.toBytes());
+        archive.carriedOnBy(lineage.history(), lineage.forks().size(), lineage.toBytes())
+                .mendLineage(lineage.toBytes());
     }
 
     private void fetch(BatchSource source, BatchAppender appender, long target) throws IOException {
@@ -192,7 +195,7 @@ public final class BackupCommand implements Runnable {
     /** Returns the end of the log. */
     private ChainHead checkLog(Archive archive, Fingerprint after) throws IOException {
         job.begin("checking", ArchiveReader.endOf(archive.log()).chain().position());
-        var reader = new ArchiveReader(archive.log(), after);
+        var reader = ArchiveReader.checking(archive.log(), after);
         ChainHead head = after.chain();
         while (reader.next() instanceof Batch batch) {
             job.passed(batch);

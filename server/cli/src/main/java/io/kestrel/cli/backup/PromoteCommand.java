@@ -65,6 +65,12 @@ public final class PromoteCommand implements Runnable {
     boolean addressesReused;
 
     @Option(
+            names = "--revive",
+            description =
+                    "Go on though the old voters had given up this replica's history, since that is the one that you want.")
+    boolean revive;
+
+    @Option(
             names = "--through",
             paramLabel = "POSITION",
             description = "Take nothing after this from the archive, as when that has a gap.")
@@ -87,14 +93,17 @@ public final class PromoteCommand implements Runnable {
     private void promote() throws IOException {
         try (Promotion promotion = Promotion.of(data)) {
             if (!rehearsal) requireStopped(promotion.replica().voters());
+            if (!rehearsal && !revive && promotion.isSuperseded()) throw givenUp();
             try (ObjectStore store = archive == null ? null : archive.open()) {
                 Archive source = store == null ? null : archiveIn(store);
                 if (source != null)
                     job.begin(
-                            "fetching", source.log().end().lastListed().chain().position());
+                            "checking the log, and fetching",
+                            source.log().end().lastListed().chain().position());
                 Promotion.Outcome outcome = promotion.run(
                         source, Objects.requireNonNullElse(through, Long.MAX_VALUE), !rehearsal, job::reached);
                 report(outcome, promotion.replica().history());
+                if (!outcome.gaps().isEmpty()) throw incomplete(outcome.gaps());
             }
         } catch (DamagedLogException damage) {
             throw new CommandFailure(
@@ -102,6 +111,22 @@ public final class PromoteCommand implements Runnable {
                     "The log in %s is damaged: %s. Promote another replica, or use 'kestrel restore'."
                             .formatted(data, damage.getMessage()));
         }
+    }
+
+    private CommandFailure givenUp() {
+        return new CommandFailure(
+                ExitCode.FAILED,
+                data
+                        + " holds a history that its voters had given up, as in a restore, so it lacks all that they have committed since. "
+                        + "Nothing was changed. Use 'kestrel restore' on the cluster's newest archive. To go back to this history on purpose, add --revive.");
+    }
+
+    private CommandFailure incomplete(List<String> gaps) {
+        return new CommandFailure(
+                ExitCode.FAILED,
+                ("But %s lacks a part of the log: it has a gap %s. Run this again with an --archive that has those entries. Or "
+                                + "found the cluster together with another replica that has them, and run 'kestrel verify'. Copies of this folder cannot repair it.")
+                        .formatted(data, String.join(", and ", gaps)));
     }
 
     private static Archive archiveIn(ObjectStore store) throws IOException {

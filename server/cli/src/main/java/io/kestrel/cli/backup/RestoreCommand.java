@@ -9,6 +9,7 @@ import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
+import io.kestrel.cli.importing.RulesFile;
 import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
@@ -19,8 +20,10 @@ import io.kestrel.log.backup.BackupReader;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.compress.DamagedBlockException;
+import io.kestrel.model.Rule;
 import io.kestrel.node.BackupRestorer;
 import io.kestrel.node.archive.IndexRestorer;
+import io.kestrel.node.importing.ImportedRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,8 +53,8 @@ import picocli.CommandLine.Parameters;
         Examples:
           kestrel restore /backups/tickets --dir data      then 'kestrel up'
           kestrel restore s3://acme/tickets --dir data --until 2027-01-05T09:30:00Z
-          kestrel restore /backups/tickets --data /var/lib/kestrel
-              on every voter; then start them all, and run 'kestrel init' once""")
+          kestrel restore /backups/tickets --data /var/lib/kestrel --parent-dead
+              on every voter; start them with the same --voters, and run 'kestrel init' once""")
 @SuppressWarnings("NullAway.Init")
 public final class RestoreCommand implements Runnable {
     /** A restore takes hours, and must outlast a bucket's bad minutes. */
@@ -98,6 +101,17 @@ public final class RestoreCommand implements Runnable {
                     "Declare that the cluster that was backed up will never serve again, so that its readers may carry on. Leave it out of a rehearsal.")
     boolean parentDead;
 
+    @Option(
+            names = "--rules",
+            paramLabel = "FILE",
+            description =
+                    "Begin with exactly these rules, as 'kestrel rule list --json' prints them. Default: those of the backup.")
+    @Nullable
+    Path rulesFile;
+
+    private @Nullable List<Rule> wantedRules;
+    private boolean lacksAncestors;
+
     /** Null if the place does not say. */
     private @Nullable UUID parent;
 
@@ -114,7 +128,15 @@ public final class RestoreCommand implements Runnable {
             throw CommandFailure.invalid("Say where to restore to, with either --data or --dir.");
         if (through != null && through < 0) throw CommandFailure.invalid("--through must be 0 or more.");
         if (through != null && until != null) throw CommandFailure.invalid("Give either --through or --until.");
+        if (rulesFile != null) wantedRules = RulesFile.read(rulesFile);
         job.run(output, place, this::restore);
+        if (lacksAncestors) {
+            throw new CommandFailure(
+                    ExitCode.FAILED,
+                    "But the list of earlier histories in " + place
+                            + " is damaged, so the new history names only its parent, and the cluster gets another id. "
+                            + "Restore another copy, or go on and give the applications the address list that 'kestrel init' prints.");
+        }
     }
 
     private void restore() throws IOException {
@@ -124,7 +146,9 @@ public final class RestoreCommand implements Runnable {
                     : fromArchive(Archive.open(store, TIMEOUT));
             if (data != null) {
                 Restored restored = fillAll(List.of(data), filling);
-                report(restored, "Do the same on every other voter, start them all, and run 'kestrel init' once.");
+                report(
+                        restored,
+                        "Do the same on every other voter, start each with a --voters that names them all, and run 'kestrel init' once.");
                 return;
             }
             try (LocalCluster cluster = newCluster(Objects.requireNonNull(dir))) {
@@ -162,7 +186,7 @@ public final class RestoreCommand implements Runnable {
         try {
             return archive.lineage() instanceof byte[] stored ? Lineage.parse(stored) : null;
         } catch (DamagedBlockException _) {
-            output.note("The archive's list of earlier histories is damaged. The new history names only its parent.");
+            lacksAncestors = true;
             return null;
         }
     }
@@ -204,10 +228,13 @@ public final class RestoreCommand implements Runnable {
                     begun.add(folder);
                     job.again("writing " + folder);
                     RestorePoint point = first == null ? point() : new RestorePoint.Exactly(first.head());
+                    var rules = new ImportedRules(List.of(), null);
                     long indexed = filling.fill(folder, point, batch -> {
                         restorer.add(batch);
+                        if (wantedRules != null) batch.forEachControlRecord(rules::apply);
                         job.passed(batch);
                     });
+                    if (wantedRules != null) restorer.addOwn(rules.changesTo(wantedRules));
                     var restored = new Restored(
                             parent == null ? restorer.finish() : restorer.finish(parent, parentsLineage, parentDead),
                             indexed);
@@ -234,6 +261,12 @@ public final class RestoreCommand implements Runnable {
                         .put("head", head.position())
                         .put("hash", head.hash().toString())
                         .put("indexed", restored.indexed()));
+        if (!parentDead)
+            output.note(
+                    "Without --parent-dead this is a rehearsal: the cluster gets another id, and no client or reader of the old one follows it.");
+        else if (wantedRules == null)
+            output.note(
+                    "The rules are those of that moment. If any has changed since, restore with --rules, before anything can be sold.");
     }
 
     static String lastStampOf(ChainHead head) {

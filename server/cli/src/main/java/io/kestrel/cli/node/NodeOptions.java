@@ -280,7 +280,8 @@ final class NodeOptions {
                 throw CommandFailure.invalid("--voters gives " + address + " to two nodes. Each needs its own.");
             founders.put(voter, address.toString());
         });
-        ConsensusOptions options = ConsensusOptions.of(data.toAbsolutePath(), founders);
+        ConsensusOptions options =
+                ConsensusOptions.of(data.toAbsolutePath(), founders).withVotersNamed(voters != null);
         if (sealDirectory != null) options = options.withSeals(new SealDirectory(sealDirectory.toAbsolutePath()));
         if (rollbackTolerance != null)
             options = options.withRollbackTolerance(atLeast(0, "--rollback-tolerance", rollbackTolerance));

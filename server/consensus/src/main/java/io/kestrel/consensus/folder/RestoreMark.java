@@ -70,6 +70,22 @@ public final class RestoreMark {
         return source().map(source -> new Lineage(history, source.forks(), Set.of()));
     }
 
+    /** That of the history from which this log came. Empty unless it is known to have ancestors. */
+    public Optional<Lineage> parentsLineage() {
+        return source().filter(source -> source.forks().size() > 1)
+                .map(source -> new Lineage(
+                        source.parent(),
+                        source.forks().subList(1, source.forks().size()),
+                        Set.of()));
+    }
+
+    /** For a promoted log that has turned out to be a beginning of that history's too. */
+    public void changeParentTo(Lineage later, SegmentLog log) {
+        boolean parentDead = source().orElseThrow().fork().parentDead();
+        Fork fork = Fork.promoting(later.history(), log.fingerprintAt(log.lastIndex()), parentDead);
+        writeId(id().orElseThrow(), Lineage.of(NOT_FOUNDED_YET, fork, later, Set.of()));
+    }
+
     private Optional<Lineage> source() {
         try {
             return idAndSource()

@@ -16,12 +16,13 @@ import org.slf4j.LoggerFactory;
 /** How current the archive is, as this voter sees it. It never waits for the archive, so a stalled one shows as a lag that grows. */
 public final class ArchiveHealth {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveHealth.class);
-    /** Time enough for two voters to fail to upload, and the third to stand in. */
+    /** Time enough for a change of leader, or a few slow uploads. */
     private static final int INTERVALS_BEFORE_A_WARNING = 12;
 
     enum Part {
         LOG("log"),
-        INDEX("index checkpoints");
+        INDEX("index checkpoints"),
+        DELETIONS("deletions of needless objects");
 
         private final String words;
 

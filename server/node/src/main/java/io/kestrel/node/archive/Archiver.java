@@ -4,6 +4,7 @@ import io.kestrel.archive.Archive;
 import io.kestrel.archive.ArchiveEnd;
 import io.kestrel.archive.ArchiveException;
 import io.kestrel.archive.ArchivedSegment;
+import io.kestrel.archive.BackgroundDeletions;
 import io.kestrel.archive.ForkedArchiveException;
 import io.kestrel.archive.LogUploader;
 import io.kestrel.archive.store.ObjectStore;
@@ -48,6 +49,7 @@ public final class Archiver implements AutoCloseable {
     private final ArchiveHealth health;
     private final ArchivePresence presence;
     private final UploadDuty duty;
+    private final BackgroundDeletions deletions;
     private final CheckpointUploader checkpoints;
     private final Loop loop;
     private volatile boolean closed;
@@ -75,6 +77,9 @@ public final class Archiver implements AutoCloseable {
         health = new ArchiveHealth(options, config.clock(), state.applied()::head);
         presence = Objects.requireNonNull(guard.presence);
         duty = new UploadDuty(options.interval());
+        deletions = new BackgroundDeletions(
+                () -> health.onSuccess(ArchiveHealth.Part.DELETIONS),
+                failure -> health.onFailure(ArchiveHealth.Part.DELETIONS, failure));
         checkpoints = new CheckpointUploader(config, options, state, health, () -> archive);
         loop = new Loop("archiver", this::turn, error -> health.onFailure(ArchiveHealth.Part.LOG, error));
     }
@@ -91,6 +96,7 @@ public final class Archiver implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        deletions.close();
         checkpoints.close();
         loop.closeWithin(TIME_TO_STOP);
     }
@@ -170,7 +176,7 @@ public final class Archiver implements AutoCloseable {
         Archive found = succession(history).toWriteIn(store, committed);
         archive = found;
         listedAllNanos = System.nanoTime();
-        uploader = new LogUploader(found.log(), committed, config.size().log().segmentBytes());
+        uploader = new LogUploader(found.log(), committed, config.size().log().segmentBytes(), deletions);
         return uploader;
     }
 

@@ -34,7 +34,9 @@ record Succession(UUID history, @Nullable Lineage lineage) {
             if (anyIn(store) instanceof Archive again && again.history().equals(found.history()))
                 throw lostByTheVouch(found.history(), end);
         }
-        return Archive.toExtend(history, Archive.Kind.CLUSTER, store, Duration.ZERO);
+        Archive own = Archive.toExtend(history, Archive.Kind.CLUSTER, store, Duration.ZERO);
+        if (lineage != null) own.mendLineage(lineage.toBytes());
+        return own;
     }
 
     /** The same archive, which from now on is this history's, and tells a restore where that came from. */

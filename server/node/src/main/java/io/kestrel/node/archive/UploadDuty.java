@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this voter uploads, from what it sees in the archive alone. The first follower by id does, several times an
- * interval. Every other follower stands in before the archive lacks more than one interval, and the leader much later. They stop
+ * interval. Every other voter, the leader too, stands in before the archive lacks more than one interval. They stop
  * when another moves it and the lag is short. So it does not matter why a voter fails to upload, or whether it only falls behind.
  * Two that upload at once only waste work.
  */
@@ -18,13 +18,10 @@ final class UploadDuty {
     /** What a healthy follower uploads may be seen only two looks later. So it takes a third to tell a slow one. */
     private static final int LOOKS_PER_INTERVAL = 3;
 
-    private static final int INTERVALS_BEFORE_THE_LEADER = 6;
-
     /** Ranks, in the order in which they upload. */
     private static final int FIRST = 0;
 
-    private static final int FOLLOWER = 1;
-    private static final int LEADER = 2;
+    private static final int STAND_IN = 1;
 
     /** More than a voter takes before it is its turn. */
     private static final int MOST_LOOKS = 256;
@@ -48,7 +45,7 @@ final class UploadDuty {
         return intervalNanos / LOOKS_PER_INTERVAL;
     }
 
-    /** The leader comes last, since commits wait for it. -1 if this node is no voter. */
+    /** The leader is first only if it is alone, since commits wait for it. -1 if this node is no voter. */
     static int rankOf(String id, List<Member> members, @Nullable Member leader) {
         int place = members.stream()
                 .filter(Member::voter)
@@ -57,8 +54,7 @@ final class UploadDuty {
                         .thenComparing(Comparator.naturalOrder()))
                 .toList()
                 .indexOf(id);
-        if (place <= FIRST) return place;
-        return leader != null && id.equals(leader.id()) ? LEADER : FOLLOWER;
+        return Math.min(place, STAND_IN);
     }
 
     boolean isMine(int rank, long archivedIndex, long committedIndex, long nowNanos) {
@@ -70,13 +66,13 @@ final class UploadDuty {
 
         if (archivedIndex > knownEnd) standsIn = false;
         knownEnd = archivedIndex;
-        if (rank > FIRST && nowNanos - completeAsOfNanos >= patienceOf(rank)) standsIn = true;
+        if (rank > FIRST && nowNanos - completeAsOfNanos >= patienceNanos()) standsIn = true;
         return rank == FIRST || (rank > FIRST && standsIn);
     }
 
     /** Less half a look, since a look may come a little early. */
-    private long patienceOf(int rank) {
-        return (rank == LEADER ? INTERVALS_BEFORE_THE_LEADER : 1) * intervalNanos - nanosBetweenLooks() / 2;
+    private long patienceNanos() {
+        return intervalNanos - nanosBetweenLooks() / 2;
     }
 
     void onUploaded(long throughIndex) {

@@ -6,6 +6,7 @@ import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.model.Ancestor;
 import io.kestrel.node.tree.ReplicaRecord;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,14 @@ record Kinship(boolean continuesTheReplica, @Nullable Lineage later) {
             if (fork.endsBefore(log.head())) throw differentLogs();
             // Otherwise it is a rehearsal's.
             if (fork.keepsTheLog() || fork.parentDead()) return new Kinship(true, later);
+        }
+        if (later != null
+                && Ancestor.named(replica.history(), later.ancestors())
+                        .filter(Ancestor::sameCluster)
+                        .isPresent()) {
+            throw new ArchiveException(
+                    "A restore replaced the replica's history, %s, by this archive's, %s. Do not promote this folder. Use 'kestrel restore' on this archive."
+                            .formatted(replica.history(), archive.history()));
         }
         throw new ArchiveException(
                 "It is an archive of history %s, but the replica's is %s. Give this cluster's own archive."

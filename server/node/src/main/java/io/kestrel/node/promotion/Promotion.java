@@ -13,17 +13,16 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.LogStart;
-import io.kestrel.log.segment.Segment;
-import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.model.StartupException;
 import io.kestrel.node.FolderLock;
 import io.kestrel.node.LogFiller;
 import io.kestrel.node.tree.ReplicaRecord;
+import io.kestrel.node.tree.SupersededMark;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +44,12 @@ public final class Promotion implements AutoCloseable {
 
     private Promotion(Path folder, ReplicaRecord replica) {
         this.folder = folder;
-        this.replica = replica;
         mark = new RestoreMark(folder);
+        // An init that failed may have brought it entries of a later history.
+        this.replica = mark.parentsLineage()
+                .filter(later -> later.forkOfTheLogFrom(replica.history()) != null)
+                .map(replica::in)
+                .orElse(replica);
         swap = new LogSwap(folder.resolve("log"));
         lock = FolderLock.acquire(folder);
     }
@@ -59,6 +62,11 @@ public final class Promotion implements AutoCloseable {
                             + " belongs to a voter, and only a read replica's folder is promoted. To go on from a voter's, see docs/histories.md.");
         }
         return new Promotion(folder.toAbsolutePath(), ReplicaRecord.toPromote(folder));
+    }
+
+    /** Whether the replica had stopped serving because its voters had gone on in another history. */
+    public boolean isSuperseded() {
+        return new SupersededMark(folder).exists();
     }
 
     public ReplicaRecord replica() {
@@ -77,26 +85,41 @@ public final class Promotion implements AutoCloseable {
         swap.finishAnyCommitted();
         boolean rewrites = LogStart.isMarkedIn(swap.log());
         long held;
-        long lastMissing;
+        List<String> gaps = new ArrayList<>();
         try (var own = new LogFiller(folder, swap.log())) {
             SegmentLog log = own.written();
             held = log.head().position();
-            lastMissing = lastMissingIndex(log);
             if (through < held) {
                 throw new StartupException(
                         "--through gives up only what is in the archive, and %s already holds %d events."
                                 .formatted(folder, held));
             }
-            if (archive == null && (lastMissing > 0 || log.lastIndex() == 0)) {
+            Kinship kinship = archive == null ? new Kinship(false, null) : Kinship.of(archive, replica, log);
+            if (archive != null
+                    && through
+                            > Math.max(
+                                    held,
+                                    archive.log().end().lastListed().chain().position()))
+                archive.requireFinished("promote", held);
+            LogMender.findDamage(log, swap.log());
+            if (archive == null && (lastIndexToReplace(log) > 0 || log.lastIndex() == 0)) {
                 throw new StartupException(
                         folder
                                 + " lacks a part of the log, as a small or a damaged replica does. Give --archive, or promote a replica that has it all.");
             }
-            if (archive != null) {
-                Kinship kinship = Kinship.of(archive, replica, log);
-                if (lastMissing > 0) fetchOlder(archive, lastMissing, onPosition);
-                if (kinship.continuesTheReplica()) fetchNewer(archive, kinship.later(), through, own, onPosition);
+            // Before the mending, since it shows whether the two hold one log.
+            if (archive != null && kinship.continuesTheReplica())
+                fetchNewer(archive, kinship.later(), through, own, onPosition);
+            var mender = new LogMender(
+                    log, archive == null ? null : archive.log(), kinship.continuesTheReplica() && through > held);
+            List<Long> unreadable = mender.mend();
+            long lastMissing = lastIndexToReplace(log);
+            if (archive != null && lastMissing > 0) fetchOlder(archive, lastMissing, onPosition);
+            for (long index : unreadable) {
+                if (index > lastMissing) gaps.add("from entry " + index);
             }
+            if (log.recovery().lostThroughIndex() > log.lastIndex())
+                gaps.add("at its end, after position " + log.head().position());
             rewrites |= lastMissing > 0;
             if (rewrites) completeDraft(own.written());
         }
@@ -104,26 +127,18 @@ public final class Promotion implements AutoCloseable {
         DataFolder.withdrawPledge(folder);
         if (rewrites) swap.commit();
         Disk.deleteTree(swap.draft());
-        return new Outcome(held, finish(parentDead));
+        return new Outcome(held, finish(parentDead), gaps);
     }
 
-    /** @param heldBefore the last position that the folder had by itself */
-    public record Outcome(long heldBefore, ChainHead head) {}
+    /**
+     * @param heldBefore the last position that the folder had by itself
+     * @param gaps where entries are damaged or missing that the archive could not give, for people
+     */
+    public record Outcome(long heldBefore, ChainHead head, List<String> gaps) {}
 
-    /** The end of the last segment that is gone, cut short or known to be damaged, or 0. It reads one header of each. */
-    private long lastMissingIndex(SegmentLog log) throws IOException {
-        if (!log.repair().damagedSegments().isEmpty() || log.repair().brokenAtIndex() > 0) return log.lastIndex();
-        List<Segment> segments = SegmentCatalog.list(swap.log(), ChainHead.EMPTY);
-        return LongStream.concat(
-                        LongStream.of(log.start().index()),
-                        segments.parallelStream()
-                                .mapToLong(segment -> segment.firstIndex() - 1)
-                                .filter(last -> last > 0
-                                        && log.repair()
-                                                .readableFingerprint(last)
-                                                .isEmpty()))
-                .max()
-                .orElseThrow();
+    /** What a small replica has dropped. Where intact entries do not chain, nothing here tells which are wrong, so it is all. */
+    private static long lastIndexToReplace(SegmentLog log) {
+        return log.repair().brokenAtIndex() > 0 ? log.lastIndex() : log.start().index();
     }
 
     /** It goes on from what an earlier run has fetched. */
@@ -189,6 +204,7 @@ public final class Promotion implements AutoCloseable {
             mark.finish(log, Fork.promoting(replica.history(), tipOf(log), parentDead), replica.lineage());
             head = log.head();
         }
+        new SupersededMark(folder).remove();
         ReplicaRecord.retireIn(folder);
         return head;
     }

@@ -128,6 +128,7 @@ final class ParentSearch implements AutoCloseable {
         if (parent != null && hearsay instanceof ClusterView clusterView && !isStale()) {
             retryMillis = FIRST_RETRY_MILLIS;
             superseded = null;
+            file.supersededMark().remove();
             behindArchive = null;
             remember(clusterView, null);
             if (isFedTooSlowly(parent)) search(everyLead(), JUST_LEFT);
@@ -154,7 +155,9 @@ final class ParentSearch implements AutoCloseable {
             return;
         }
         // The voter that showed it may go away again. Only a parent that hears from a leader of this history undoes it.
-        if (superseded == null) superseded = file.whySuperseded(network, firstBatch, findings);
+        if (superseded != null || !(file.whySuperseded(network, firstBatch, findings) instanceof String reason)) return;
+        file.supersededMark().set();
+        superseded = reason;
     }
 
     /** Deeper nodes are more patient. When a subtree is cut off its top moves first, and the rest need not. */

@@ -129,6 +129,7 @@ public final class ReplicaFile {
         }
         if (kept < log.lastIndex()) log.truncateAfter(kept);
         save(known.in(change.lineage()));
+        supersededMark().remove();
         change.announce(known.history());
     }
 
@@ -171,6 +172,10 @@ public final class ReplicaFile {
                                 "it holds history %s, but its voters now have history %s. If a backup was restored, a loss accepted or disks vouched for that lack some of its events, stop this node, move its folder elsewhere (it may hold events that were lost), and start it again."
                                         .formatted(known.history(), network.historyAt(address)))
                         .orElse(null);
+    }
+
+    SupersededMark supersededMark() {
+        return new SupersededMark(config.folder());
     }
 
     @Nullable

@@ -22,9 +22,21 @@ class UploadDutyTest {
                 .toList();
 
         assertThat(Stream.of("n2", "n3", "n1", "r1").map(id -> UploadDuty.rankOf(id, members, members.get(2))))
-                .containsExactly(0, 1, 2, -1);
+                .containsExactly(0, 1, 1, -1);
         assertThat(duty.isMine(-1, 0, 10, 0)).isFalse();
         assertThat(duty.isMine(-1, 0, 10, 100)).isFalse();
+    }
+
+    @Test
+    void theLeaderStandsInWithinOneIntervalToo() {
+        List<Member> members = Stream.of("n1", "n2", "n3")
+                .map(id -> new Member(id, "", "", "", true))
+                .toList();
+        int leader = UploadDuty.rankOf("n1", members, members.getFirst());
+
+        assertThat(duty.isMine(leader, 10, 10, 0)).isFalse();
+        assertThat(duty.isMine(leader, 10, 20, 2)).isFalse();
+        assertThat(duty.isMine(leader, 10, 30, 3)).isTrue();
     }
 
     @Test
@@ -80,6 +92,6 @@ class UploadDutyTest {
                 .toList();
 
         assertThat(members.stream().map(voter -> UploadDuty.rankOf(voter.id(), members, members.getFirst())))
-                .containsExactly(2, 0, 1, 1, 1);
+                .containsExactly(1, 0, 1, 1, 1);
     }
 }

@@ -74,7 +74,8 @@ public final class Hardware implements DiskHealth, InstantSource {
                 given.electionTimeout(),
                 given.diskStallLimit(),
                 given.checkpointInterval(),
-                given.seals());
+                given.seals(),
+                given.votersAreNamed());
         return config.withSize(size).withConsensus(mounted).withClock(this);
     }
 

@@ -1,0 +1,90 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The list of a history's ancestors, on which a restored cluster's id depends. */
+class ArchivedLineageTest extends ArchiveFixture {
+    @Test
+    void damageToItIsNamedAndItsWriterMendsIt() throws IOException {
+        LocalNode node = startASecondHistory();
+        Path backup = dir.resolve("backup");
+        kestrel("backup", backup.toString()).succeeded();
+        await("the archive", () -> !filesIn(archiveFolder(), "/ends/0").isEmpty());
+        node.stop();
+
+        for (Path place : List.of(backup, archiveFolder())) {
+            Path list = filesIn(place, "/histories/0").getFirst();
+            spoil(list, (int) Files.size(list) - 5);
+            assertThat(check(place).endedWith(ExitCode.FAILED).err()).contains("histories/");
+            String target = dir.resolve("from-" + place.getFileName()).toString();
+            assertThat(CommandRun.of("restore", place.toString(), "--data", target, "--parent-dead")
+                            .endedWith(ExitCode.FAILED)
+                            .err())
+                    .contains("another id");
+        }
+
+        node.start();
+        node.awaitReady();
+        kestrel("backup", backup.toString()).succeeded();
+        check(backup).succeeded();
+        await("the archive to be mended", () -> check(archiveFolder()).exitCode() == ExitCode.OK);
+    }
+
+    @Test
+    void aBackupStoresItBeforeAnyEvent() throws IOException {
+        startASecondHistory();
+        Path backup = dir.resolve("backup");
+        kestrel("backup", backup.toString()).succeeded();
+        Folders.delete(filesIn(backup, "/histories").getFirst());
+        // A folder in the place of the mark, so that the run breaks off at its last step.
+        Path mark = filesIn(backup, "/ends/0").getFirst();
+        Files.delete(mark);
+        Files.createDirectories(mark.resolve("obstacle"));
+
+        Terminal terminal = closedAfterwards(new Terminal(dir));
+        terminal.start("kestrel backup backup --dir second");
+
+        await("the list of histories", () -> !filesIn(backup, "/histories/0").isEmpty());
+    }
+
+    @Test
+    void aCopyThatLacksItIsNotTakenForWhole() throws IOException {
+        startASecondHistory();
+        Path backup = dir.resolve("backup");
+        kestrel("backup", backup.toString()).succeeded();
+
+        Folders.delete(filesIn(backup, "/histories").getFirst());
+
+        CommandRun check = check(backup);
+        if (check.exitCode() == ExitCode.OK) abort("expected failure: a copy without histories/ passes its check");
+        assertThat(check.endedWith(ExitCode.FAILED).err()).contains("histories/");
+    }
+
+    private LocalNode startASecondHistory() {
+        start(1);
+        committed(client().append(sale("A1", "ada")));
+        String first = dir.resolve("first").toString();
+        kestrel("backup", first).succeeded();
+        cluster.killAll();
+        restore(first, "second", "--nodes", "1", "--parent-dead");
+        start(archivingTo(
+                archiveFolder().toString(),
+                ClusterOptions.in(dir.resolve("second")).light()));
+        return cluster.leader();
+    }
+
+    private static CommandRun check(Path place) {
+        return CommandRun.of("backup", place.toString(), "--check");
+    }
+}
