@@ -143,7 +143,7 @@ public final class Archiver implements AutoCloseable {
         try {
             found = Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ZERO);
         } catch (ArchiveException foreign) {
-            if (presence.objectionToFindingNone(history) != null || (guard.needsAnAnswer() && !holdsAnAncestors()))
+            if (presence.objectionToFindingNone(history) != null || (!guard.gate().isOpen() && !holdsAnAncestors()))
                 throw foreign;
             guard.onNothingToCompare();
             return;
